@@ -17,6 +17,7 @@ pub mod predict;
 pub mod report;
 mod ride;
 pub mod routing;
+mod satellites;
 mod shadows;
 pub mod stages;
 pub mod topology;

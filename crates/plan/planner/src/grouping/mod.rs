@@ -8,8 +8,11 @@
 //! - one feeds only the other, which needs all that it needs,
 //! - they need the same things, or the same things need them, or
 //! - they are joined and always ready together.
+//!
+//! Those rules cannot cope with a crowded controller, whose blocks are first cut into [`layers`].
 
 mod in_step;
+mod layers;
 mod signature;
 
 use crate::netlist::{Netlist, NodeKind};
@@ -24,6 +27,10 @@ const MAX_ROUNDS: usize = 3;
 pub fn group(netlist: &Netlist) -> Vec<u32> {
     let mut parts = Parts::new(netlist);
     parts.absorb(|_, _| false);
+    if let Some(leaders) = layers::leaders(&parts) {
+        parts.contract(&leaders);
+        parts.absorb(|_, _| false);
+    }
     for _ in 0..MAX_ROUNDS {
         let before = parts.parts.len();
         let needs = parts.merge_alike(Side::Needs);
@@ -43,6 +50,7 @@ pub fn group(netlist: &Netlist) -> Vec<u32> {
 #[derive(Clone, Copy)]
 struct Part {
     controller: u32,
+    block: u32,
     is_sensor: bool,
     has_stream: bool,
 }
@@ -68,7 +76,12 @@ impl Parts {
         let (mut parts, mut links) = (Vec::new(), Vec::new());
         for (node, to) in netlist.nodes.iter().zip(0..) {
             let is_sensor = matches!(node.kind, NodeKind::Input(_));
-            parts.push(Part { controller: node.controller, is_sensor, has_stream: false });
+            parts.push(Part {
+                controller: node.controller,
+                block: node.block,
+                is_sensor,
+                has_stream: false,
+            });
             let link = |wire: &crate::netlist::Wire| {
                 Some(Link { from: wire.node()?, to, delay: wire.delay() })
             };

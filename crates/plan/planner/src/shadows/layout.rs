@@ -1,7 +1,7 @@
 //! Which controller holds a copy of which stage.
 
 use super::cores::Ties;
-use super::{Choice, cores, halos, paths, replicas, wiring};
+use super::{Choice, centres, cores, halos, paths, replicas, wiring};
 use crate::Options;
 use crate::cost;
 use crate::cycles::{component_of, components};
@@ -21,6 +21,8 @@ const HUB_LINKS: usize = 12;
 pub struct Layout<'a> {
     pub homes: &'a StageGraph,
     pub regions: Regions,
+    /// The copies that every trial has.
+    pub claims: Vec<centres::Claim>,
     /// The strongly connected components that span controllers.
     pub sccs: Vec<Vec<StageId>>,
     scc_of: Vec<usize>,
@@ -98,6 +100,7 @@ impl<'a> Layout<'a> {
         let layout = Self {
             homes,
             regions,
+            claims: centres::claims(homes, &options.conditions),
             sccs,
             scc_of,
             ties,
@@ -148,6 +151,7 @@ impl<'a> Layout<'a> {
             spent: vec![0; self.budgets.len()],
             spent_on_host: vec![0; self.homes.hosts.hosts.len()],
         };
+        centres::hold(&mut copies, &self.claims);
         let choice = |stage: StageId| choices[self.regions.of_stage[stage as usize]];
         let mut has_recipe = vec![false; self.order.len()];
         for ((scc, ties), &enough) in self.sccs.iter().zip(&self.ties).zip(&self.enough_delays) {

@@ -10,6 +10,7 @@
 //! A copy goes only to a controller that is upstream of its home, so no stream comes to depend on
 //! another.
 
+mod centres;
 mod cores;
 mod halos;
 mod hubs;
@@ -109,7 +110,7 @@ pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
         recipe @ Some(_) => vec![Choice { recipe, paths: 100, reach: 0 }; layout.regions.count],
         None => trials::choose(&layout, options),
     };
-    if choices.iter().all(|&choice| choice == Choice::default()) {
+    if layout.claims.is_empty() && choices.iter().all(|&choice| choice == Choice::default()) {
         return stages;
     }
     let mut stages = layout.copy(&choices);

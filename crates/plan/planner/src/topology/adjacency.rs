@@ -38,6 +38,10 @@ impl Adjacency {
         Self(lists)
     }
 
+    pub(crate) fn of_controller(&self, controller: u32) -> &[u32] {
+        &self.0[controller as usize]
+    }
+
     pub(crate) fn links(&self, controller: u32) -> usize {
         self.0[controller as usize].len()
     }

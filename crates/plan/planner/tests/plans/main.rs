@@ -1,5 +1,6 @@
 //! Plans of many models. They are one target, so that all of them run side by side.
 
+mod centres;
 mod checker;
 mod costs;
 mod models;

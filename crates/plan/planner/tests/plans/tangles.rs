@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::HashSet;
 
 const SEEDS: u64 = 3_000;
-const TICKS: usize = 24;
+pub const TICKS: usize = 24;
 
 #[test]
 fn programs_compute_what_the_graph_does() {
@@ -44,9 +44,11 @@ fn grouping_makes_no_cycle_worse_than_the_models_worst() {
 }
 
 /// How many ticks of each output the model can compute with nothing from `down`.
-fn ticks_without(graph: &Graph, placement: &Placement, down: u32) -> Vec<usize> {
+pub fn ticks_without(graph: &Graph, placement: &Placement, down: u32) -> Vec<usize> {
     let mut ticks = vec![TICKS; graph.signals.len()];
-    for _ in 0..graph.signals.len() {
+    let mut before = Vec::new();
+    while before != ticks {
+        before.clone_from(&ticks);
         for (signal, id) in graph.signals.iter().zip(0..) {
             let delay = usize::from(matches!(signal.def, Def::Pre { .. }));
             let fed = signal.def.operands().iter().map(|&of| ticks[of as usize] + delay);

@@ -1,0 +1,80 @@
+//! Finds the *satellites*: thin controllers that talk only to *centres*, as field controllers do to
+//! their interlocking.
+//!
+//! A centre orders, a satellite answers, and the centre reads that answer a tick later. No network
+//! is quick enough for that, so the centre [keeps a shadow](crate::shadows) of each answering stage.
+//! The shadows need the satellite's sensors, which [travel as one row](crate::forwarding).
+
+use crate::stages::{StageGraph, StageId};
+use crate::topology::Adjacency;
+use std::collections::VecDeque;
+
+/// A centre has at least this many neighbours that have no other.
+const FEWEST_SATELLITES: usize = 4;
+
+/// A stage of a satellite, on a way from a centre back to it.
+pub struct Answer {
+    pub centre: u32,
+    pub stage: StageId,
+    /// The fewest on such a round trip.
+    pub delays: u32,
+}
+
+/// Those of one satellite and centre follow each other.
+pub fn answers(homes: &StageGraph) -> Vec<Answer> {
+    let controller = |id: StageId| homes.stage(id).controller;
+    let hops = homes.pairs().map(|(from, to)| (controller(from), controller(to)));
+    let links = Adjacency::from_links(homes.controllers as usize, hops.filter(|(a, b)| a != b));
+    let leaves = |it| links.of_controller(it).iter().filter(|&&it| links.links(it) == 1).count();
+    let is_centre =
+        Vec::from_iter((0..homes.controllers).map(|it| leaves(it) >= FEWEST_SATELLITES));
+    let is_satellite = |&it: &u32| {
+        !is_centre[it as usize] && links.of_controller(it).iter().all(|&it| is_centre[it as usize])
+    };
+
+    let mut own = vec![Vec::new(); homes.controllers as usize];
+    homes.ids().for_each(|id| own[controller(id) as usize].push(id));
+    let [mut readers, mut sources] = [(); 2].map(|()| vec![Vec::new(); homes.stages.len()]);
+    for (channel, to) in homes.channels() {
+        readers[channel.from as usize].push((to, channel.delay));
+        sources[to as usize].push((channel.from, channel.delay));
+    }
+    let mut answers = Vec::new();
+    for satellite in (0..homes.controllers).filter(is_satellite) {
+        let own = &own[satellite as usize];
+        for &centre in links.of_controller(satellite) {
+            let is_central = |id| controller(id) == centre;
+            let out = least_delays(own, &sources, &readers, is_central);
+            let back = least_delays(own, &readers, &sources, is_central);
+            let trips = own.iter().zip(out).zip(back);
+            answers.extend(trips.filter_map(|((&stage, out), back)| {
+                Some(Answer { centre, stage, delays: out? + back? })
+            }));
+        }
+    }
+    answers
+}
+
+/// For each of a controller's sorted stages, the fewest delays between it and the centre.
+fn least_delays(
+    own: &[StageId],
+    towards: &[Vec<(StageId, u32)>],
+    away: &[Vec<(StageId, u32)>],
+    is_central: impl Fn(StageId) -> bool,
+) -> Vec<Option<u32>> {
+    let mut open = VecDeque::new();
+    for &stage in own {
+        let ends = towards[stage as usize].iter().filter(|it| is_central(it.0));
+        open.extend(ends.map(|&(_, delay)| (stage, delay)));
+    }
+    let mut least = vec![None; own.len()];
+    while let Some((stage, delays)) = open.pop_front() {
+        if let Ok(place) = own.binary_search(&stage)
+            && least[place].is_none_or(|known| delays < known)
+        {
+            least[place] = Some(delays);
+            open.extend(away[stage as usize].iter().map(|&(next, more)| (next, delays + more)));
+        }
+    }
+    least
+}
