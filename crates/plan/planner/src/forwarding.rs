@@ -28,7 +28,7 @@ fn rewire(netlist: &mut Netlist, stages: StageGraph, by_reader: Vec<Carriers>) -
     if by_reader.iter().all(Carriers::is_empty) {
         return stages;
     }
-    let mut body_of_node = stages.body_of_node.clone();
+    let mut body_of_node = stages.body_of_node.to_vec();
     let mut relays: FxHashMap<(NodeId, StageId), NodeId> = FxHashMap::default();
     for (reader, carriers) in stages.ids().zip(by_reader) {
         for &node in stages.body(reader).nodes.iter().filter(|_| !carriers.is_empty()) {

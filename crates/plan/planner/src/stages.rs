@@ -27,8 +27,8 @@ pub struct StageGraph {
     pub topology: Arc<Topology>,
     pub routing: Arc<Routing>,
     pub stages: Vec<Stage>,
-    pub bodies: Vec<Body>,
-    pub body_of_node: Vec<StageId>,
+    pub bodies: Arc<[Body]>,
+    pub body_of_node: Arc<[StageId]>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -138,6 +138,7 @@ impl StageGraph {
         }
         let (controllers, (topology, routing)) =
             (hosts.of_controller.len() as u32, Default::default());
+        let (bodies, body_of_node) = (bodies.into(), body_of_node.into());
         Self { controllers, hosts, topology, routing, stages, bodies, body_of_node }
     }
 

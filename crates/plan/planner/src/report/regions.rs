@@ -86,7 +86,7 @@ pub(super) fn worst_cycles<'a>(
     membership: &Regions,
 ) -> Vec<Option<&'a SignalCycle>> {
     let mut region_of_signal = vec![None; graph.signals.len()];
-    for (node, &body) in plan.netlist.nodes.iter().zip(&plan.stages.body_of_node) {
+    for (node, &body) in plan.netlist.nodes.iter().zip(&*plan.stages.body_of_node) {
         region_of_signal[node.signal as usize] = Some(membership.of_stage[body as usize]);
     }
     let mut worst = vec![None; membership.count];
