@@ -1,9 +1,9 @@
 //! The largest model that is accepted. Each limit is checked before the memory is spent.
 
 /// Bytes in the model's file and its includes together.
-pub const SOURCE_BYTES: usize = 32 << 20;
+pub const SOURCE_BYTES: usize = 128 << 20;
 /// Names, numbers and signs in all files together. Parsing and checking take memory for each.
-pub const TOKENS: u32 = 8_000_000;
+pub const TOKENS: u32 = 32_000_000;
 /// Files in one model.
 pub const FILES: usize = 1_000;
 /// Expressions inside one another, and constants defined from one another. A chain of operators
@@ -14,7 +14,9 @@ pub const LEVELS: u32 = 200;
 /// Leaves in one value.
 pub const LEAVES: u64 = 1_000_000;
 /// Leaves of all variables and expressions, once calls are inlined and arrays unrolled.
-pub const INLINED_SIZE: u64 = 16_000_000;
+pub const INLINED_SIZE: u64 = 40_000_000;
+/// Operations that very long real constants count for.
+pub const FRACTION_WORK: u64 = 16_000_000;
 /// Bits in the numerator or the denominator of a real constant.
 pub const FRACTION_BITS: u64 = 8_192;
 /// Bytes in the names of constructors, and one more for each, over all leaves of the main node's inputs

@@ -3,7 +3,7 @@
 use lustre::{Diagnostic, Expr, Form, Model, Var};
 
 /// The most scalar variables and operations that a model may have once it is inlined.
-pub const MAX_SCALARS: u64 = 20_000_000;
+pub const MAX_SCALARS: u64 = 50_000_000;
 
 pub fn check(model: &Model) -> Result<(), Diagnostic> {
     let mut sizes: Vec<u64> = Vec::with_capacity(model.nodes.len());

@@ -53,7 +53,7 @@ pub fn propagate(
     let changes = pass.changes(Instances::MAIN);
     if let Some(span) = pass.too_long {
         let what = "the model has too much arithmetic on very long real constants";
-        return Err(Failure::too_large(span, what, limits::INLINED_SIZE));
+        return Err(Failure::too_large(span, what, limits::FRACTION_WORK));
     }
     let copies = pass.copies;
     let main = changes::apply(nodes.remove(nodes.len() - 1), changes);
@@ -84,7 +84,7 @@ impl Pass<'_> {
     /// The exact result of the operation `at`. Earlier rules had no limit, and their models still load.
     fn operate(&mut self, at: At, a: &Leaf, op: Binary, b: &Leaf) -> Folded {
         self.work += a.extra_work() + b.extra_work();
-        if self.work > limits::INLINED_SIZE && self.rules == Rules::Current {
+        if self.work > limits::FRACTION_WORK && self.rules == Rules::Current {
             self.too_long.get_or_insert(self.instances.expr(at).span);
             return None;
         }
