@@ -28,6 +28,9 @@ use volumes::Volume;
 /// Between two rounds, which each ask every zone a few times.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 const PAUSE_PER_ZONE: Duration = Duration::from_millis(500);
+/// Pauses count as idle time, after which [other checkers start](Checking::gets_on). This leaves a round
+/// four fifths of that time.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// For another host's word on its checker.
 const ANSWER_LIMIT: Duration = Duration::from_secs(3);
 
@@ -65,7 +68,7 @@ impl<'a> Checker<'a> {
     }
 
     pub fn pause(&self) -> Duration {
-        SHORTEST_PAUSE.max(PAUSE_PER_ZONE * self.timeline.cluster.manifest.zones.len() as u32)
+        pause(self.timeline.cluster.manifest.zones.len() as u32)
     }
 
     /// Those of the present plan, and any earlier one that keeps ticks from being dropped.
@@ -212,6 +215,10 @@ impl<'a> Checker<'a> {
     }
 }
 
+fn pause(zones: u32) -> Duration {
+    (PAUSE_PER_ZONE * zones).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+}
+
 /// The base for the latest floor that is not after `tick`. The state with which a plan ends or a model begins lacks
 /// the properties' own memories, so a floor there would lose those for good.
 fn base_for(
@@ -268,4 +275,19 @@ fn save(
         timeline.archive.seal(0..1, &Seal::Checkpoint(tick, envelope.bytes()))?;
     }
     Ok(is_one_history)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checker_that_works_three_quarters_of_the_time_gets_on_with_any_number_of_zones() {
+        for zones in [1, 12, 50, 120, 20_000] {
+            assert!(
+                Checking { idle: 4 * pause(zones), ..Checking::default() }.gets_on(),
+                "{zones}"
+            );
+        }
+    }
 }
