@@ -4,14 +4,14 @@
 //! in the same tick, and `reader` needs `carrier` at least as soon, then `carrier` can pass the
 //! value on and nothing waits any longer.
 //!
-//! Likewise one stage carries all the sensors that a [satellite's](crate::satellites) answers read, so
-//! that their shadows need one export, and not one for each sensor.
+//! Likewise one stage carries all the sensors that a [satellite's](crate::satellites) centre needs, so
+//! that they take one export, and not one for each sensor.
 
 use crate::netlist::{Netlist, Node, NodeId, NodeKind, Origin, Wire};
 use crate::satellites;
 use crate::stages::{Channel, StageGraph, StageId};
 use petgraph::unionfind::UnionFind;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The carrier of each source of one reader that has a carrier.
 type Carriers = FxHashMap<StageId, StageId>;
@@ -70,18 +70,20 @@ fn sensor_carriers(stages: &StageGraph) -> Vec<Carriers> {
     let mut carrier_of = FxHashMap::from_iter(fit.map(|id| (joined.find(id), id)));
     let mut unused = stages.ids().end..;
     let mut by_reader = vec![Carriers::default(); stages.stages.len()];
-    let mut carried = Carriers::default();
-    for answer in satellites::answers(stages) {
+    let mut answering = FxHashSet::default();
+    for answer in satellites::answers(stages).into_iter().filter(|it| !it.is_central) {
+        answering.insert(joined.find(answer.stage));
         let inputs = stages.body(answer.stage).copy.inputs.iter();
         for sensor in inputs.map(|it| it.from).filter(|&it| stages.is_sensor(it)) {
             let new = || unused.next().expect("stages are fewer than nodes");
             let carrier = *carrier_of.entry(joined.find(sensor)).or_insert_with(new);
             by_reader[answer.stage as usize].insert(sensor, carrier);
-            carried.insert(sensor, carrier);
         }
     }
-    for (source, reader) in hops {
-        by_reader[reader as usize].extend(carried.get_key_value(&source));
+    carrier_of.retain(|group, _| answering.contains(group));
+    for (sensor, reader) in hops.into_iter().filter(|hop| stages.is_sensor(hop.0)) {
+        let carrier = carrier_of.get(&joined.find(sensor));
+        by_reader[reader as usize].extend(carrier.map(|&carrier| (sensor, carrier)));
     }
     by_reader
 }

@@ -4,6 +4,7 @@
 //! A centre orders, a satellite answers, and the centre reads that answer a tick later. No network
 //! is quick enough for that, so the centre [keeps a shadow](crate::shadows) of each answering stage.
 //! The shadows need the satellite's sensors, which [travel as one row](crate::forwarding).
+//! Two neighbouring centres answer each other in the same way, at the places where they meet.
 
 use crate::stages::{StageGraph, StageId};
 use crate::topology::Adjacency;
@@ -12,15 +13,16 @@ use std::collections::VecDeque;
 /// A centre has at least this many neighbours that have no other.
 const FEWEST_SATELLITES: usize = 4;
 
-/// A stage of a satellite, on a way from a centre back to it.
+/// A stage of a satellite or of another centre, on a way from a centre back to it.
 pub struct Answer {
     pub centre: u32,
     pub stage: StageId,
     /// The fewest on such a round trip.
     pub delays: u32,
+    pub is_central: bool,
 }
 
-/// Those of one satellite and centre follow each other.
+/// Those of one controller to one centre follow each other.
 pub fn answers(homes: &StageGraph) -> Vec<Answer> {
     let controller = |id: StageId| homes.stage(id).controller;
     let hops = homes.pairs().map(|(from, to)| (controller(from), controller(to)));
@@ -28,9 +30,6 @@ pub fn answers(homes: &StageGraph) -> Vec<Answer> {
     let leaves = |it| links.of_controller(it).iter().filter(|&&it| links.links(it) == 1).count();
     let is_centre =
         Vec::from_iter((0..homes.controllers).map(|it| leaves(it) >= FEWEST_SATELLITES));
-    let is_satellite = |&it: &u32| {
-        !is_centre[it as usize] && links.of_controller(it).iter().all(|&it| is_centre[it as usize])
-    };
 
     let mut own = vec![Vec::new(); homes.controllers as usize];
     homes.ids().for_each(|id| own[controller(id) as usize].push(id));
@@ -40,15 +39,19 @@ pub fn answers(homes: &StageGraph) -> Vec<Answer> {
         sources[to as usize].push((channel.from, channel.delay));
     }
     let mut answers = Vec::new();
-    for satellite in (0..homes.controllers).filter(is_satellite) {
-        let own = &own[satellite as usize];
-        for &centre in links.of_controller(satellite) {
-            let is_central = |id| controller(id) == centre;
-            let out = least_delays(own, &sources, &readers, is_central);
-            let back = least_delays(own, &readers, &sources, is_central);
+    for (own, home) in own.iter().zip(0..) {
+        let centres = links.of_controller(home).iter().filter(|&&it| is_centre[it as usize]);
+        let is_central = is_centre[home as usize];
+        if !is_central && centres.clone().count() < links.links(home) {
+            continue;
+        }
+        for &centre in centres {
+            let is_there = |id| controller(id) == centre;
+            let out = least_delays(own, &sources, &readers, is_there);
+            let back = least_delays(own, &readers, &sources, is_there);
             let trips = own.iter().zip(out).zip(back);
             answers.extend(trips.filter_map(|((&stage, out), back)| {
-                Some(Answer { centre, stage, delays: out? + back? })
+                Some(Answer { centre, stage, delays: out? + back?, is_central })
             }));
         }
     }

@@ -1,30 +1,70 @@
 //! Gives each centre its [satellites'](crate::satellites) answers. This takes no trial: a round trip with
-//! few delays is always too slow for some of a centre's satellites.
+//! few delays is always too slow for some of a centre's satellites. Of two centres that answer each
+//! other, one copies the other's answers, which takes both hops out of their short cycles.
 
-use super::halos;
-use super::layout::Copies;
-use crate::Conditions;
+use super::layout::{Copies, Layout};
+use super::{Choice, halos};
 use crate::satellites::{self, Answer};
 use crate::stages::{StageGraph, StageId};
+use crate::{Conditions, Options, windows};
+use rustc_hash::FxHashSet;
+use trace::TICK_MS;
 
-/// A centre, and the stages of one satellite that it is to copy.
-pub type Claim = (u32, Vec<StageId>);
+/// The stages of one other controller that a centre is to copy.
+pub struct Claim {
+    centre: u32,
+    stages: Vec<StageId>,
+    is_of_satellite: bool,
+}
 
 /// The cheapest come first, in case a centre cannot afford all.
 pub fn claims(homes: &StageGraph, conditions: &Conditions) -> Vec<Claim> {
     let ends = |it: &Answer| (it.centre, homes.stage(it.stage).controller);
     let claim = |answers: &[Answer]| {
-        let all = Vec::from_iter(answers.iter().map(|it| it.stage));
-        let enough = halos::enough_delays(homes, &all, conditions);
-        let hurried = answers.iter().filter(|it| it.delays < enough);
-        (answers[0].centre, Vec::from_iter(hurried.map(|it| it.stage)))
+        let (centre, home) = ends(&answers[0]);
+        let [a, b] = [centre, home].map(|it| homes.topology.segment_of[it as usize]);
+        let enough =
+            halos::delays_for_round_trip(homes.network_between(a, b, conditions), conditions);
+        let stages =
+            Vec::from_iter(answers.iter().filter(|it| it.delays < enough).map(|it| it.stage));
+        (!stages.is_empty()).then_some(Claim {
+            centre,
+            stages,
+            is_of_satellite: !answers[0].is_central,
+        })
     };
-    let mut claims =
-        Vec::from_iter(satellites::answers(homes).chunk_by(|a, b| ends(a) == ends(b)).map(claim));
-    claims.sort_by_cached_key(|it| it.1.iter().map(|&it| homes.body(it).copy.weight).sum::<u64>());
+    let answers = satellites::answers(homes);
+    let mut claims = Vec::from_iter(answers.chunk_by(|a, b| ends(a) == ends(b)).filter_map(claim));
+    let weight = |&stage: &StageId| homes.body(stage).copy.weight;
+    claims.sort_by_cached_key(|it| it.stages.iter().map(weight).sum::<u64>());
     claims
 }
 
 pub fn hold(copies: &mut Copies, claims: &[Claim]) {
-    claims.iter().for_each(|(centre, stages)| _ = copies.try_hold(*centre, stages, u32::MAX));
+    let mut granted = FxHashSet::default();
+    for &Claim { centre, ref stages, is_of_satellite } in claims {
+        let home = copies.layout.home_of(stages[0]);
+        if !granted.contains(&(home, centre)) && copies.try_hold(centre, stages, u32::MAX) {
+            granted.insert((centre, home));
+            // A third controller gets a satellite's answer sooner from the centre.
+            for &stage in stages.iter().filter(|_| is_of_satellite) {
+                copies.core_of[stage as usize] = centre;
+            }
+        }
+    }
+}
+
+/// The routed graph with no other shadows, if nearly all controllers are satellites and no cycle is left
+/// that is slower than the clocks. Trials are slow at that size, and could only move whole centres.
+pub fn if_enough(layout: &Layout, options: &Options) -> Option<StageGraph> {
+    let ends = layout.claims.iter().flat_map(|it| [it.centre, layout.home_of(it.stages[0])]);
+    let is_centralised =
+        FxHashSet::from_iter(ends).len() * 10 >= layout.homes.controllers as usize * 9;
+    if !is_centralised || options.shadow_recipe.is_some() {
+        return None;
+    }
+    let mut stages = layout.copy(&vec![Choice::default(); layout.regions.count]);
+    stages.route(&options.conditions);
+    let tempos = windows::tempos(&stages, &options.conditions);
+    tempos.iter().all(|it| it.period as f64 <= TICK_MS * 1e3).then_some(stages)
 }

@@ -26,7 +26,12 @@ pub fn enough_delays(homes: &StageGraph, scc: &[StageId], conditions: &Condition
     };
     let delays =
         scc.iter().flat_map(delays).map(|[from, to]| homes.network_between(from, to, conditions));
-    let hop_ms = conditions.medium_ms + delays.fold(0.0, f64::max);
+    delays_for_round_trip(delays.fold(0.0, f64::max), conditions)
+}
+
+/// The same for two hops with this network delay.
+pub fn delays_for_round_trip(network_ms: f64, conditions: &Conditions) -> u32 {
+    let hop_ms = conditions.medium_ms + network_ms;
     let wait_ms = conditions.trigger_ms() + 2.0 * conditions.jitter_ms;
     ((2.0 * hop_ms + wait_ms) / TICK_MS).ceil() as u32 + 1
 }

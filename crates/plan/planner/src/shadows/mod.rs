@@ -106,6 +106,9 @@ pub fn traffic_of_whole_cores(homes: &StageGraph, options: &Options) -> Vec<Traf
 
 pub fn add(stages: StageGraph, options: &Options) -> StageGraph {
     let layout = Layout::new(&stages, options);
+    if let Some(stages) = centres::if_enough(&layout, options) {
+        return stages;
+    }
     let choices = match options.shadow_recipe {
         recipe @ Some(_) => vec![Choice { recipe, paths: 100, reach: 0 }; layout.regions.count],
         None => trials::choose(&layout, options),

@@ -5,7 +5,7 @@ use crate::tangles::{TICKS, ticks_without};
 use flatten::{Block, Def, Graph, Output, Signal};
 use machine::{Op, Value};
 use planner::cycles::critical_cycles;
-use planner::{Options, Placement, plan};
+use planner::{Options, Placement, RECIPES, plan};
 use railway::Kind;
 use std::collections::BTreeSet;
 
@@ -75,15 +75,30 @@ fn no_cycle_passes_a_field_controller_and_its_sensors_travel_as_one_row() {
     for seed in 1..=3 {
         let (graph, placement) = railway(Kind::Country, 200, seed);
         let stages = plan(&graph, &placement, &Options::default()).unwrap().stages;
-        let centre = placement.controllers.iter().position(|it| it == "ixl00").unwrap() as u32;
         let controller = |stage| stages.stage(stage).controller;
         let is_field = |stage| placement.controllers[controller(stage) as usize].starts_with('c');
-        let arcs = stages.hop_arcs().into_iter();
-        let reports = arcs.filter(|it| is_field(it.from) && controller(it.to) == centre);
+        let arcs = stages.hop_arcs();
+        let reports = arcs.iter().filter(|it| is_field(it.from) && it.cost > 0);
         let reports = BTreeSet::from_iter(reports.map(|it| it.from));
-        assert_eq!(reports.len(), 90, "one for each of its field controllers");
+        let field = placement.controllers.iter().filter(|it| it.starts_with('c'));
+        assert_eq!(reports.len(), field.count());
         for report in reports {
             assert!(stages.stage(report).inputs.iter().all(|it| stages.is_sensor(it.from)));
         }
+        for critical in critical_cycles(stages.stages.len(), &arcs) {
+            assert!(
+                critical.cycle.cost < critical.cycle.delays,
+                "interlockings have time to spare"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_recipe_can_be_laid_over_the_shadows_of_centres() {
+    let (graph, placement) = railway(Kind::Country, 50, 1);
+    for recipe in RECIPES.concat() {
+        let options = Options { shadow_recipe: Some(recipe), ..Options::default() };
+        plan(&graph, &placement, &options).unwrap_or_else(|error| panic!("{recipe:?}: {error}"));
     }
 }
