@@ -13,8 +13,9 @@ pub const NESTING: u32 = 20_000;
 pub const LEVELS: u32 = 200;
 /// Leaves in one value.
 pub const LEAVES: u64 = 1_000_000;
-/// Leaves of all variables and expressions, once calls are inlined and arrays unrolled.
-pub const INLINED_SIZE: u64 = 40_000_000;
+/// Leaves of all variables and expressions, once calls are inlined and arrays unrolled. A model
+/// may have its [`allowance`] more.
+pub const INLINED_SIZE: u64 = 16_000_000;
 /// Operations that very long real constants count for.
 pub const FRACTION_WORK: u64 = 16_000_000;
 /// Bits in the numerator or the denominator of a real constant.
@@ -26,6 +27,11 @@ pub const CONSTRUCTOR_BYTES: u32 = 16 << 20;
 pub const NAME_BYTES: u32 = 4_096;
 /// Errors shown at once.
 pub const ERRORS: usize = 20;
+
+/// One leaf for each byte of text. So a long model may be large, but a short one cannot ask for as much memory.
+pub fn allowance(sources: &crate::Sources) -> u64 {
+    sources.end().into()
+}
 
 /// Runs one level of a recursion, on a new stack segment if this one is nearly full.
 pub(crate) fn with_stack<T>(level: impl FnOnce() -> T) -> T {

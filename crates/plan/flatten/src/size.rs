@@ -2,10 +2,12 @@
 
 use lustre::{Diagnostic, Expr, Form, Model, Var};
 
-/// The most scalar variables and operations that a model may have once it is inlined.
-pub const MAX_SCALARS: u64 = 50_000_000;
+/// The most scalar variables and operations that a model may have once it is inlined, besides its
+/// [allowance](lustre::limits::allowance).
+pub const MAX_SCALARS: u64 = 20_000_000;
 
 pub fn check(model: &Model) -> Result<(), Diagnostic> {
+    let limit = MAX_SCALARS + lustre::limits::allowance(&model.sources);
     let mut sizes: Vec<u64> = Vec::with_capacity(model.nodes.len());
     for node in &model.nodes {
         // A callee's inputs are its caller's signals, however wide they are.
@@ -16,9 +18,9 @@ pub fn check(model: &Model) -> Result<(), Diagnostic> {
         let mut size = 0u64;
         for (scalars, span) in vars.chain(exprs) {
             size = size.saturating_add(scalars);
-            if size > MAX_SCALARS {
+            if size > limit {
                 let message = format!(
-                    "node `{}` has more than {MAX_SCALARS} scalar operations once its calls are \
+                    "node `{}` has more than {limit} scalar operations once its calls are \
                      inlined",
                     node.name
                 );

@@ -4,7 +4,7 @@ use crate::diagnostic::Failure;
 use crate::exact::Leaf;
 use crate::members::Members;
 use crate::propagate::Notes;
-use crate::{Binary, Cause, Expr, ExprId, Form, Rules, Span, Type, Unary, limits};
+use crate::{Binary, Cause, Expr, ExprId, Form, Rules, Span, Type, Unary};
 use rustc_hash::FxHashSet;
 use std::rc::Rc;
 
@@ -59,6 +59,7 @@ pub struct Body {
     pub unsupported: Vec<(ExprId, Failure)>,
     /// Leaves of everything so far, with calls inlined.
     pub size: u64,
+    pub limit: u64,
     /// The longest chain of calls so far.
     pub call_depth: u32,
     /// How many memories, `->`s and calls of nodes with either there have been.
@@ -72,8 +73,8 @@ pub struct Body {
 }
 
 impl Body {
-    pub fn new(rules: Rules) -> Self {
-        Body { rules, ..Body::default() }
+    pub fn new(rules: Rules, limit: u64) -> Self {
+        Body { rules, limit, ..Body::default() }
     }
 
     pub fn next_id(&self) -> ExprId {
@@ -82,7 +83,7 @@ impl Body {
 
     /// Whether the model will be refused for its size, so that nothing large need be built any more.
     fn is_full(&self) -> bool {
-        self.size > limits::INLINED_SIZE
+        self.size > self.limit
     }
 
     fn memory(&self, of: ExprId, ty: &Type) -> Form {

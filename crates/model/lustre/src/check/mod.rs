@@ -51,7 +51,7 @@ pub fn check<'a>(
         tables: FxHashMap::default(),
         globals: Globals::new(program),
         scope: Scope::default(),
-        body: Body::new(rules),
+        body: Body::new(rules, limits::INLINED_SIZE + limits::allowance(sources)),
         variants: FxHashMap::default(),
         callers: Vec::new(),
         nodes: Vec::new(),
@@ -184,16 +184,17 @@ impl<'a> Checker<'a> {
 
     /// Fails unless there is room for this many more leaves.
     fn afford(&self, leaves: u64, span: Span) -> Result<()> {
-        if self.used() + leaves > limits::INLINED_SIZE {
+        if self.used() + leaves > self.body.limit {
             let what = "the model has too many values once calls are inlined and arrays unrolled";
-            return Err(Failure::too_large(span, what, limits::INLINED_SIZE));
+            return Err(Failure::too_large(span, what, self.body.limit));
         }
         Ok(())
     }
 
     /// Runs `inner` with no local names and a body of its own.
     fn apart<V>(&mut self, inner: impl FnOnce(&mut Self) -> V) -> V {
-        let body = std::mem::replace(&mut self.body, Body::new(self.rules));
+        let empty = Body::new(self.rules, self.body.limit);
+        let body = std::mem::replace(&mut self.body, empty);
         let outer = (std::mem::take(&mut self.scope), body);
         let result = inner(self);
         (self.scope, self.body) = outer;
