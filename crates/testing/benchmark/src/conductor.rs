@@ -4,7 +4,7 @@ use crate::program::{Process, output};
 use crate::record::{Entry, Record, await_multiple};
 use crate::trial::{Node, Status, Trial};
 use anyhow::{Result, ensure};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -29,6 +29,9 @@ pub struct Conductor<'a> {
     trial: &'a Trial,
     record: Record,
     begin_ms: u64,
+    /// Whether each client gets a session of its own, as an operator's login does. Linux shares a core
+    /// equally among sessions, however many processes each has.
+    pub logs_in: bool,
 }
 
 impl<'a> Conductor<'a> {
@@ -44,7 +47,7 @@ impl<'a> Conductor<'a> {
         begin.succeed()?;
         let has_begun = |it: &Status| it.streams.iter().all(|it| it.saved > Some(0));
         await_status(trial, "a saved tick in every stream", has_begun)?;
-        Ok(Self { trial, record, begin_ms: began.elapsed().as_millis() as u64 })
+        Ok(Self { trial, record, begin_ms: began.elapsed().as_millis() as u64, logs_in: false })
     }
 
     /// The measured time goes on until `faults` returns.
@@ -72,6 +75,10 @@ impl<'a> Conductor<'a> {
             let (mut command, began) = (self.trial.client(verb), Instant::now());
             if verb == "backup" {
                 command.arg("--out").arg(self.trial.data.join("+backup"));
+            }
+            if self.logs_in {
+                let client = std::mem::replace(&mut command, Command::new("setsid"));
+                command.arg("--wait").arg(client.get_program()).args(client.get_args());
             }
             let failure = output(command.stdout(Stdio::null())).err().map(|it| it.to_string());
             let ms = began.elapsed().as_millis() as u64;

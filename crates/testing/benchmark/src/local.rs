@@ -30,7 +30,7 @@ pub struct Args {
     /// Keep each host on as many cores as its `cores` says, or on one, and clients on the rest.
     #[arg(long)]
     pin: bool,
-    /// Run the clients on this host's cores.
+    /// Run the clients on this host's cores, each in a session of its own.
     #[arg(long, value_name = "HOST", requires = "pin")]
     clients_on: Option<String>,
     /// Keep all files in this directory [default: a temporary one under TMPDIR]. It must be on a
@@ -85,9 +85,10 @@ fn deploy(args: &Args, trial: &Trial) -> Result<()> {
             }
             Ok(())
         };
-        let outcome = Conductor::begin(trial).and_then(|conductor| {
+        let outcome = Conductor::begin(trial).and_then(|mut conductor| {
             let (all, beside) = (sched_getaffinity(None)?, args.clients_on.as_ref());
             sched_setaffinity(None, beside.map_or(spare, |it| &cores[named(hosts, it)[0]]))?;
+            conductor.logs_in = beside.is_some();
             conductor.measure(&args.load, faults)?;
             sched_setaffinity(None, &all)?;
             audit::finish(trial)
