@@ -17,7 +17,7 @@ mod verdicts;
 mod window;
 
 use clap::Parser;
-use commands::Command::{Field, Host, Modbus, Node, Run};
+use commands::Command::{Backup, Export, Field, Host, Modbus, Node, Replay, Run, Verify};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -41,6 +41,12 @@ fn main() -> ExitCode {
     // There are hundreds of nodes, and each says nothing until it ends.
     if !matches!(command, Node(_)) {
         notice::subscribe();
+    }
+    if matches!(command, Export(_) | Verify(_) | Replay(_) | Backup(_))
+        && supervisor::memory::has_any_host()
+        && let Err(error) = cells::ration::limit_cpu()
+    {
+        tracing::warn!("warning: this may slow the controllers on this machine: {error}");
     }
     // These are started again, or catch the signals that would end them.
     let is_service = matches!(command, Node(_) | Run(_) | Host(_) | Field(_) | Modbus(_));

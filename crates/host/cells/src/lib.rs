@@ -13,6 +13,7 @@ mod driver;
 mod file;
 pub mod lock;
 pub mod punctual;
+pub mod ration;
 mod sides;
 mod unread;
 

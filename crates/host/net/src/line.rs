@@ -4,6 +4,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll};
@@ -32,6 +33,11 @@ impl Line {
         let socket = Socket(self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?);
         let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
         SockRef::from(&*socket.stream()).set_tcp_keepalive(&probes.with_retries(UNANSWERED_PROBES))
+    }
+
+    pub(crate) fn limit_sending(&self, bytes: Option<u64>, to_peer: bool) -> io::Result<()> {
+        let socket = Socket(self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?);
+        cells::ration::limit_sending(socket.stream().as_fd(), bytes, to_peer)
     }
 
     /// Asks the kernel, since the server may have yet to read that far. Any bytes that wait there count too:

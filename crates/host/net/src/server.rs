@@ -143,10 +143,9 @@ impl Site {
         caller: Caller,
         seat: &Arc<Seat>,
     ) -> io::Result<()> {
-        let answer = |mut request: Request<Incoming>| async move {
-            request.extensions_mut().insert(line.clone());
+        let answer = |request: Request<Incoming>| async move {
             let close = |refusal| ([(header::CONNECTION, "close")], refusal).into_response();
-            let mut response = self.answer(request, caller, seat).await.unwrap_or_else(close);
+            let mut response = self.answer(request, line, caller, seat).await.unwrap_or_else(close);
             crate::version::announce(response.headers_mut());
             Ok::<_, Infallible>(response)
         };
@@ -162,6 +161,7 @@ impl Site {
     async fn answer(
         &self,
         mut request: Request<Incoming>,
+        line: &Line,
         caller: Caller,
         seat: &Arc<Seat>,
     ) -> Result<Response, Refusal> {
@@ -172,11 +172,14 @@ impl Site {
             None => Kind::Change,
         };
         let mut busy = seat.begin(kind).ok_or(CROWDED)?;
+        request.extensions_mut().insert(line.clone());
         sender.map(|sender| request.extensions_mut().insert(sender));
         let Ok(response) = self.routes.clone().call(request.map(punctual)).await;
         if sender.is_none() && response.size_hint().exact().is_none() {
             busy = busy.turn_into(Kind::Stream).ok_or(CROWDED)?;
         }
+        // A refusal only costs the streams time.
+        let _ = line.limit_sending(response.size_hint().exact(), sender.is_some());
         // The body holds the place. Of the adapters, only this one passes its length on.
         let hold = move |error| (&busy, error).1;
         Ok(response.map(|body| Body::new(body.map_err(hold))))

@@ -24,6 +24,7 @@ mod retyping;
 mod rollback;
 mod salvage;
 mod shadows;
+mod small_machine;
 mod storage;
 mod streams;
 #[path = "../support/mod.rs"]

@@ -120,11 +120,19 @@ fn sweep(parent: &Path) {
     }
 }
 
+/// Whether any user's host seems to run on this machine.
+pub fn has_any_host() -> bool {
+    fs::read_dir(SHARED_MEMORY).into_iter().flatten().flatten().any(|it| has_prefix(&it.path()))
+}
+
+fn has_prefix(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
+}
+
 pub fn is_ours(path: &Path) -> bool {
     let owned =
         |found: fs::Metadata| found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
-    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
-        && path.symlink_metadata().is_ok_and(owned)
+    has_prefix(path) && path.symlink_metadata().is_ok_and(owned)
 }
 
 #[cfg(test)]
