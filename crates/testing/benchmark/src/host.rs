@@ -36,7 +36,9 @@ pub fn wire(trial: &Trial, hosts: &[&str]) -> Result<Vec<Wiring>> {
     let placement = placement.collect::<Result<HashMap<String, String>, _>>()?;
     let places_of = |column: &str| {
         let variable = column.split(['[', '.']).next().unwrap_or(column);
-        let controller = placement.get(column).or(placement.get(variable));
+        // A block has one row, and this stream comes from the block of its section's signal.
+        let variable = variable.replace("confirmed_", "aspect_");
+        let controller = placement.get(column).or(placement.get(&variable));
         let places = controller.and_then(|it| instances.get(it.as_str()));
         places.with_context(|| format!("the placement has no row for `{column}`"))
     };
