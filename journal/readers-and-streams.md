@@ -39,6 +39,18 @@ sessions, or among services under systemd, and only then among their processes. 
 
 Both apply only below 16 cores, and the first only where a host runs. Peers get four times a client's rate, since a recorder that catches up must outrun its zone's logs.
 
+## The final code
+
+It was measured again, on three new seeds, without the recorder's low priority and with the peers' limit.
+
+| Clients | Age p99 before, ms | Hz | Takeovers, falls | Age p99 after | Hz | Takeovers, falls |
+|---|---|---|---|---|---|---|
+| On a host's core | 438, 441, 500 | 47.8 to 48.9 | 32 in each run; 1, 0, 66 | 190, 206, 217 | 49.8 to 49.9 | none |
+| Through the queue | 310, 282, 325 | 49.0 to 49.6 | none | 195, 197, 209 | 49.9 | none |
+
+The peers' limit made no difference that could be measured. Twelve hosts came back through the queue after 4 s, with gaps of 70 to 145 ms before and 80 to 125 after. It is kept for a recorder that has been
+away for hours, whose volumes are replies of the same kind as a backup's. That case was not run.
+
 ## The price
 
 Reading 50 s of history from one-core recorders takes 1.7 s for `export` where it took 0.3, and 3.6 s for `verify` and `backup` where they took 0.5 and 0.6. On a host's own core they take 2.6, 6.6 and 6.8 s, where they took 0.5, 0.8 and 0.8.
