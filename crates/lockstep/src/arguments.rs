@@ -25,6 +25,9 @@ pub struct ReadingArgs {
     /// Follow this prover where the provers read the model differently [default: refuse that].
     #[arg(long, value_name = "PROVER", value_parser = prover())]
     pub verified_with: Option<Prover>,
+    /// For one area, its variables of the main node.
+    #[arg(skip)]
+    area: Option<Vec<String>>,
 }
 
 fn prover() -> impl TypedValueParser<Value = Prover> {
@@ -56,7 +59,32 @@ impl ModelArgs {
         let dialect =
             Dialect { reading: self.how.verified_with.map_or(reading, Reading::Of), rules };
         let model = dialect.load(&self.model, self.how.main.as_deref())?;
-        Ok((ModelText::of(&model, dialect), model))
+        let mut text = ModelText::of(&model, dialect);
+        let Some(variables) = &self.how.area else { return Ok((text, model)) };
+        text.files[0].1 =
+            lustre::area::text_of(&text.files[0].1, variables.iter().map(String::as_str));
+        // The whole railway's warnings have been shown.
+        let mut model = text.load()?;
+        model.warnings.clear();
+        Ok((text, model))
+    }
+
+    /// The whole railway's model, even from the text that one area has stored.
+    pub fn load_whole(&self, stored: Option<&ModelText>) -> anyhow::Result<Model> {
+        let (mut text, model) = self.load_like(stored)?;
+        let whole = lustre::area::whole_text(&text.files[0].1).len();
+        if text.files[0].1.split_off(whole).is_empty() {
+            Ok(model)
+        } else {
+            text.load().bad_input()
+        }
+    }
+
+    pub fn of_area(&self, variables: Vec<String>) -> Self {
+        Self {
+            model: self.model.clone(),
+            how: ReadingArgs { area: Some(variables), ..self.how.clone() },
+        }
     }
 }
 
@@ -90,6 +118,11 @@ pub struct PlacementArgs {
 impl PlacementArgs {
     pub fn new(placement: Option<PathBuf>, controllers: Option<u32>) -> Self {
         PlacementArgs { placement, controllers, rows: OnceLock::new() }
+    }
+
+    /// With only these of its file's rows.
+    pub fn with_rows(&self, rows: Vec<PlacementRow>) -> Self {
+        Self { placement: self.placement.clone(), controllers: None, rows: rows.into() }
     }
 
     /// There are none without a file.

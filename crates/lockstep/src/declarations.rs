@@ -1,8 +1,10 @@
 //! The arguments that declare the field, which `run`, `bundle` and `plan` share.
 
 use crate::exit::refuse;
+use crate::links::{self, timing};
 use anyhow::Result;
 use deploy::FieldSettings;
+use deploy::links::{LinkRow, Links};
 use flatten::Graph;
 use planner::report::Age;
 use planner::{Conditions, Placement, Plan};
@@ -10,6 +12,7 @@ use protocol::field::{MAX_INPUTS, feeder_lease};
 use reference::{Breach, Substitutes, Witness};
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use trace::{Column, variable_of};
 
@@ -33,6 +36,20 @@ pub struct FieldArgs {
     /// Drivers get no output whose readings are older than this [default: 500].
     #[arg(long, help_heading = FIELD, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=86_400_000))]
     pub max_age_ms: Option<u64>,
+    /// Inputs that follow outputs, and fall to their safe values rather than wait: a CSV file with the header `output,input`.
+    #[arg(long, help_heading = FIELD, value_name = "CSV")]
+    pub links: Option<PathBuf>,
+    #[arg(skip)]
+    pub surroundings: Surroundings,
+}
+
+/// What one area's declarations need to know of the whole railway.
+#[derive(Clone, Debug, Default)]
+pub struct Surroundings {
+    /// If they name no area, the railway is not divided, and they have only its hosts.
+    pub links: Links,
+    /// All that name an input or an output of any area.
+    pub patterns: Arc<HashSet<String>>,
 }
 
 impl FieldArgs {
@@ -46,8 +63,13 @@ impl FieldArgs {
     ) -> Result<FieldSettings> {
         let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
         let outputs = Vec::from_iter(graph.outputs.iter().map(|it| &it.column));
+        let known = &self.surroundings.patterns;
+        let own = inputs.iter().chain(&outputs).take_while(|_| !known.is_empty());
+        let own = HashSet::<_>::from_iter(own.flat_map(|it| trace::patterns_of(&it.name)));
+        let elsewhere = |pattern: &str| known.contains(pattern) && !own.contains(pattern);
+        self.amend_links(&mut settings, graph, placement)?;
         self.amend_inputs(&mut settings, &inputs)?;
-        self.amend_safe(&mut settings, &inputs, &outputs)?;
+        self.amend_safe(&mut settings, (&inputs, &outputs), &elsewhere)?;
         settings.max_age_ms = self.max_age_ms.unwrap_or(settings.max_age_ms);
         settings.check(&inputs, &outputs)?;
 
@@ -74,11 +96,56 @@ impl FieldArgs {
         Ok(settings)
     }
 
+    /// Those of `--links`, which replace all `earlier` ones.
+    pub fn link_rows(&self, earlier: &Links) -> Result<Vec<LinkRow>> {
+        Ok(self.links.as_deref().map_or_else(|| Ok(earlier.rows()), deploy::links::read)?)
+    }
+
+    fn amend_links(
+        &self,
+        settings: &mut FieldSettings,
+        graph: &Graph,
+        placement: &Placement,
+    ) -> Result<()> {
+        let mut next = self.surroundings.links.clone();
+        if next.area.is_none() {
+            if let Some(area) = &settings.links.area {
+                refuse!(
+                    "this is area `{area}` of a railway; give --area {area}, with that railway's bundles and deployment file"
+                );
+            }
+            next.by_input =
+                links::resolve(&self.link_rows(&settings.links)?, (graph, placement), |_| None)?;
+            if next.by_input.is_empty() {
+                settings.links = Links::default();
+                return Ok(());
+            }
+        }
+        let is_undriven = |name: &str| {
+            self.no_field.iter().any(|it| !settings.inputs.contains(it) && trace::matches(it, name))
+        };
+        if let Some(link) = next
+            .incoming()
+            .find(|it| is_undriven(&it.input.signal) && !settings.is_linked(&it.input.signal))
+        {
+            refuse!(
+                "{}: `{}` has another source, since --no-field has it follow `set`",
+                link.place,
+                link.input.signal
+            );
+        }
+        settings.links = links::after(&settings.links, next);
+        Ok(())
+    }
+
     fn amend_inputs(&self, settings: &mut FieldSettings, inputs: &[&Column]) -> Result<()> {
         for pattern in &self.no_field {
             // The same command must work again at the next start.
-            let is_covered =
-                |it: &&&Column| trace::matches(pattern, &it.name) && settings.is_field(&it.name);
+            let is_covered = |it: &&&Column| {
+                trace::matches(pattern, &it.name)
+                    && settings.is_field(&it.name)
+                    && !settings.is_linked(&it.name)
+            };
             if !settings.inputs.contains(pattern)
                 && let Some(Column { name, .. }) = inputs.iter().find(is_covered)
             {
@@ -101,7 +168,9 @@ impl FieldArgs {
             }
             eprintln!("note: the model no longer has the field input `{pattern}`");
         }
-        settings.inputs.extend(self.field_inputs.iter().cloned());
+        let is_own =
+            |it: &&String| names.contains(*it) || !self.surroundings.patterns.contains(*it);
+        settings.inputs.extend(self.field_inputs.iter().filter(is_own).cloned());
         let is_undriven = |name: &&String| {
             !settings.is_field(name)
                 && trace::patterns_of(name).any(|it| settings.undriven.contains(&it))
@@ -114,8 +183,8 @@ impl FieldArgs {
     fn amend_safe(
         &self,
         settings: &mut FieldSettings,
-        inputs: &[&Column],
-        outputs: &[&Column],
+        (inputs, outputs): (&[&Column], &[&Column]),
+        elsewhere: &dyn Fn(&str) -> bool,
     ) -> Result<()> {
         let earlier = settings.clone();
         for pattern in &self.no_safe {
@@ -123,7 +192,7 @@ impl FieldArgs {
             settings.valid.remove(pattern);
         }
         if let Some(path) = &self.safe {
-            settings.read_safe(path, inputs, outputs)?;
+            settings.read_safe((path, elsewhere), inputs, outputs)?;
         }
         let mut lost = Vec::new();
         for Column { name, .. } in inputs.iter().chain(outputs) {
@@ -204,6 +273,9 @@ fn check_driven(settings: &FieldSettings, controller: &str, inputs: &[&Column]) 
 /// Refuses safe values that break an `assert` or an assumption when some or all of them stand in.
 pub fn check_assertions(settings: &FieldSettings, model: &lustre::Model) -> Result<()> {
     const SHOWN: usize = 8;
+    if settings.links.area.is_none() && !settings.links.by_input.is_empty() {
+        links::check_assumptions(&settings.links.by_input, model, |_| None)?;
+    }
     let columns = model.inputs();
     let safe = Vec::from_iter(columns.iter().map(|input| settings.safe_value(input)));
     let places = HashMap::<_, _>::from_iter(columns.iter().map(|it| &it.name).zip(0..));
@@ -230,22 +302,30 @@ pub fn check_assertions(settings: &FieldSettings, model: &lustre::Model) -> Resu
     );
 }
 
-/// Each output's age in calm running. Refuses a safe output that would fall to its safe value then,
+/// How old an input's reading is when it is latched.
+pub fn reading_ms(settings: &FieldSettings, input: &str, conditions: &Conditions) -> f64 {
+    let &Conditions { medium_ms, jitter_ms, drift_ppm, .. } = conditions;
+    match settings.links.by_input.get(input) {
+        Some(link) => link.age_ms as f64,
+        // A driver is taken to scan once a tick.
+        None if settings.is_field(input) => trace::TICK_MS + jitter_ms,
+        None => feeder_lease(medium_ms, jitter_ms, drift_ppm).as_secs_f64() * 1e3,
+    }
+}
+
+/// Settles the links' ages and their limit, and gives each output's age in calm running.
+/// Refuses a safe output that would fall to its safe value then,
 /// and warns of one that has no room for a takeover.
 pub fn ages<'a>(
-    settings: &FieldSettings,
+    settings: &mut FieldSettings,
     graph: &'a Graph,
     plan: &Plan,
     conditions: &Conditions,
 ) -> Result<Vec<Age<'a>>> {
-    let &Conditions { medium_ms, jitter_ms, drift_ppm, .. } = conditions;
-    let lease_ms = feeder_lease(medium_ms, jitter_ms, drift_ppm).as_secs_f64() * 1e3;
-    // A driver is taken to scan once a tick.
-    let reading_ms = |input: u32| match settings.is_field(&graph.inputs[input as usize].column.name)
-    {
-        true => trace::TICK_MS + jitter_ms,
-        false => lease_ms,
-    };
+    timing::settle(&mut [timing::Part { field: settings, graph, plan, conditions }])?;
+    let &Conditions { medium_ms, jitter_ms, .. } = conditions;
+    let reading_ms =
+        |input: u32| reading_ms(settings, &graph.inputs[input as usize].column.name, conditions);
     let outputs = || graph.outputs.iter().map(|it| &it.column);
     let ages = outputs().zip(plan.ages_ms(conditions, reading_ms));
     let ages = Vec::from_iter(ages.map(|(it, ms)| Age { stream: &it.name, age_ms: ms as u64 }));
@@ -278,7 +358,7 @@ pub fn ages<'a>(
 
 /// The same, without their names.
 pub fn ages_ms(
-    settings: &FieldSettings,
+    settings: &mut FieldSettings,
     graph: &Graph,
     plan: &Plan,
     conditions: &Conditions,

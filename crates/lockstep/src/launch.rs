@@ -1,5 +1,6 @@
 //! The arguments that `run` and `bundle` share, and the way from them to a plan.
 
+use crate::areas::{Area, Railway};
 use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs, duration};
 use crate::commands::plan;
 use crate::declarations::{self, FieldArgs};
@@ -49,14 +50,21 @@ fn keep(text: &str) -> Result<Keep, String> {
 }
 
 impl LaunchArgs {
+    pub fn on<'a>(&'a self, deployment: &'a Deployment) -> Railway<'a> {
+        Railway { model: &self.model, placement: &self.placement, field: &self.field, deployment }
+    }
+
+    pub fn of_area(&self, area: &Area) -> Self {
+        let (model, placement, field) =
+            (area.model.clone(), area.placement.clone(), area.field.clone());
+        Self { model, placement, field, ..self.clone() }
+    }
+
     /// For a new plan. `field` is what an earlier start declared.
     pub fn run_options(&self, field: FieldSettings, planned: &Planned) -> Result<RunOptions> {
-        let Planned { model, graph, placement, options, plan, .. } = planned;
+        let Planned { model, graph, placement, .. } = planned;
         let mut run_options = self.options_to_resume(field, (model, graph), placement)?;
-        if !run_options.field.safe.is_empty() {
-            run_options.ages_ms =
-                declarations::ages_ms(&run_options.field, graph, plan, &options.conditions)?;
-        }
+        plan_ages(&mut run_options, planned)?;
         Ok(run_options)
     }
 
@@ -71,6 +79,13 @@ impl LaunchArgs {
         if let Some(input) = field.inputs.first().filter(|_| self.inputs.is_some()) {
             refuse!(
                 "--inputs would take the place of the drivers of `{input}`; first take that out of the field, with `--no-field {input}` at a `change` or a restore"
+            );
+        }
+        if let Some(link) = field.links.incoming().next().filter(|_| self.inputs.is_some()) {
+            refuse!(
+                "{}: `{}` has another source, since --inputs gives every input",
+                link.place,
+                link.input.signal
             );
         }
         // Nothing stands in for a file's rows.
@@ -115,4 +130,16 @@ impl LaunchArgs {
         let (options, plan) = plan::plan(&graph, &placement, &self.timing, deployment)?;
         Ok(Planned { model, graph, placement, options, plan })
     }
+}
+
+/// Works out the ages of the outputs and the links, if anything has a safe value.
+pub fn plan_ages(
+    run_options: &mut RunOptions,
+    Planned { graph, options, plan, .. }: &Planned,
+) -> Result<()> {
+    if !run_options.field.safe.is_empty() || !run_options.field.links.by_input.is_empty() {
+        run_options.ages_ms =
+            declarations::ages_ms(&mut run_options.field, graph, plan, &options.conditions)?;
+    }
+    Ok(())
 }

@@ -1,11 +1,13 @@
 //! The `lockstep` command. Results go to stdout, messages and progress to stderr.
 
+mod areas;
 mod arguments;
 mod commands;
 mod cursor_file;
 mod declarations;
 mod exit;
 mod launch;
+mod links;
 mod migration;
 mod notice;
 mod progress;

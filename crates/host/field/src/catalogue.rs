@@ -5,8 +5,10 @@
 use crate::Instance;
 use protocol::field::Shape;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -41,6 +43,36 @@ pub struct Catalogue {
     pub streams: Vec<Signal>,
     /// One for each instance of a controller.
     pub ports: Vec<Port>,
+    /// None if no link has an end on this host.
+    pub links: Option<Links>,
+}
+
+/// What the host's [linker](crate::Driver::open_linker) needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Links {
+    /// By the name of the input.
+    pub sources: BTreeMap<String, LinkSource>,
+    /// In a [`Prospect`], also those that are about to move here, so that their readers ask for them in time.
+    pub outputs: Vec<Column>,
+    pub limit_ms: u64,
+    pub network: LinkNetwork,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkSource {
+    pub output: String,
+    pub controller: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkNetwork {
+    /// All linkers of a railway have the same.
+    pub key: [u8; 32],
+    /// Port 0 stands for any.
+    pub listen: SocketAddr,
+    /// Each is an IP address or a DNS name, and a port.
+    pub own: (String, u16),
+    pub peers: BTreeSet<(String, u16)>,
 }
 
 /// A catalogue with more ports, in which drivers watch inputs that a change is about to
@@ -79,6 +111,10 @@ pub struct Port {
 }
 
 impl Catalogue {
+    pub(crate) fn link_source(&self, input: &str) -> Option<&LinkSource> {
+        self.links.as_ref()?.sources.get(input)
+    }
+
     /// Whether its start has ended, or its ports have been deleted.
     pub(crate) fn is_defunct(&self) -> bool {
         self.ports.first().is_some_and(|port| !port.path.exists())

@@ -99,7 +99,7 @@ impl Driver {
         (dir, instance)
     }
 
-    fn new([a, b]: [Scope; 2]) -> Result<Self, Error> {
+    pub(crate) fn new([a, b]: [Scope; 2]) -> Result<Self, Error> {
         let (a, b) = (channel_a::Channel::new(a), channel_b::Channel::new(b));
         let is_faulty = AtomicBool::new(!tape::finish());
         Ok(Self { a: a?, b: b?, is_faulty })

@@ -31,6 +31,7 @@ mod driver;
 pub mod faults;
 mod lamps;
 pub mod lines;
+mod linker;
 pub mod moves;
 mod opened;
 pub mod owners;
@@ -39,6 +40,7 @@ mod tape;
 pub use clock::since_boot;
 pub use driver::{Driver, Input, Scan};
 pub use lamps::{Output, Stream};
+pub use linker::LinkCell;
 pub use protocol::Instance;
 pub use protocol::field::{LEASE, MAX_DRIVERS, Tenure};
 
@@ -67,6 +69,8 @@ pub enum Error {
     Unknown { what: &'static str, name: String, hint: Hint },
     #[error("`{0}` is not a field input: start the run with `--field {0}`")]
     NotField(String),
+    #[error("`{0}` takes its value from a link, so no driver may supply it")]
+    Linked(String),
     #[error("the value is outside the type of `{0}`")]
     OutsideType(String),
     #[error("another driver supplies `{0}`")]

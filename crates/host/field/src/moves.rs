@@ -64,6 +64,14 @@ impl Prospect {
         let known = HashSet::<_>::from_iter(catalogue.inputs.iter().map(|it| &it.column.name));
         let is_new = Vec::from_iter(next.inputs.iter().map(|it| !known.contains(&it.column.name)));
         let (first_input, first_port) = (catalogue.inputs.len(), catalogue.ports.len());
+        if let Some(mut links) = next.links {
+            links.sources.retain(|input, _| !known.contains(input));
+            let present = catalogue.links.get_or_insert_with(|| links.clone());
+            present.sources.extend(links.sources);
+            present.outputs.extend(links.outputs);
+            present.network.peers.extend(links.network.peers);
+            present.limit_ms = present.limit_ms.max(links.limit_ms);
+        }
         catalogue.staged = Some(next.run);
         // A signal that no port carries is ignored.
         catalogue.inputs.extend(next.inputs);

@@ -26,12 +26,14 @@ pub(crate) struct Scope {
     pub instance: Option<Instance>,
     /// The signals whose ports it serves. None stands for all.
     pub names: Option<Arc<[String]>>,
+    /// The linker supplies the inputs of links, and any other driver only the rest.
+    pub is_linker: bool,
     shared: Arc<Mutex<Shared>>,
 }
 
 impl Scope {
     pub fn new(dir: &Path, instance: Option<Instance>) -> Self {
-        Self { dir: dir.into(), instance, names: None, shared: Arc::default() }
+        Self { dir: dir.into(), instance, names: None, is_linker: false, shared: Arc::default() }
     }
 
     pub fn owner(&self) -> Result<Owner, Error> {

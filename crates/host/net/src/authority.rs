@@ -16,13 +16,21 @@ pub struct Authority {
     certificate: String,
     private_key: String,
     clients_token: String,
+    /// Each area of a railway has keys of its own, and only this in common with the others.
+    #[serde(default)]
+    pub link_secret: Key,
 }
 
 impl Authority {
     pub fn new() -> Result<Self, Error> {
         let key = fresh_key()?;
         let certificate = own_params()?.self_signed(&key).map_err(unusable)?.pem();
-        Ok(Self { certificate, private_key: key.serialize_pem(), clients_token: fresh_token() })
+        Ok(Self {
+            certificate,
+            private_key: key.serialize_pem(),
+            clients_token: fresh_token(),
+            link_secret: Key::random(),
+        })
     }
 
     pub fn client(&self) -> Result<Credentials, Error> {
@@ -60,7 +68,16 @@ impl Authority {
             token: fresh_token(),
             certificate: Some(self.certificate.clone()),
             identity: Some(self.certify(names)?),
-            member: Some(Member { host: number, token: fresh_token(), clients, key }.into()),
+            member: Some(
+                Member {
+                    host: number,
+                    token: fresh_token(),
+                    clients,
+                    key,
+                    links: self.link_secret,
+                }
+                .into(),
+            ),
         })
     }
 

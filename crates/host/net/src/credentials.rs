@@ -38,6 +38,17 @@ pub struct Member {
     /// The private key of this host's media.
     #[serde(default)]
     pub key: Key,
+    /// The [secret](crate::Authority::link_secret) that all areas of a railway share.
+    #[serde(default)]
+    pub(crate) links: Key,
+}
+
+impl Member {
+    /// The key of the linkers' datagrams. A deployment of an earlier release is one area, and has no secret for links.
+    pub fn link_key(&self) -> [u8; 32] {
+        let secret = if self.links == Key::default() { self.clients } else { self.links };
+        blake3::derive_key("lockstep links", &secret.0)
+    }
 }
 
 /// An X25519 key, or a digest.
@@ -69,8 +80,13 @@ impl Credentials {
     /// Fresh tokens for host 0 of a run that never leaves loopback.
     pub fn for_loopback() -> Self {
         let token = fresh_token();
-        let member =
-            Member { host: 0, token: fresh_token(), clients: digest(&token), key: Key::random() };
+        let member = Member {
+            host: 0,
+            token: fresh_token(),
+            clients: digest(&token),
+            key: Key::random(),
+            links: Key::random(),
+        };
         Self { token, certificate: None, identity: None, member: Some(member.into()) }
     }
 

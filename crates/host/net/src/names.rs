@@ -78,7 +78,7 @@ pub fn any_address() -> IpAddr {
 }
 
 /// The proven addresses of one bundle or host. Their files lie beside [`Directory::moves`].
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct AddressBook(Option<PathBuf>);
 
 impl AddressBook {

@@ -6,6 +6,7 @@ pub mod fault;
 pub mod feeder;
 pub mod hold;
 pub mod idle;
+pub mod linker;
 pub mod medium;
 pub mod stderr;
 
@@ -42,6 +43,8 @@ pub enum Error {
     Spool(#[from] feeder::spool::Error),
     #[error(transparent)]
     Net(#[from] net::Error),
+    #[error(transparent)]
+    Driver(#[from] field::Error),
 }
 
 /// The same `cases` at every run of a property test.

@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Let a new deployment begin at tick 0, once all its hosts are up for the first time.
 ///
@@ -16,14 +16,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::areas::in_each(&args.bundles, |name, bundles| begin(name, bundles, args.moved))
+}
+
+fn begin(name: &str, bundles: &Path, has_moved: bool) -> anyhow::Result<()> {
     let runtime = net::runtime()?;
-    let before =
-        runtime.block_on(provision::begin(&args.bundles, args.moved, |late| eprintln!("{late}")));
+    let before = runtime.block_on(provision::begin(bundles, has_moved, |late| eprintln!("{late}")));
     // A name look-up that hangs must not hold up the end.
     runtime.shutdown_background();
     match before? {
-        true => eprintln!("the deployment has begun before, and never begins again"),
-        false => eprintln!("the deployment has begun"),
+        true => eprintln!("{name} has begun before, and never begins again"),
+        false => eprintln!("{name} has begun"),
     }
     Ok(())
 }

@@ -1,9 +1,13 @@
-use crate::launch::LaunchArgs;
+use crate::areas::Area;
+use crate::launch::{self, LaunchArgs};
+use crate::links::timing;
 use crate::{exit::refuse, takeover};
-use deploy::{Cluster, Role};
-use provision::{Deployment, bundles};
+use anyhow::Result;
+use deploy::{Cluster, Handover, Role};
+use provision::{Deployment, Planned, RunOptions, bundles};
+use rayon::prelude::*;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Plan a model for several machines, and write a bundle for each host and one for clients.
 #[derive(clap::Args)]
@@ -22,55 +26,129 @@ pub struct Args {
     /// Go on from all that this has saved: a backup, a stopped run, or a stopped deployment's bundles.
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
+    /// Write only this area, into the --out that has the railway's other areas.
+    #[arg(long, value_name = "NAME")]
+    area: Option<String>,
 }
 
-pub fn run(Args { launch, hosts, out, from }: Args) -> anyhow::Result<()> {
+/// An area's plan, and what it takes over from.
+struct Draft {
+    area: Area,
+    planned: Planned,
+    run_options: RunOptions,
+    past: Option<(Handover, Cluster)>,
+}
+
+pub fn run(Args { launch, hosts, out, from, area }: Args) -> Result<()> {
     let deployment = Deployment::load(&hosts)?;
-    let (planned, field, past) = match from {
-        None => (launch.plan(launch.load(None)?, Some(&deployment))?, Default::default(), None),
-        Some(from) => {
-            let cluster = Cluster::open(&from)?;
-            if !cluster.is_stopped() {
-                refuse!(
-                    "{} must be a backup, a stopped run, or bundles with each stopped host's data in hosts/NAME/data",
-                    from.display()
-                );
-            }
-            bundles::scratch(&out)?;
-            let (planned, handover, ended) = takeover::plan(&launch, &cluster, Some(&deployment))?;
-            if let Some((tick, _)) = ended.past.chapters.last().and_then(|it| it.closing.as_ref()) {
-                eprintln!("note: the new deployment goes on from tick {tick}");
-            }
-            (planned, cluster.settings.field, Some((handover, ended)))
-        }
-    };
-    let run_options = launch.run_options(field, &planned)?;
-    let past = past.as_ref().map(|(handover, ended)| (handover, ended));
-    let (manifest, written) = bundles::write(&out, &planned, &deployment, &run_options, past)?;
-    deployment.crowding().inspect(|warning| eprintln!("warning: {warning}"));
-    let losses = deployment.losses(&planned.plan);
-    let hosts = losses.single_points_of_failure();
-    if !hosts.is_empty() {
-        let cure = if manifest.standbys.is_empty() {
-            "; see `standby` in the deployment file"
-        } else {
-            ""
-        };
-        eprintln!(
-            "note: the loss of any one of these hosts stops streams: {}{cure}",
-            hosts.join(", ")
-        );
+    let is_new_railway = area.is_none() && !deployment.areas().is_empty();
+    if is_new_railway && from.is_some() {
+        refuse!("each area has a history of its own, so --from needs --area");
     }
-    let mut counts = vec![(0, 0); written.len()];
-    for node in &manifest.nodes {
-        let (controllers, recorders) = &mut counts[node.host as usize];
-        *controllers += u32::from(node.role == Role::Controller);
-        *recorders += u32::from(node.role == Role::Recorder);
+    let earlier = from.as_deref().map(open_stopped).transpose()?;
+    if earlier.is_some() && area.is_none() {
+        bundles::scratch(&out)?;
+    }
+    let areas = launch.on(&deployment).divide(area.as_deref(), earlier.as_ref())?;
+    let drafts = Vec::from_par_iter(
+        areas.into_par_iter().map(|area| Draft::new(&launch, area, earlier.as_ref())),
+    );
+    let mut drafts = drafts.into_iter().collect::<Result<Vec<_>>>()?;
+    let mut listing = String::new();
+    if is_new_railway {
+        settle_links(&mut drafts)?;
+        bundles::write_whole(&out, |railway| {
+            provision::areas::found(railway)?;
+            drafts.iter_mut().try_for_each(|it| it.write([railway, &out], &mut listing))
+        })?;
+    } else {
+        drafts[0].write([&out, &out], &mut listing)?;
     }
     let mut stdout = io::stdout().lock();
-    for (bundle, (controllers, recorders)) in written.iter().zip(counts) {
-        writeln!(stdout, "{bundle}, {controllers} controllers, {recorders} recorders")?;
-    }
+    write!(stdout, "{listing}")?;
     writeln!(stdout, "{}: for clients that only read", deploy::names::reader_dir(&out).display())?;
     Ok(writeln!(stdout, "{}: for clients", deploy::names::client_dir(&out).display())?)
+}
+
+fn open_stopped(from: &Path) -> Result<Cluster> {
+    let cluster = Cluster::open(from)?;
+    if !cluster.is_stopped() {
+        refuse!(
+            "{} must be a backup, a stopped run, or bundles with each stopped host's data in hosts/NAME/data",
+            from.display()
+        );
+    }
+    Ok(cluster)
+}
+
+/// Each area's ages so far have left out what its links bring from the others.
+fn settle_links(drafts: &mut [Draft]) -> Result<()> {
+    let parts = drafts.iter_mut().map(
+        |Draft { planned: Planned { graph, plan, options, .. }, run_options, .. }| timing::Part {
+            field: &mut run_options.field,
+            graph,
+            plan,
+            conditions: &options.conditions,
+        },
+    );
+    timing::settle(&mut Vec::from_iter(parts))?;
+    drafts
+        .iter_mut()
+        .try_for_each(|it| it.area.explain(launch::plan_ages(&mut it.run_options, &it.planned)))
+}
+
+impl Draft {
+    fn new(launch: &LaunchArgs, area: Area, earlier: Option<&Cluster>) -> Result<Self> {
+        let (launch, hosts) = (launch.of_area(&area), Some(&area.deployment));
+        let (planned, past) = area.explain(match earlier {
+            None => launch.load(None).and_then(|it| launch.plan(it, hosts)).map(|it| (it, None)),
+            Some(cluster) => takeover::plan(&launch, cluster, hosts)
+                .map(|(planned, handover, ended)| (planned, Some((handover, ended)))),
+        })?;
+        if let Some((tick, _)) =
+            past.as_ref().and_then(|it| it.1.past.chapters.last()?.closing.as_ref())
+        {
+            eprintln!("note: the new deployment goes on from tick {tick}");
+        }
+        let field = earlier.map(|it| it.settings.field.clone()).unwrap_or_default();
+        let run_options = area.explain(launch.run_options(field, &planned))?;
+        Ok(Self { area, planned, run_options, past })
+    }
+
+    /// Writes its bundles into `railway`, which is or will be named `out`.
+    fn write(&mut self, [railway, out]: [&Path; 2], listing: &mut String) -> Result<()> {
+        let Self { area: Area { name, deployment, .. }, planned, run_options, past } = self;
+        let dir = name
+            .as_ref()
+            .map_or(Ok(railway.into()), |it| provision::areas::join(railway, it, deployment))?;
+        let past = past.as_ref().map(|(handover, ended)| (handover, ended));
+        let (manifest, written) = bundles::write(&dir, planned, deployment, run_options, past)?;
+        name.iter().try_for_each(|it| provision::areas::list_for_clients(railway, it))?;
+        let place = name.as_ref().map(|it| format!("in area `{it}`, ")).unwrap_or_default();
+        deployment.crowding().inspect(|warning| eprintln!("warning: {place}{warning}"));
+        let losses = deployment.losses(&planned.plan);
+        let hosts = losses.single_points_of_failure();
+        if !hosts.is_empty() {
+            let cure = if manifest.standbys.is_empty() {
+                "; see `standby` in the deployment file"
+            } else {
+                ""
+            };
+            eprintln!(
+                "note: {place}the loss of any one of these hosts stops streams: {}{cure}",
+                hosts.join(", ")
+            );
+        }
+        let mut counts = vec![(0, 0); written.len()];
+        for node in &manifest.nodes {
+            let (controllers, recorders) = &mut counts[node.host as usize];
+            *controllers += u32::from(node.role == Role::Controller);
+            *recorders += u32::from(node.role == Role::Recorder);
+        }
+        for (mut bundle, (controllers, recorders)) in written.into_iter().zip(counts) {
+            bundle.dir = out.join(bundle.dir.strip_prefix(railway)?);
+            *listing += &format!("{bundle}, {controllers} controllers, {recorders} recorders\n");
+        }
+        Ok(())
+    }
 }

@@ -44,6 +44,9 @@ pub struct Args {
     /// The deployment file. A host that it leaves out is retired.
     #[arg(long, value_name = "TOML", requires = "bundles", conflicts_with = "dir")]
     hosts: Option<PathBuf>,
+    /// The area to change, if the deployment file has areas. The model and the other files are the whole railway's.
+    #[arg(long, value_name = "NAME", requires = "bundles", conflicts_with = "dir")]
+    area: Option<String>,
     #[command(flatten)]
     launch: LaunchArgs,
     #[command(flatten)]
@@ -60,15 +63,34 @@ pub struct Args {
     all: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
-    let tick = change(&args, true);
+pub fn run(mut args: Args) -> Result<()> {
+    let deployment = narrow(&mut args)?;
+    let tick = change(&args, deployment.as_ref(), true);
     notice::flush();
     Ok(tick?.map_or(Ok(()), |tick| writeln!(io::stdout(), "{tick}"))?)
 }
 
-fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
+/// Leaves the arguments of the one area that is to change, and gives its hosts.
+fn narrow(args: &mut Args) -> Result<Option<Deployment>> {
+    let Some((root, hosts)) = args.bundles.as_mut().zip(args.hosts.as_ref()) else {
+        return Ok(None);
+    };
+    let (deployment, mut earlier) = (Deployment::load(hosts)?, None);
+    if let Some(area) = &args.area {
+        deployment.of_area(area)?;
+        *root = deploy::areas::dir(root, area);
+        earlier = Some(bundles::cluster(root)?);
+    } else if let Some(first) = deployment.areas().first() {
+        refuse!("each area changes by itself, so name one, as in --area {first}");
+    }
+    let area =
+        args.launch.on(&deployment).divide(args.area.as_deref(), earlier.as_ref())?.remove(0);
+    args.launch = args.launch.of_area(&area);
+    Ok(Some(area.deployment))
+}
+
+fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Result<Option<u64>> {
     let Args { launch, yes, .. } = args;
-    let deployment = args.hosts.as_deref().map(Deployment::load).transpose()?;
     let migration = args.migration.open()?;
     let cluster = open(args)?;
     let stored = cluster.model()?;
@@ -79,7 +101,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
         return crate::rehearsal::run(&cluster, (&model, &migration), time).map(|()| None);
     }
 
-    let deployment = deployment.map(|it| it.after(&cluster)).transpose()?;
+    let deployment = hosts.map(|it| it.clone().after(&cluster)).transpose()?;
     if matches!(cluster.settings.inputs, InputMode::File { .. })
         && launch.inputs.is_none()
         && !launch.random_inputs
@@ -138,7 +160,7 @@ fn change(args: &Args, may_begin_again: bool) -> Result<Option<u64>> {
         // The stall is newer than the plan, which has to be made for it.
         Err(Abandoned(cause)) if may_begin_again && matches!(*cause, Stalled { .. }) => {
             tell("a stream has come to stand still, so the change begins again", 0, 0);
-            self::change(args, false)
+            self::change(args, hosts, false)
         }
         Err(error) => Err(blame(error)),
         Ok(tick) => {

@@ -4,7 +4,7 @@
 //! that a browser does can delay a restart.
 
 use crate::arguments::DirArgs;
-use monitor::Console;
+use monitor::{Console, RailwayConsole};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, BufRead, BufReader, Write};
@@ -45,12 +45,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     rustix::thread::set_name(c"lockstep")?;
     let _ = process::nice(NICENESS);
     let ports = args.port.map_or_else(|| usual_ports(&args.run.dir), |port| vec![port]);
-    let console = Console::bind(&args.run.dir, &ports)?;
+
     // A browser keeps the part with the token to itself.
     let announce = |address: &str, token: &str| {
         let controls = if args.controls { format!("#token={token}") } else { String::new() };
         let _ = writeln!(io::stdout(), "{address}{controls}");
     };
+    if !deploy::areas::list(&args.run.dir)?.is_empty() {
+        return Ok(net::runtime()?
+            .block_on(RailwayConsole::bind(&args.run.dir, &ports)?.serve(announce))?);
+    }
+    let console = Console::bind(&args.run.dir, &ports)?;
     net::runtime()?.block_on(async {
         let mut dismissal = args.parent.map(|_| signal(SignalKind::terminate())).transpose()?;
         let dismissed = async {

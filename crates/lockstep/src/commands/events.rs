@@ -3,8 +3,10 @@ use crate::exit::refuse;
 use crate::window;
 use anyhow::{bail, ensure};
 use deploy::Cluster;
-use monitor::{Events, Grouping};
+use monitor::{Event, Events, Grouping};
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
+use std::path::Path;
 
 /// How many silent hosts are named.
 const LISTED: usize = 10;
@@ -43,14 +45,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if from > to {
         refuse!("--from is after --to");
     }
-    let cluster = Cluster::open(&args.run.dir)?;
     let grouping = if args.ungrouped { Grouping::Apart } else { Grouping::Together };
-    let (Events(events), silent) = Events::read(&cluster, from..to, grouping)?;
-    if !cluster.is_stopped() && silent.len() == cluster.network.directory.all().len() {
-        bail!(
-            "no host answers; for a stopped deployment, give its bundles with each host's data in hosts/NAME/data, or a backup"
-        );
-    }
+    let read = |dir: &Path| {
+        let cluster = Cluster::open(dir)?;
+        let (Events(events), silent) = Events::read(&cluster, from..to, grouping)?;
+        if !cluster.is_stopped() && silent.len() == cluster.network.directory.all().len() {
+            bail!(
+                "no host answers; for a stopped deployment, give its bundles with each host's data in hosts/NAME/data, or a backup"
+            );
+        }
+        Ok((events, silent))
+    };
+    let (areas, mut unread) = (crate::areas::map(&args.run.dir, |_, dir| read(dir))?, Vec::new());
+    let (events, silent) =
+        if areas.is_empty() { read(&args.run.dir)? } else { merge(areas, &mut unread) };
     let mut stdout = BufWriter::new(io::stdout().lock());
     for event in &events {
         let line = if args.json { serde_json::to_string(&event)? } else { event.to_string() };
@@ -63,10 +71,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let more @ 1.. = silent.len().saturating_sub(LISTED) {
         eprintln!("warning: the same for {more} more");
     }
+    unread.iter().for_each(|it| eprintln!("warning: {it}"));
+    ensure!(unread.is_empty(), "the list lacks the events of those areas");
     ensure!(silent.is_empty(), "the list may lack the last events of those hosts");
     ensure!(
         !events.iter().any(|it| it.is_gap()),
         "the list has a gap, where events may be missing"
     );
     Ok(())
+}
+
+/// Events, and the hosts whose last may be missing, with the cause.
+type Listing = (Vec<Event>, BTreeMap<String, String>);
+
+/// Areas share no clock, so each keeps its own order, and their wall clocks only interleave them.
+fn merge(areas: Vec<(String, anyhow::Result<Listing>)>, unread: &mut Vec<String>) -> Listing {
+    let (mut all, mut silent) = (Vec::new(), BTreeMap::new());
+    for (name, listing) in areas {
+        let Ok((events, hosts)) =
+            listing.map_err(|error| unread.push(format!("area {name}: {error:#}")))
+        else {
+            continue;
+        };
+        let mut latest = 0;
+        for mut event in events {
+            (event.area, latest) = (Some(name.clone()), event.time_ms.max(latest));
+            all.push((latest, event));
+        }
+        silent.extend(hosts);
+    }
+    all.sort_by_key(|it| it.0);
+    (all.into_iter().map(|it| it.1).collect(), silent)
 }

@@ -14,6 +14,9 @@ pub struct Args {
     /// Where model.lus, placement.csv, inputs.csv and safe.csv go, and a country's hosts.toml.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Divide it into so many areas, and write links.csv and hosts.toml too.
+    #[arg(long, value_name = "N")]
+    areas: Option<usize>,
     /// The same seed gives the same files.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
@@ -23,8 +26,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { kind, controllers, out, seed, ticks } = args;
-    let railway = Railway::new(kind, controllers, seed).bad_input()?;
+    let Args { kind, controllers, out, seed, ticks, areas } = args;
+    let railway = match areas {
+        Some(areas) => Railway::in_areas(kind, controllers, areas, seed),
+        None => Railway::new(kind, controllers, seed),
+    };
+    let railway = railway.bad_input()?;
     railway.write(&out, ticks).bad_input()?;
     let blocks = railway.blocks();
     eprintln!(

@@ -43,6 +43,7 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
                 outcome => Ok(outcome?),
             }
         }
+        Kind::Linker => Ok(node::linker::run(&file)?),
         Kind::Checker => checker::run(&file),
         Kind::Crosschecker => crosscheck::run(&file),
         Kind::Cleaner => Ok(memory::remove_when_orphaned(&file)?),

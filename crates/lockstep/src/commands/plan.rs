@@ -1,13 +1,17 @@
 //! `lockstep plan`, and the way from the shared arguments to a plan.
 
+use crate::areas::{Area, Railway};
 use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs, TuningArgs};
 use crate::declarations::{self, FieldArgs};
 use crate::exit::{BadInput, refuse};
+use crate::links::{report::RailwayReport, timing};
 use anyhow::{Context, Result};
+use deploy::FieldSettings;
 use flatten::Graph;
 use planner::report::{Drawing, Report, Subject};
 use planner::{Conditions, Options, Placement, Plan, Windows};
 use provision::Deployment;
+use rayon::prelude::*;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use trace::Hint;
@@ -28,7 +32,8 @@ pub struct Args {
     /// Plan for the hosts of this deployment file, as `bundle` does.
     #[arg(long, value_name = "TOML")]
     hosts: Option<PathBuf>,
-    /// Also list the streams that stall while this controller is down, or with --hosts, this host or domain.
+    /// Also list what stalls and what falls to its safe value while this controller is down, or with --hosts, this
+    /// host, domain or area.
     #[arg(long, value_name = "NAME")]
     down: Option<String>,
     /// Print the whole report as JSON.
@@ -87,56 +92,115 @@ pub fn options(timing: &TimingArgs) -> Options {
     }
 }
 
+/// The plan of one area, or of a railway that is not divided.
+struct Draft {
+    deployment: Option<Deployment>,
+    field: FieldSettings,
+    graph: Graph,
+    placement: Placement,
+    options: Options,
+    plan: Plan,
+}
+
 pub fn run(args: Args) -> Result<()> {
-    let deployment = args.hosts.as_deref().map(Deployment::load).transpose()?;
-    let model = args.model.load()?;
-    let graph = args.placement.flatten(&model, &[])?;
-    let placement = place(&graph, &args.placement).bad_input()?;
-    let field = args.field.amend(Default::default(), &graph, &placement)?;
-    declarations::check_assertions(&field, &model)?;
-    // Safe values may be tried by themselves, before any input is wired.
-    if !field.inputs.is_empty() {
-        declarations::check_undriven(&field, &graph)?;
-    }
-    let planned = (plan(&graph, &placement, &args.timing, deployment.as_ref())?, graph, placement);
-    let ((options, plan), graph, placement) = &planned;
-    let subject = Subject { graph, placement, options, plan };
-    let report = || {
-        let ages = declarations::ages(&field, graph, plan, &options.conditions)?;
-        let mut report = Report { ages, ..subject.report(None) };
-        if let Some(name) = &args.down {
-            let stopped = stopped_by(name, subject, deployment.as_ref())?;
-            report.down = Some(subject.outage(name, &stopped));
+    let Args { model, placement, field, timing, .. } = &args;
+    let mut drafts = match &args.hosts.as_deref().map(Deployment::load).transpose()? {
+        None => vec![Draft::new((model, placement, field), timing, None)?],
+        Some(deployment) => {
+            let areas = Railway { model, placement, field, deployment }.divide(None, None)?;
+            let draft = |it: &Area| {
+                it.explain(Draft::new(
+                    (&it.model, &it.placement, &it.field),
+                    timing,
+                    Some(it.deployment.clone()),
+                ))
+            };
+            Vec::from_par_iter(areas.par_iter().map(draft)).into_iter().collect::<Result<_>>()?
         }
-        anyhow::Ok(report)
     };
     let mut out = BufWriter::new(io::stdout().lock());
     if args.dot {
-        write!(out, "{}", Drawing(subject))?;
-    } else if args.json {
-        serde_json::to_writer(&mut out, &report()?).map_err(io::Error::from)?;
-        writeln!(out)?;
+        drafts.iter().try_for_each(|it| write!(out, "{}", Drawing(it.subject())))?;
     } else {
-        write!(out, "{}", report()?)?;
+        timing::settle(&mut Vec::from_iter(drafts.iter_mut().map(Draft::part)))?;
+        let report = report(&drafts, args.down.as_deref())?;
+        if args.json {
+            serde_json::to_writer(&mut out, &report).map_err(io::Error::from)?;
+            writeln!(out)?;
+        } else {
+            write!(out, "{report}")?;
+        }
     }
-    supervisor::discard(planned);
+    supervisor::discard(drafts);
     Ok(out.flush()?)
 }
 
-/// The controllers that stop while a controller, or else a host or a domain, is down.
-fn stopped_by(name: &str, subject: Subject, deployment: Option<&Deployment>) -> Result<Vec<u32>> {
-    let Subject { placement, plan, .. } = subject;
-    let names = placement.controllers.iter().map(String::as_str);
-    if let Some(controller) = names.clone().position(|known| known == name) {
-        return Ok(vec![controller as u32]);
+fn report<'a>(drafts: &'a [Draft], down: Option<&'a str>) -> Result<RailwayReport<'a>> {
+    let mut reports = Vec::new();
+    for draft @ Draft { graph, plan, options, .. } in drafts {
+        let mut field = draft.field.clone();
+        let ages = declarations::ages(&mut field, graph, plan, &options.conditions)?;
+        let down =
+            down.and_then(|name| Some(draft.subject().outage(name, &draft.stopped_by(name)?)));
+        reports.push((Report { ages, down, ..draft.subject().report(None) }, field));
     }
-    let Some(deployment) = deployment else {
-        refuse!("the placement has no controller {name:?}{}", Hint::new(name, names));
-    };
-    let losses = deployment.losses(plan);
-    let Some(stopped) = losses.stopped_without(name) else {
-        let hint = Hint::new(name, names.chain(losses.names()));
-        refuse!("there is no controller, host or domain {name:?}{hint}");
-    };
-    Ok(stopped)
+    if let Some(name) = down.filter(|_| reports.iter().all(|it| it.0.down.is_none())) {
+        let losses = Vec::from_iter(
+            drafts.iter().filter_map(|it| Some(it.deployment.as_ref()?.losses(&it.plan))),
+        );
+        let names = drafts
+            .iter()
+            .flat_map(|it| it.placement.controllers.iter().chain(&it.field.links.area));
+        let hint = Hint::new(
+            name,
+            names.map(String::as_str).chain(losses.iter().flat_map(|it| it.names())),
+        );
+        match drafts.len() {
+            _ if losses.is_empty() => refuse!("the placement has no controller {name:?}{hint}"),
+            1 => refuse!("there is no controller, host or domain {name:?}{hint}"),
+            _ => refuse!("there is no controller, host, domain or area {name:?}{hint}"),
+        }
+    }
+    Ok(RailwayReport::new(reports))
+}
+
+impl Draft {
+    fn new(
+        (model, placement, field): (&ModelArgs, &PlacementArgs, &FieldArgs),
+        timing: &TimingArgs,
+        deployment: Option<Deployment>,
+    ) -> Result<Self> {
+        let model = model.load()?;
+        let graph = placement.flatten(&model, &[])?;
+        let placement = place(&graph, placement).bad_input()?;
+        let field = field.amend(Default::default(), &graph, &placement)?;
+        declarations::check_assertions(&field, &model)?;
+        // Safe values may be tried by themselves, before any input is wired.
+        if !field.inputs.is_empty() {
+            declarations::check_undriven(&field, &graph)?;
+        }
+        let (options, plan) = plan(&graph, &placement, timing, deployment.as_ref())?;
+        Ok(Self { deployment, field, graph, placement, options, plan })
+    }
+
+    fn subject(&self) -> Subject<'_> {
+        let Self { graph, placement, options, plan, .. } = self;
+        Subject { graph, placement, options, plan }
+    }
+
+    fn part(&mut self) -> timing::Part<'_> {
+        let Self { field, graph, options, plan, .. } = self;
+        timing::Part { field, graph, plan, conditions: &options.conditions }
+    }
+
+    /// The controllers that stop while a controller is down, or else its area, a host or a domain.
+    fn stopped_by(&self, name: &str) -> Option<Vec<u32>> {
+        let controllers = &self.placement.controllers;
+        if let Some(controller) = controllers.iter().position(|known| known == name) {
+            return Some(vec![controller as u32]);
+        } else if self.field.links.area.as_deref() == Some(name) {
+            return Some((0..controllers.len() as u32).collect());
+        }
+        self.deployment.as_ref()?.losses(&self.plan).stopped_without(name)
+    }
 }

@@ -166,7 +166,8 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                 (&model.0, &model.1),
                 &origin.placement,
             )?;
-            run_options.ages_ms = ages_ms(&cluster.settings, (&origin, &model.1), &run_options)?;
+            run_options.ages_ms =
+                ages_ms(&cluster.settings, (&origin, &model.1), &mut run_options)?;
             ("resuming", dir.resume(&cluster, &run_options)?)
         }
     };
@@ -183,7 +184,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
 fn ages_ms(
     last: &Settings,
     (origin, graph): (&Origin, &Graph),
-    new: &RunOptions,
+    new: &mut RunOptions,
 ) -> Result<Vec<u64>> {
     let Conditions { drift_ppm, jitter_ms, medium_ms, .. } = new.conditions;
     let is_same = last.field == new.field
@@ -196,7 +197,7 @@ fn ages_ms(
     let options = origin.options().unwrap_or_default();
     let plan = planner::plan(graph, &origin.placement, &options)?;
     let conditions = Conditions { drift_ppm, jitter_ms, medium_ms, ..options.conditions };
-    declarations::ages_ms(&new.field, graph, &plan, &conditions)
+    declarations::ages_ms(&mut new.field, graph, &plan, &conditions)
 }
 
 fn check_same(

@@ -1,9 +1,10 @@
 use crate::arguments::DirArgs;
 use deploy::Cluster;
-use monitor::{Diagnosis, Status, Surveyor};
+use monitor::{Diagnosis, Overview, Status, Survey, Surveyor};
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::Path;
 
 /// Say whether the cluster is healthy, and if not, what its streams wait on.
 #[derive(clap::Args)]
@@ -19,12 +20,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut cluster = Cluster::open(&args.run.dir)?;
-    if cluster.form == deploy::Form::Backup {
-        crate::exit::refuse!("{} is a backup; `verify` says what it holds", args.run.dir.display());
+    let areas =
+        crate::areas::map(&args.run.dir, |_, dir| survey(dir).map_err(|it| format!("{it:#}")))?;
+    if areas.is_empty() {
+        return print(&Status::of(&Diagnosis::of(&survey(&args.run.dir)?)), args.json);
     }
-    let survey = Surveyor::once(&mut cluster)?;
-    print(&Status::of(&Diagnosis::of(&survey)), args.json)
+    let diagnoses =
+        areas.iter().map(|(name, survey)| (name.as_str(), survey.as_ref().map(Diagnosis::of)));
+    print(&Overview::of(&Vec::from_iter(diagnoses)), args.json)
+}
+
+fn survey(dir: &Path) -> anyhow::Result<Survey> {
+    let mut cluster = Cluster::open(dir)?;
+    if cluster.form == deploy::Form::Backup {
+        crate::exit::refuse!("{} is a backup; `verify` says what it holds", dir.display());
+    }
+    Ok(Surveyor::once(&mut cluster)?)
 }
 
 pub fn print(report: &(impl Display + Serialize), as_json: bool) -> anyhow::Result<()> {

@@ -22,7 +22,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut cluster = Cluster::open(&args.run.dir)?;
+    crate::areas::in_each(&args.run.dir, |_, dir| stop_area(dir))
+}
+
+fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {
+    let mut cluster = Cluster::open(dir)?;
     // The data among the bundles may be copies, and their hosts only out of reach.
     if cluster.bundles.is_some() {
         cluster = Cluster::open(&cluster.dir)?;

@@ -2,9 +2,11 @@
 
 use crate::arguments::ModelArgs;
 use crate::exit::BadInput;
+use crate::links::closed::{ClosedLink, ClosedLinkArgs};
 use anyhow::{Result, ensure};
 use lustre::Model;
 use reference::{Interpreter, Outcome, Tally};
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
@@ -24,15 +26,27 @@ pub struct Args {
     /// CSV files with a column `tick`, inputs where they change, and expected values where they matter.
     #[arg(required = true, value_name = "SCENARIO")]
     scenarios: Vec<PathBuf>,
+    #[command(flatten)]
+    links: ClosedLinkArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let model = args.model.load()?.with_properties();
+    let running = args.model.load()?;
+    let model = running.with_properties();
     let signals = model.variables();
     let scenarios = args.scenarios.iter().map(|path| trace::read_scenario(path, &signals));
     let scenarios = scenarios.collect::<Result<Vec<_>, _>>().bad_input()?;
+    let links = args.links.close(&running)?;
+    for (path, rows) in args.scenarios.iter().zip(&scenarios) {
+        for (line, signal) in
+            rows.iter().flat_map(|row| row.cells.iter().map(|it| (row.line, it.0)))
+        {
+            let place = || format!("{}:{line}: `{}`", path.display(), signals[signal].name);
+            links.iter().try_for_each(|it| it.check_cell(signal, place))?;
+        }
+    }
     let named = scenarios.iter().flatten().flat_map(|row| &row.cells).map(|cell| cell.0);
-    let shown = Vec::from_iter(BTreeSet::from_iter(named));
+    let shown = Vec::from_iter(BTreeSet::from_iter(named.chain(links.iter().map(|it| it.output))));
     let interpreter = Interpreter::showing(&shown, &model).bad_input()?;
     let (initial, inputs) = (interpreter.state(), &signals[..model.inputs().len()]);
     let mut bench = Bench { model: &model, signals: &signals, inputs, shown, interpreter };
@@ -41,9 +55,9 @@ pub fn run(args: Args) -> Result<()> {
     let (mut failed, mut written) = (0, Ok(()));
     for (path, rows) in args.scenarios.iter().zip(&scenarios) {
         let file = path.display().to_string();
-        note_defaults(&file, inputs, &rows[0]);
+        note_defaults(&file, inputs, &rows[0], &links);
         bench.interpreter.set_state(&initial);
-        let failures = bench.run(&file, rows);
+        let failures = bench.run(&file, rows, links.clone());
         failures
             .iter()
             .take(LISTED)
@@ -61,8 +75,10 @@ pub fn run(args: Args) -> Result<()> {
     Ok(written?)
 }
 
-fn note_defaults(file: &str, inputs: &[Column], first: &ScenarioRow) {
-    let given = BTreeSet::from_iter(first.cells.iter().filter(|_| first.tick == 0).map(|it| it.0));
+fn note_defaults(file: &str, inputs: &[Column], first: &ScenarioRow, links: &[ClosedLink]) {
+    let mut given =
+        BTreeSet::from_iter(first.cells.iter().filter(|_| first.tick == 0).map(|it| it.0));
+    given.extend(links.iter().flat_map(|it| it.flag.into_iter().chain([it.input])));
     let mut others = inputs.iter().enumerate().filter(|it| !given.contains(&it.0));
     if let Some((_, Column { name, kind })) = others.next() {
         let (count, value) = (counted(others.count() + 1, "input"), kind.format(kind.zero()));
@@ -83,19 +99,41 @@ struct Bench<'a> {
 }
 
 impl Bench<'_> {
+    /// Runs one tick, and gives the shown signals.
+    fn step(
+        &mut self,
+        tick: u64,
+        held: &[Option<u64>],
+        links: &mut [ClosedLink],
+        tally: &mut Tally,
+    ) -> &[reference::Value] {
+        let mut inputs = Cow::Borrowed(held);
+        links.iter_mut().for_each(|it| it.deliver(inputs.to_mut()));
+        let step = self.interpreter.step(&inputs);
+        tally.note(tick, &step);
+        for link in links {
+            link.send(step.outputs[self.shown.partition_point(|&it| it < link.output)].ok());
+        }
+        step.outputs
+    }
+
     /// A scenario's failures, each with its line.
-    fn run(&mut self, file: &str, rows: &[ScenarioRow]) -> Vec<(u64, String)> {
+    fn run(
+        &mut self,
+        file: &str,
+        rows: &[ScenarioRow],
+        mut links: Vec<ClosedLink>,
+    ) -> Vec<(u64, String)> {
         let mut held = Vec::from_iter(self.inputs.iter().map(|it| Some(it.kind.zero())));
+        links.iter().filter_map(|it| it.flag).for_each(|flag| held[flag] = Some(1));
         let (mut tally, mut failures, mut next) = (Tally::default(), Vec::new(), 0);
         for &ScenarioRow { line, tick, ref cells } in rows {
-            (next..tick).for_each(|between| tally.note(between, &self.interpreter.step(&held)));
+            (next..tick).for_each(|between| _ = self.step(between, &held, &mut links, &mut tally));
             next = tick + 1;
             let (given, expected): (Vec<(usize, u64)>, _) =
                 cells.iter().partition(|it| it.0 < held.len());
             given.into_iter().for_each(|(input, bits)| held[input] = Some(bits));
-            let step = self.interpreter.step(&held);
-            tally.note(tick, &step);
-            let values = step.outputs.to_vec();
+            let values = self.step(tick, &held, &mut links, &mut tally).to_vec();
             for (signal, wanted) in expected {
                 let Column { name, kind } = &self.signals[signal];
                 let found = match values[self.shown.partition_point(|&it| it < signal)] {

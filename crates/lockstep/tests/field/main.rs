@@ -11,6 +11,7 @@ mod declarations;
 mod events;
 mod lacks;
 mod lines;
+mod links;
 mod modbus;
 mod moves;
 mod owners;

@@ -7,6 +7,7 @@
 //! Both passes keep a failure with the declaration or equation that it is in, and it refuses the
 //! model only if the main node turns out to need that part.
 
+pub mod area;
 mod arithmetic;
 mod check;
 mod diagnostic;
@@ -98,7 +99,7 @@ impl Dialect {
             .and_then(|program| check::check(&program, &sources, main, self));
         match checked {
             Ok((nodes, properties, warnings)) => {
-                Ok(Model { nodes, sources, warnings, properties, dialect: self })
+                area::cut(Model { nodes, sources, warnings, properties, dialect: self })
             }
             Err(errors) => Err(Error::new(&errors, &sources)),
         }

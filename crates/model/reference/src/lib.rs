@@ -19,7 +19,7 @@ mod stimulus;
 pub mod unfold;
 mod verdicts;
 
-pub use assumptions::{Breach, Substitutes, Witness, breach};
+pub use assumptions::{Assumption, Breach, Substitutes, Witness, assumptions, breach};
 pub use checkpoint::{Checkpoint, Fault, UnreadableCheckpoint};
 pub use prover::lustre_from;
 pub use start::{Before, Judgement, StartJudge};

@@ -11,6 +11,7 @@
 //! - No value is ever undefined, whatever the inputs.
 //! - The same kind, size and seed give the same files.
 
+mod areas;
 mod country;
 mod load;
 mod sections;
@@ -40,6 +41,12 @@ pub const BANNER: &str = "-- A generated railway";
 pub enum Error {
     #[error("a railway has from {min} to {max} controllers, not {0}", min = CONTROLLERS.start(), max = CONTROLLERS.end())]
     Size(usize),
+    #[error("a railway has from 1 to {max} areas, and no more than it has controllers", max = areas::MAX_AREAS)]
+    Areas,
+    #[error(
+        "only a railway whose sections share nothing but telegrams can be divided into areas, such as `line`"
+    )]
+    Indivisible,
     #[error("{} exists and was not generated; choose another directory", .0.display())]
     Occupied(PathBuf),
     #[error("cannot write {}", path.display())]
@@ -53,6 +60,7 @@ pub struct Railway {
     sensors: Vec<(String, Sensor)>,
     safe_values: String,
     deployment: Option<String>,
+    links: Option<String>,
     seed: u64,
 }
 
@@ -90,8 +98,31 @@ impl Railway {
                 "signal,value\ntrack_*,true\nspeed_*,200\n{counters}aspect_*,Red\n"
             ),
             deployment: None,
+            links: None,
             seed,
         })
+    }
+
+    /// The same railway as [`Self::new`] gives, in so many areas, with its links and its deployment file.
+    pub fn in_areas(
+        kind: Kind,
+        controllers: usize,
+        areas: usize,
+        seed: u64,
+    ) -> Result<Self, Error> {
+        let mut railway = Self::new(kind, controllers, seed)?;
+        if !(1..=controllers.min(areas::MAX_AREAS)).contains(&areas) {
+            return Err(Error::Areas);
+        }
+        let heard = kind.links(controllers, &mut StdRng::seed_from_u64(seed));
+        let has_only_telegrams =
+            kind.load() == Load::default() && kind.stops(controllers).is_empty();
+        areas::divide(
+            &mut railway,
+            &heard.filter(|_| has_only_telegrams).ok_or(Error::Indivisible)?,
+            areas,
+        );
+        Ok(railway)
     }
 
     /// How many controllers run a section of track. The others are a country's interlockings.
@@ -134,7 +165,7 @@ impl Railway {
         self.safe_values.clone()
     }
 
-    /// Writes `model.lus`, `placement.csv`, `inputs.csv`, `safe.csv` and any `hosts.toml` into `dir`,
+    /// Writes `model.lus`, `placement.csv`, `inputs.csv`, `safe.csv` and any `hosts.toml` and `links.csv` into `dir`,
     /// creating it if need be. It replaces an earlier generated railway, and nothing else.
     pub fn write(&self, dir: &Path, ticks: u64) -> Result<Files, Error> {
         let paths =
@@ -150,8 +181,15 @@ impl Railway {
         if self.deployment.is_some() && hosts.exists() && !begins(&hosts, country::HOSTS_BANNER) {
             return Err(Error::Occupied(hosts));
         }
+        let links = dir.join("links.csv");
+        if self.links.is_some() && links.exists() && !begins(&hosts, country::HOSTS_BANNER) {
+            return Err(Error::Occupied(links));
+        }
         let [model, placement, inputs, safe] = paths;
         fs::create_dir_all(dir).map_err(|source| Error::Write { path: dir.into(), source })?;
+        if let Some(text) = &self.links {
+            write_file(links, |out| out.write_all(text.as_bytes()))?;
+        }
         Ok(Files {
             model: write_file(model, |out| write!(out, "{}", self.model))?,
             placement: write_file(placement, |out| out.write_all(self.placement().as_bytes()))?,

@@ -83,6 +83,16 @@ impl Controller {
         declare(&mut self.locals, name, type_name)
     }
 
+    /// Makes an output of a local variable, unless that has been done.
+    pub fn expose(&mut self, name: &str) {
+        self.outputs.extend(self.locals.extract_if(.., |it| it.name == name));
+    }
+
+    /// Replaces a text in all of its equations.
+    pub fn edit(&mut self, from: &str, to: &str) {
+        self.blocks.iter_mut().for_each(|block| block.call = block.call.replace(from, to));
+    }
+
     pub fn block<'a>(&mut self, defines: impl IntoIterator<Item = &'a String>, call: String) {
         self.blocks.push(Block { defines: defines.into_iter().cloned().collect(), call });
     }

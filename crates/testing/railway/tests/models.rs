@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use railway::{BLOCKS_PER_CONTROLLER, Error, Kind, Railway};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use reference::Interpreter;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 fn load(railway: &Railway) -> lustre::Model {
@@ -137,5 +137,51 @@ fn writing_replaces_a_generated_model_and_never_a_users_own() {
 fn sizes_out_of_range_are_refused() {
     for controllers in [0, 1, 10_001] {
         assert!(matches!(Railway::new(Kind::Line, controllers, 1), Err(Error::Size(_))));
+    }
+}
+
+#[test]
+fn each_areas_part_of_a_model_gives_the_streams_of_the_whole() {
+    for kind in [Kind::Line, Kind::Junctions, Kind::Stations, Kind::Mesh] {
+        let railway = Railway::in_areas(kind, 12, 3, 1).unwrap();
+        let (whole, placement) = (load(&railway), railway.placement());
+        let (mut stimulus, mut rows) = (reference::Stimulus::new([&whole]), Vec::new());
+        let mut interpreter = Interpreter::new(&whole).unwrap();
+        for _ in 0..100 {
+            let inputs =
+                Vec::from_iter(whole.inputs().iter().map(|it| Some(stimulus.value(&it.kind))));
+            let outputs = interpreter.step(&inputs).outputs.iter().map(|it| it.ok());
+            let names = whole.inputs().into_iter().chain(whole.outputs()).map(|it| it.name);
+            rows.push(BTreeMap::from_iter(names.zip(inputs.iter().copied().chain(outputs))));
+        }
+        let mut streams = 0;
+        for area in 0..3 {
+            let is_here = |name: &str| {
+                (4 * area..4 * area + 4)
+                    .any(|it| placement.contains(&format!("\n{name},c{it:03}\n")))
+            };
+            let name = |&var: &u32| &*whole.main().vars[var as usize].name;
+            let blocks = whole.main().equations.iter().filter(|it| is_here(name(&it.targets[0])));
+            let inputs = whole.main().inputs().iter().map(|it| &*it.name).filter(|it| is_here(it));
+            let text = lustre::area::text_of(
+                &railway.model(),
+                inputs.chain(blocks.flat_map(|it| &it.targets).map(name)),
+            );
+            let part = lustre::load_text("model.lus", &text, None).unwrap();
+            let mut interpreter = Interpreter::new(&part).unwrap();
+            for row in &rows {
+                let step =
+                    interpreter.step(&Vec::from_iter(part.inputs().iter().map(|it| row[&it.name])));
+                assert!(
+                    step.outputs
+                        .iter()
+                        .map(|it| it.ok())
+                        .eq(part.outputs().iter().map(|it| row[&it.name])),
+                    "{kind}"
+                );
+            }
+            streams += part.outputs().len();
+        }
+        assert_eq!(streams, whole.outputs().len());
     }
 }

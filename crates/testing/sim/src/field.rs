@@ -78,6 +78,8 @@ pub struct Driver {
     written: Written,
     /// For how long it has run with no scan since.
     blind: Duration,
+    /// For how long its machine has stood still with its clock.
+    pub frozen_ns: u64,
     /// The model's number for each stream of the controller.
     outputs: Vec<u32>,
 }
@@ -85,7 +87,7 @@ pub struct Driver {
 impl Driver {
     /// What its machine's clock reads.
     pub fn clock(&self, now_ns: u64) -> Duration {
-        self.clock.reading(now_ns)
+        self.clock.reading(now_ns - self.frozen_ns)
     }
 
     /// It has run for so long, and could not read. In any other time of over a tick between two scans, it was paused.
@@ -105,15 +107,21 @@ impl Driver {
         now_ns: u64,
         mut reading: impl FnMut(u32) -> Option<u64>,
     ) {
+        let (last, at) = (self.written, self.clock(now_ns));
         let Some(scanner) = &mut self.scanner else { return };
         for (place, input) in self.image.inputs.iter().enumerate() {
             reading(input.input).into_iter().for_each(|bits| scanner.read(place, bits));
         }
-        let (last, at) = (self.written, self.clock.reading(now_ns));
+
         let awake = at.saturating_sub(last.at).min(Duration::from_millis(20));
         self.written =
             Written { at, running: last.running + awake.max(std::mem::take(&mut self.blind)) };
         scanner.write(Some(&mut self.side), taken, [last, self.written]);
+    }
+
+    /// Gives the next scan a link's reading, for the input at this place among the controller's field inputs.
+    pub fn relay(&mut self, place: usize, relayed: protocol::field::Relayed) {
+        self.scanner.iter_mut().for_each(|it| it.relay(place, relayed));
     }
 
     /// Shows this pulse, and gives what the role cell shows, if it has changed.
@@ -197,6 +205,7 @@ impl Cluster {
             scanner,
             written: Written::default(),
             blind: Duration::ZERO,
+            frozen_ns: 0,
             side,
             image: image.clone(),
             clock: clock.clone(),

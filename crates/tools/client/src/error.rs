@@ -15,6 +15,8 @@ pub enum Error {
     NotManual(&'static str),
     #[error("`{0}` is a field input, which only its driver sets")]
     Field(String),
+    #[error("`{0}` takes its value from a link")]
+    Linked(String),
     #[error("`{flag}` is the `valid` flag of `{input}`, which only the runtime sets")]
     Flag { flag: String, input: String },
     #[error(
@@ -85,6 +87,7 @@ impl Error {
                 | Self::Value { .. }
                 | Self::NotManual(_)
                 | Self::Field(_)
+                | Self::Linked(_)
                 | Self::Flag { .. }
                 | Self::Sourceless(_)
                 | Self::AlreadyHolds { .. }

@@ -172,6 +172,7 @@ impl Cluster {
 
     fn read_files(dir: &Path, network: Option<Network>) -> Result<Self, Error> {
         if !dir.join(names::MANIFEST).exists() {
+            crate::areas::refuse_several(dir)?;
             return Err(Error::NoRun(dir.into()));
         }
         let inventory::Checked { settings, is_listed } = inventory::check(dir, &FILES)?;

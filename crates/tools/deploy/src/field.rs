@@ -3,6 +3,7 @@
 //! Signals are named by patterns, as the user gave them, so the settings hold for any plan.
 
 use crate::error::{At, Error};
+use crate::links::Links;
 use crate::share::Job;
 use crate::steps::Steps;
 use crate::{HostBundle, InputMode};
@@ -12,6 +13,7 @@ use protocol::field::{Declared, FieldImage, FieldInput, Shape, feeder_lease};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use trace::{Column, Hint, Kind, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,17 +31,28 @@ pub struct FieldSettings {
     pub undriven: BTreeSet<String>,
     /// Drivers get no older value.
     pub max_age_ms: u64,
+    /// Their inputs are field inputs too, whose driver is the host's linker.
+    #[serde(default, skip_serializing_if = "Links::is_default")]
+    pub links: Links,
 }
 
 impl Default for FieldSettings {
     fn default() -> Self {
-        let (inputs, safe, valid, undriven) = Default::default();
-        Self { inputs, safe, valid, undriven, max_age_ms: 500 }
+        let (inputs, safe, valid, undriven, links) = Default::default();
+        Self { inputs, safe, valid, undriven, max_age_ms: 500, links }
     }
 }
 
 impl FieldSettings {
     pub fn is_field(&self, input: &str) -> bool {
+        self.is_linked(input) || self.has_driver(input)
+    }
+
+    pub fn is_linked(&self, input: &str) -> bool {
+        self.links.by_input.contains_key(input)
+    }
+
+    fn has_driver(&self, input: &str) -> bool {
         !self.inputs.is_empty() && trace::patterns_of(input).any(|it| self.inputs.contains(&it))
     }
 
@@ -70,10 +83,11 @@ impl FieldSettings {
         patterns?.find_map(|pattern| self.safe.get_key_value(&pattern))
     }
 
-    /// Takes the safe values from a file with the header `signal,value` or `signal,value,valid`.
+    /// Takes the safe values from a file with the header `signal,value` or `signal,value,valid`. Rows for signals that
+    /// are only `elsewhere`, in other areas, are left out.
     pub fn read_safe(
         &mut self,
-        path: &Path,
+        (path, elsewhere): (&Path, &dyn Fn(&str) -> bool),
         inputs: &[&Column],
         outputs: &[&Column],
     ) -> Result<(), Error> {
@@ -88,7 +102,7 @@ impl FieldSettings {
         if let Some(row) = sheet.title.iter().find(is_row) {
             return Err(row.above_header(path).into());
         }
-        for row in sheet.rows {
+        for row in sheet.rows.into_iter().filter(|row| !elsewhere(&row.cells[0])) {
             let value =
                 row.value(1, "value").map_err(|cause| refuse(row.line, cause.to_string()))?;
             let Row { line, cells: [signal, _, flag], .. } = row;
@@ -118,8 +132,26 @@ impl FieldSettings {
         if let Some(pattern) = unmatched(self.inputs.iter(), inputs) {
             return Err(Error::Refused(format!("--field: {}", unknown("input", pattern, inputs))));
         }
+        self.check_links()?;
         let checked = self.check_safe(inputs, outputs);
         checked.map_err(|(_, cause)| Error::Refused(format!("--safe: {cause}")))
+    }
+
+    fn check_links(&self) -> Result<(), Error> {
+        for link in self.links.incoming() {
+            let input = &link.input.signal;
+            let cause = if self.has_driver(input) {
+                "has another source, since --field gives it to a driver"
+            } else if self.flagged_by(input).is_some() {
+                "has another source, since it is a `valid` flag, which the runtime sets"
+            } else if self.safe_row(input).is_none() {
+                "has no safe value to fall to; give it a row in --safe"
+            } else {
+                continue;
+            };
+            return Err(Error::Refused(format!("{}: `{input}` {cause}", link.place)));
+        }
+        Ok(())
     }
 
     /// Gives the pattern that is at fault, and why.
@@ -166,7 +198,7 @@ impl FieldSettings {
                 format!(
                     "the row `{row}` gives the flag `{flag}` a safe value, but the runtime sets a flag; rename the flag, or make the row leave it out"
                 )
-            } else if self.is_field(flag) {
+            } else if self.has_driver(flag) {
                 format!(
                     "--field gives the flag `{flag}` to a driver, but the runtime sets a flag; rename the flag, or make --field leave it out"
                 )
@@ -225,6 +257,9 @@ impl HostBundle {
             safe: field.safe_value(inputs[&input]).filter(|_| is_live),
             valid: field.flag_of(&inputs[&input].name).and_then(|it| positions.get(it).copied()),
             continues: false,
+            link_limit: field
+                .is_linked(&inputs[&input].name)
+                .then(|| Duration::from_millis(field.links.limit_ms)),
         });
         image.is_manual = settings.inputs == InputMode::Manual;
         for fed in &mut image.fed_safe {
@@ -315,6 +350,7 @@ impl HostBundle {
         let catalogue = Catalogue {
             numbers: owners::enrol(&self.data, names).at(&self.data.join(owners::FILE))?,
             format: catalogue::FORMAT,
+            links: self.catalogue_links(&inputs.signals, &streams.signals),
             run: self.share.run,
             is_first_plan: self.opening.earlier_plans.is_empty() && !self.is_staged,
             staged: None,

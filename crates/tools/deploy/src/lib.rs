@@ -7,6 +7,7 @@
 
 pub mod abandoned;
 pub mod api;
+pub mod areas;
 mod birth;
 pub mod change;
 mod cluster;
@@ -22,6 +23,7 @@ pub mod host;
 mod imprint;
 pub mod inventory;
 mod leaders;
+pub mod links;
 pub mod litter;
 mod lock;
 mod manifest;

@@ -65,6 +65,9 @@ pub const CLIENT: &str = "client";
 pub const DIRECTORY: &str = "hosts.json";
 /// Holds a bundle for each host.
 pub const HOSTS: &str = "hosts";
+/// These two are of a railway in [several areas](crate::areas).
+pub const AREAS: &str = "areas";
+pub const LINK_SECRET: &str = "links.json";
 
 pub fn client_dir(bundles: &Path) -> PathBuf {
     bundles.join(CLIENT)

@@ -2,6 +2,7 @@
 
 use crate::diagnosis::{Diagnosis, State};
 use crate::events::TAKEOVER_CAUSES;
+use crate::links::LinkState;
 use crate::survey::{Survey, recorder_name};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+const PREFIX: &str = "lockstep";
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
 const ALARMS: [&str; 14] = [
@@ -32,18 +34,62 @@ const ALARMS: [&str; 14] = [
     "no_address",
 ];
 
-pub fn render(survey: Arc<Survey>, ages_ms: BTreeMap<usize, u32>) -> String {
-    let (mut registry, mut text) = (Registry::with_prefix("lockstep"), String::new());
-    registry.register_collector(Box::new(Metrics { survey, ages_ms }));
+/// By stream.
+type Ages = BTreeMap<usize, u32>;
+
+pub fn render(survey: Arc<Survey>, ages_ms: Ages) -> String {
+    encode(Registry::with_prefix(PREFIX), Metrics { survey, ages_ms })
+}
+
+/// The same with a label `area`. An area with no survey has only its state.
+pub fn render_areas(
+    areas: impl IntoIterator<Item = (String, Option<(Arc<Survey>, Ages)>)>,
+) -> String {
+    // The format wants all samples of a family together, under one heading.
+    let mut families = BTreeMap::<String, String>::new();
+    for (name, found) in areas {
+        let registry =
+            Registry::with_prefix_and_labels(PREFIX, [("area".into(), name.into())].into_iter());
+        let text = match found {
+            Some((survey, ages_ms)) => encode(registry, Metrics { survey, ages_ms }),
+            None => encode(registry, State::Unknown),
+        };
+        for family in format!("\n{text}").split("\n# HELP ").skip(1) {
+            let mut lines = family.lines().filter(|&it| it != "# EOF").map(|it| format!("{it}\n"));
+            families.entry(lines.by_ref().take(2).collect()).or_default().extend(lines);
+        }
+    }
+    String::from_iter(
+        families.iter().map(|(heading, samples)| format!("# HELP {heading}{samples}")),
+    ) + "# EOF\n"
+}
+
+fn encode(mut registry: Registry, collector: impl Collector) -> String {
+    let mut text = String::new();
+    registry.register_collector(Box::new(collector));
     text::encode(&mut text, &registry).expect("a string takes any text");
     text
+}
+
+impl Collector for State {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        of_state(&mut Families(encoder), *self)
+    }
+}
+
+fn of_state(out: &mut Families, state: State) -> fmt::Result {
+    let states = State::ALL.map(|it| (it.word(), u64::from(it == state)));
+    out.add(
+        (MetricType::Gauge, "state", "state"),
+        "1 for the state that the cluster is in.",
+        states,
+    )
 }
 
 #[derive(Debug)]
 struct Metrics {
     survey: Arc<Survey>,
-    /// By stream.
-    ages_ms: BTreeMap<usize, u32>,
+    ages_ms: Ages,
 }
 
 struct Families<'a>(DescriptorEncoder<'a>);
@@ -95,15 +141,7 @@ impl Collector for Metrics {
 fn of_diagnosis(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {
     use MetricType::Gauge;
     let verdict = diagnosis.verdict();
-    let states = [
-        ("healthy", State::Healthy),
-        ("degraded", State::Degraded),
-        ("stalled", State::Stalled),
-        ("unknown", State::Unknown),
-        ("stopped", State::Stopped),
-    ];
-    let states = states.map(|(word, state)| (word, u64::from(state == verdict.state)));
-    out.add((Gauge, "state", "state"), "1 for the state that the cluster is in.", states)?;
+    of_state(out, verdict.state)?;
     let stream_states = tally(
         &STREAM_STATES,
         diagnosis.stream_states.iter().map(|stream_state| (stream_state.word(), 1)),
@@ -161,6 +199,14 @@ fn of_field(out: &mut Families, survey: &Survey, ages_ms: &BTreeMap<usize, u32>)
     let substituted = survey.substituted().into_iter().map(|it| (&*it.column.name, 1));
     let help = "1 while its safe value stands in for a reading.";
     out.add((Gauge, "substituted", "input"), help, tally(&inputs, substituted))?;
+    let links = survey.link_statuses();
+    let known = links.iter().filter(|it| it.state != LinkState::Unknown);
+    let live = known.map(|it| (&*it.input.signal, (it.state == LinkState::Live).into()));
+    out.add(
+        (Gauge, "link_live", "input"),
+        "1 while its link carries values, and 0 while that has fallen.",
+        live,
+    )?;
     let (substitutes, falls) = (survey.counts(|it| it.substitutes), survey.counts(|it| it.falls));
     let help = "Safe values latched in place of a reading.";
     out.add((Counter, "substitutes", "controller"), help, substitutes)?;

@@ -2,6 +2,7 @@
 
 use crate::Event;
 use crate::diagnosis::{Diagnosis, StreamState, Verdict};
+use crate::links::{LinkCounts, LinkStatus};
 use crate::survey::{HostSurvey, recorder_name};
 use deploy::Role;
 use deploy::api::NodeStatus;
@@ -15,12 +16,14 @@ const LISTED: usize = 10;
 #[derive(Serialize)]
 pub struct Status<'a> {
     #[serde(flatten)]
-    verdict: Verdict,
+    pub(crate) verdict: Verdict,
     /// Whether any host answers.
     running: bool,
     hosts: Vec<Host<'a>>,
     nodes: Vec<Node<'a>>,
     streams: Vec<Stream<'a>>,
+    /// Those whose inputs are here.
+    links: Vec<LinkStatus>,
     /// The latest first.
     incidents: Vec<&'a Event>,
     /// The inputs whose safe value stands in for a reading.
@@ -122,6 +125,7 @@ impl<'a> Status<'a> {
             hosts: survey.hosts.iter().map(host).collect(),
             nodes: nodes.collect(),
             streams: streams.collect(),
+            links: survey.link_statuses(),
             incidents: survey.events.latest_first().collect(),
             substituted: survey
                 .substituted()
@@ -174,6 +178,9 @@ impl<'a> Status<'a> {
         if let unknown @ 1.. = self.streams.len() - saved.count() {
             writeln!(out, "{:<12} {unknown} that too few recorders can vouch for now", "streams")?;
         }
+        if !self.links.is_empty() {
+            writeln!(out, "{:<12} {}", "links", LinkCounts::of(&self.links))?;
+        }
         if self.substitutes + self.lamp_falls > 0 {
             let substitutes = trace::counted(self.substitutes as usize, "substitute");
             let falls = trace::counted(self.lamp_falls as usize, "fall");
@@ -211,7 +218,7 @@ impl fmt::Display for Status<'_> {
     }
 }
 
-fn list(
+pub(crate) fn list(
     out: &mut fmt::Formatter,
     heading: &str,
     mut lines: impl Iterator<Item = String>,

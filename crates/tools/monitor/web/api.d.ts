@@ -109,3 +109,26 @@ export interface PastPage {
   changes: { tick: number; value: string; time_ms: number | null }[];
   gaps: { from: number; to: number }[];
 }
+
+export interface Overview {
+  state: string;
+  summary: string;
+  areas: Area[];
+  boundaries: Boundary[];
+}
+
+export interface Area {
+  name: string;
+  state: string;
+  summary: string;
+  alarms: { text: string }[];
+}
+
+export interface Boundary {
+  from: string;
+  to: string;
+  live: number;
+  fallen: number;
+  unknown: number;
+  links: { output: { signal: string }; input: { signal: string }; state: string }[];
+}

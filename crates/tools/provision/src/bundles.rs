@@ -47,6 +47,7 @@ impl fmt::Display for Written {
 }
 
 fn hosts_dir(out: &Path) -> Result<PathBuf, Error> {
+    deploy::areas::refuse_several(out)?;
     Some(out.join(names::HOSTS)).filter(|it| it.is_dir()).ok_or_else(|| {
         Error::Refused(format!("{} is not a directory that `lockstep bundle` wrote", out.display()))
     })
@@ -88,7 +89,8 @@ pub fn write(
     let Blueprint { manifest, shares } = Blueprint::new(planned);
     let mut hosts = deployment.hosts();
     check_ports(hosts.values().zip(shares.iter().map(|share| share.ports)))?;
-    let authority = Authority::new()?;
+    let mut authority = Authority::new()?;
+    authority.link_secret = deployment.link_secret.unwrap_or(authority.link_secret);
     let keys = hosts.iter_mut().map(|(&number, host)| authority.admit(number, host));
     let keys = keys.collect::<Result<Vec<_>, _>>()?;
 

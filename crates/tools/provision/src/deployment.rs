@@ -1,5 +1,6 @@
 //! The deployment file: which hosts there are, and which controllers each holds.
 
+mod areas;
 mod planning;
 mod ranges;
 
@@ -19,7 +20,7 @@ const DEFAULT_BASE_PORT: u16 = 7400;
 const DEFAULT_NETWORK_MS: f64 = 0.5;
 const MAX_NETWORK_MS: f64 = 10_000.0;
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Deployment {
     #[serde(skip)]
@@ -27,6 +28,9 @@ pub struct Deployment {
     /// By zone, the places in this file of the hosts of the running plan's recorders.
     #[serde(skip)]
     pub(crate) seats: Vec<[Option<u32>; 3]>,
+    /// For one area's part of the file: the secret that it shares with the others.
+    #[serde(skip)]
+    pub(crate) link_secret: Option<net::Key>,
     network_ms: Option<f64>,
     datagram_us: Option<f64>,
     base_port: Option<u16>,
@@ -38,7 +42,7 @@ pub struct Deployment {
     delays: Vec<planning::Delay>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Entry {
     name: String,
@@ -47,6 +51,8 @@ struct Entry {
     /// Names, or ranges written `first..last`.
     controllers: Option<Vec<String>>,
     recorders: Option<bool>,
+    /// Hosts of two areas share only links.
+    area: Option<String>,
     /// What fails or is restored together.
     domain: Option<String>,
     /// The host on which this one's controllers stand by.
@@ -146,6 +152,7 @@ impl Deployment {
             ));
         }
         self.check_figures()?;
+        self.check_areas()?;
         self.standbys().map(drop)
     }
 

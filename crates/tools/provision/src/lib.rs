@@ -7,6 +7,7 @@
 //! [`RunDir`] keeps both halves in one directory, for a run on one machine. [`bundles`] writes them
 //! apart, for the hosts of a [`Deployment`].
 
+pub mod areas;
 mod begin;
 mod blueprint;
 pub mod bundles;

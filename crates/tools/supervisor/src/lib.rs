@@ -13,6 +13,7 @@ mod events;
 mod faults;
 mod former;
 mod instruments;
+mod linker;
 pub mod memory;
 pub mod neighbours;
 mod partners;

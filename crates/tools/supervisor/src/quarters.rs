@@ -51,6 +51,7 @@ fn proofread(file: &Path, bytes: &[u8]) -> Result<()> {
 impl Quarters {
     /// Gives every node its file and its port, in a new directory.
     pub fn new(bundle: &HostBundle) -> Result<Self> {
+        crate::linker::ensure(bundle)?;
         let mut memory =
             Memory::create(bundle.port_bytes()).context("cannot make a directory for the ports")?;
         let written = bundle.nodes(memory.path()).map(|(node, id, config)| {

@@ -19,6 +19,7 @@ pub enum Kind {
     Checker,
     Crosschecker,
     Cleaner,
+    Linker,
 }
 
 /// Has this process killed when `parent` ends.
@@ -52,6 +53,10 @@ pub(crate) fn checker(file: &Path) -> io::Result<Child> {
 
 pub(crate) fn crosschecker(dir: &Path) -> io::Result<Child> {
     spawn_with_pipes(Kind::Crosschecker, dir)
+}
+
+pub(crate) fn linker(data: &Path) -> io::Result<Child> {
+    spawn_with_pipes(Kind::Linker, data)
 }
 
 fn spawn_with_pipes(kind: Kind, file: &Path) -> io::Result<Child> {

@@ -122,10 +122,14 @@ impl Engine {
                         let record = Record::Output { output, tick, bits };
                         let slip = Slips::most_since(&self.slips, born);
                         let entry = log.output(record, born.earlier_by(slip));
-                        if self.uncommitted.is_wanted {
-                            let saved = Saved { tick, bits, born: born.time(), lag_ms };
-                            self.uncommitted.add(entry, number, saved);
-                        }
+                        // A link needs the first tick too, which is made before anyone has asked.
+                        let saved = Saved {
+                            tick,
+                            bits,
+                            born: born.time().filter(|_| self.uncommitted.is_wanted),
+                            lag_ms,
+                        };
+                        self.uncommitted.add(entry, number, saved);
                         None
                     }
                     None => Some(StopCause::Undefined(value.fault)),

@@ -33,6 +33,16 @@ impl Sensor {
         (self.offer, self.offered_at) = reading.map(|it| (Offer::Level(it.0), it.1)).unzip();
     }
 
+    /// For a link, once its ledger is posted. `lag_ms` is None if the offer must not be latched. Otherwise even a
+    /// safe value keeps the offer's age.
+    pub fn settle_link(&mut self, lag_ms: Option<u16>) {
+        self.lag_ms = lag_ms.unwrap_or(0);
+        match lag_ms {
+            Some(_) => self.substitute = None,
+            None => (self.offer, self.offered_at) = (None, None),
+        }
+    }
+
     pub fn keep_ledger(&mut self, is_kept: bool) {
         self.trains = is_kept.then(|| self.trains.take().unwrap_or_default());
     }

@@ -13,7 +13,7 @@
 use super::findings::{FINDING_BYTES, FINDINGS_PER_CELL};
 use super::pulse::{STREAMS_PER_PULSE, pulse_bytes};
 use super::role::ROLE_BYTES;
-use super::{MAX_DRIVERS, Saved, Watch};
+use super::{MAX_DRIVERS, Saved, SourceTick, Watch};
 use alloc::vec::Vec;
 use core::ops::Range;
 use core::time::Duration;
@@ -27,7 +27,7 @@ pub(super) const ROLE: usize = 0;
 pub(super) const THAW: usize = 1;
 /// An attempt fails only if a driver was writing during it.
 pub(super) const READ_ATTEMPTS: usize = 3;
-const INPUT_BYTES: usize = 1 + Watch::BYTES + 2 * MAX_VARINT;
+const INPUT_BYTES: usize = 1 + Watch::BYTES + 4 * MAX_VARINT + 3;
 pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - 2 * MAX_VARINT) / INPUT_BYTES;
 /// A driver that looks at least once in this many ticks misses no value.
 pub(super) const VALUES_SHOWN: usize = 8;
@@ -117,15 +117,18 @@ pub struct Point {
     /// None if the input is another driver's, whose last point this passes on.
     pub bits: Option<u64>,
     pub watch: Watch,
-    /// Of the scan that last read the input.
+    /// Of the scan that last read the input. For a link, it is the birth of the value.
     pub taken: Duration,
     pub written: Duration,
+    /// Only for a link's value that may be latched.
+    pub source: Option<SourceTick>,
 }
 
 /// What a scan has of an input.
 const NOTHING: u8 = 0;
 const READ: u8 = 1;
 const PASSED_ON: u8 = 2;
+const RELAYED: u8 = 3;
 
 impl Point {
     /// Whether it is no older than the `known` point, and no mere copy of it.
@@ -144,12 +147,18 @@ impl Point {
         times.into_iter().for_each(|time| put_time(out, time));
         let mut boot = 0;
         for point in points {
-            out.put(point.map_or(NOTHING, |it| it.bits.map_or(PASSED_ON, |_| READ)));
-            let Some(Self { bits, watch, taken, written }) = point else { continue };
+            let kind =
+                |it: Self| it.bits.map_or(PASSED_ON, |_| it.source.map_or(READ, |_| RELAYED));
+            out.put(point.map_or(NOTHING, kind));
+            let Some(Self { bits, watch, taken, written, source }) = point else { continue };
             watch.put(&mut boot, out);
             match bits {
                 Some(bits) => out.put(bits as i64),
                 None => [taken, written].into_iter().for_each(|time| put_time(out, time)),
+            }
+            if let Some(SourceTick { tick, since, lag_ms }) = bits.and(source) {
+                put_time(out, taken);
+                [tick, tick - since, lag_ms.into()].into_iter().for_each(|it| out.put(it));
             }
         }
     }
@@ -166,9 +175,19 @@ impl Point {
                     let watch = Watch::take(&mut boot, bytes)?;
                     let (bits, [taken, written]) = match kind {
                         READ => (Some(bytes.number::<i64>()? as u64), times),
+                        RELAYED => {
+                            (Some(bytes.number::<i64>()? as u64), [take_time(bytes)?, times[1]])
+                        }
                         _ => (None, [take_time(bytes)?, take_time(bytes)?]),
                     };
-                    Some(Self { bits, watch, taken, written })
+                    let mut source = None;
+                    if kind == RELAYED {
+                        let tick = bytes.number::<u64>()?;
+                        let since = tick.checked_sub(bytes.number()?)?;
+                        source =
+                            Some(SourceTick { tick, since, lag_ms: bytes.number::<u32>()? as u16 });
+                    }
+                    Some(Self { bits, watch, taken, written, source })
                 }
             };
         }

@@ -5,11 +5,14 @@
 //!
 //! Waits are counted in the instance's own triggers. Time in which it did not run does not count, since the
 //! driver may have been held up with it.
+//!
+//! A [link's](super::Linker) input has an age limit in place of a lease, and never waits. Its lack of a value is the
+//! other end's doing as a rule, so that is no reason for a takeover.
 
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, put_time};
 use super::findings::{Finding, Findings};
 use super::reports::Reports;
-use super::{FieldImage, LEASE, Life, MAX_DRIVERS, PROBATION, Patience, Report, Sources};
+use super::{FieldImage, LEASE, Ledger, Life, MAX_DRIVERS, PROBATION, Patience, Report, Sources};
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
 use crate::image::ControllerImage;
@@ -47,6 +50,8 @@ pub struct Inputs {
     findings: Findings,
     /// When it found that its clock had stood still, until the drivers have been shown that.
     thawed: Option<Duration>,
+    /// The last such time, however short the freeze. Links' values from before it have no true age.
+    last_thaw: Duration,
     scratch: Vec<u8>,
 }
 
@@ -55,6 +60,7 @@ pub struct Inputs {
 struct Line {
     buffer: usize,
     safe: Option<u64>,
+    link_limit: Option<Duration>,
     seat: u8,
     /// The latest from this machine's drivers.
     point: Option<Point>,
@@ -74,6 +80,8 @@ struct Lead {
     waited: u32,
     /// Whether the sensors disagreed when all was last quiet.
     differs: bool,
+    /// For a link: the last tick of its output that has been offered, and a time by which that was saved.
+    offered: Option<(u64, Duration)>,
 }
 
 impl Inputs {
@@ -81,6 +89,7 @@ impl Inputs {
         let line = |it: &super::FieldInput| Line {
             buffer: it.buffer as usize,
             safe: it.declared.safe,
+            link_limit: it.declared.link_limit,
             seat: NO_SEAT,
             ..Line::default()
         };
@@ -95,6 +104,7 @@ impl Inputs {
             lacks: 0,
             findings: Findings::new(field),
             thawed: None,
+            last_thaw: Duration::ZERO,
             scratch: Vec::with_capacity(MAX_PAYLOAD),
         }
     }
@@ -139,7 +149,12 @@ impl Inputs {
         let stands_by = !self.lines.is_empty() && log.stands_by();
         self.lacks = 0;
         for (at, line) in self.lines.iter_mut().enumerate() {
-            let is_good = line.point.is_some_and(|it| it.bits.is_some() && now < it.taken + LEASE);
+            let is_good = line.point.is_some_and(|it| match line.link_limit {
+                Some(limit) => {
+                    it.source.is_some() && it.taken >= self.last_thaw && now < it.taken + limit
+                }
+                None => it.bits.is_some() && now < it.taken + LEASE,
+            });
             if is_good != (line.blind == 0) {
                 self.reports.iter_mut().for_each(|it| it.note_change(at));
             }
@@ -148,7 +163,8 @@ impl Inputs {
             } else {
                 (line.blind, line.trusted_from) = (line.blind.saturating_add(1), now + PROBATION);
             }
-            self.lacks += u16::from(!is_good || stands_by && now < line.trusted_from);
+            let is_lacking = !is_good || stands_by && now < line.trusted_from;
+            self.lacks += u16::from(is_lacking && line.link_limit.is_none());
         }
     }
 
@@ -159,11 +175,13 @@ impl Inputs {
 
     /// The places of the inputs that have no good reading.
     pub fn lacked(&self) -> impl Iterator<Item = usize> {
-        (0..self.lines.len()).filter(|&at| self.lines[at].blind > 0)
+        (0..self.lines.len())
+            .filter(|&at| self.lines[at].blind > 0 && self.lines[at].link_limit.is_none())
     }
 
     /// Its machine has stood still with its clock, which the drivers cannot tell.
     pub fn thaw(&mut self, length: Duration, now: Duration) {
+        self.last_thaw = now;
         if length > super::LONGEST_SILENCE {
             self.thawed = Some(now);
         }
@@ -237,12 +255,16 @@ impl Inputs {
         log: &mut Appender,
         (is_outdone, now): (bool, Duration),
     ) {
-        let (Line { buffer, point, blind, lead, .. }, own) = (&mut self.lines[at], self.own);
+        let (Line { buffer, point, blind, lead, link_limit, .. }, own) =
+            (&mut self.lines[at], self.own);
         let (other, mut ledger) = (1 - own, engine.ledger(*buffer, safe));
+        let is_link = link_limit.is_some();
+        let is_good = *blind == 0
+            && (!is_link || point.is_some_and(|it| lead.keep_order(it, &mut ledger, now)));
         if let Some(Point { watch, taken, .. }) = *point {
             lead.sources.hear(own, Report { watch, echo: now, scanned: taken }, &ledger, now);
         }
-        let mut lives = [if *blind == 0 { Life::Live } else { Life::Silent }; 2];
+        let mut lives = [if is_good { Life::Live } else { Life::Silent }; 2];
         lives[other] = match lead.other_live_until.zip(self.reports.as_ref()) {
             Some((until, _)) if now < until => Life::Live,
             Some((_, reports)) if !reports.is_overdue(at, now) => Life::Presumed,
@@ -252,6 +274,7 @@ impl Inputs {
         let waits = if is_outdone { ELECTION } else { RECOVERY };
         let hands_over = *blind > 0 && lead.waited < waits * self.patience;
         let patience = match lead.waited < self.patience {
+            _ if is_link => Patience::Spent,
             true => Patience::Lasts,
             false if hands_over => Patience::AwaitsTakeover,
             false => Patience::Spent,
@@ -263,6 +286,10 @@ impl Inputs {
             u32::from(verdict.is_stuck) * lead.waited.saturating_add(1)
         };
         engine.post_ledger(*buffer, ledger, verdict, log);
+        if is_link {
+            let source = point.and_then(|it| it.source).filter(|_| is_good);
+            engine.sensor(*buffer).0.settle_link(source.map(|it| it.lag_ms));
+        }
 
         if let Some(reports) = self.reports.as_mut().filter(|_| lives[other] != Life::Silent) {
             let agree = sources.agree(&ledger);
@@ -299,6 +326,26 @@ impl Inputs {
             field.show(THAW, &self.scratch);
         }
         self.findings.show(self.shape, field, &mut self.scratch);
+    }
+}
+
+impl Lead {
+    /// Whether a link's value is no older than any that has been offered. The last leader's linker may have been
+    /// ahead of this one's, so the ledger keeps the place for the next leader.
+    fn keep_order(&mut self, point: Point, ledger: &mut Ledger, now: Duration) -> bool {
+        let Some(source) = point.source else { return false };
+        let (tick, saved_by) = *self.offered.get_or_insert((ledger.source_tick, now));
+        // A lower tick that was made later is of a run that has been put back.
+        if source.tick < tick && point.taken <= saved_by {
+            return false;
+        }
+        if source.tick != tick {
+            self.offered = Some((source.tick, now));
+        }
+        if !(source.since..=source.tick).contains(&ledger.source_tick) {
+            ledger.source_tick = source.since;
+        }
+        true
     }
 }
 

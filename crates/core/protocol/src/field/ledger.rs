@@ -58,9 +58,11 @@ pub struct Ledger {
     pub is_broken: bool,
     /// Whether the input has had neither a tick nor a live source, so that nothing was to be watched.
     pub is_new: bool,
+    /// For a link: the tick of its output from which that had the last value to be offered.
+    pub source_tick: u64,
 }
 
-const WORDS: usize = 4 + 4 * SOURCES;
+const WORDS: usize = 4 + 4 * SOURCES + 1;
 
 impl Ledger {
     pub(crate) const MAX_BYTES: usize = 2 + WORDS * MAX_VARINT;
@@ -111,7 +113,7 @@ impl Ledger {
         let flags = [self.is_safe, self.is_broken, self.is_new, self.safe.is_some()];
         let flags = flags.into_iter().chain(self.marks.map(|it| it.is_some()));
         let flags = flags.rev().fold(0, |all, flag| all << 1 | u64::from(flag));
-        let mut words = [0; WORDS];
+        let mut words = [self.source_tick; WORDS];
         let rows = words.as_chunks_mut().0;
         rows[0] = [flags, self.safe.unwrap_or(0), self.total, self.owed.into()];
         for (row, mark) in rows[1..].iter_mut().zip(self.marks) {
@@ -146,6 +148,7 @@ impl Ledger {
             is_safe: flag(0),
             is_broken: flag(1),
             is_new: flag(2),
+            source_tick: words[WORDS - 1],
         })
     }
 }
@@ -157,12 +160,12 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     fn ledger() -> impl Strategy<Value = Ledger> {
-        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 3])>().prop_map(
-            |(safe, total, owed, marks, [is_safe, is_broken, is_new])| {
+        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 3], u64)>().prop_map(
+            |(safe, total, owed, marks, [is_safe, is_broken, is_new], source_tick)| {
                 let mark =
                     |[boot, lapses, count, total]: [u64; 4]| Mark { boot, lapses, count, total };
                 let marks = marks.map(|it| it.map(mark));
-                Ledger { safe, total, owed, marks, is_safe, is_broken, is_new }
+                Ledger { safe, total, owed, marks, is_safe, is_broken, is_new, source_tick }
             },
         )
     }

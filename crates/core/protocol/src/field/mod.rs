@@ -15,6 +15,7 @@ mod heartbeat;
 mod inputs;
 mod lamp;
 mod ledger;
+mod linker;
 #[cfg(test)]
 mod model_check;
 mod moves;
@@ -33,6 +34,7 @@ pub use findings::{Finding, sample_findings};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub use ledger::{Ledger, MOST_OWED, Mark, SOURCES};
+pub use linker::{LinkId, LinkedInput, Linker, Relayed, SourceTick};
 pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
 pub use pulse::{Pulse, Wiring};
@@ -70,6 +72,8 @@ pub struct Declared {
     pub valid: Option<u32>,
     /// Whether it is a later part of the same record or array as the input before it.
     pub continues: bool,
+    /// For a field input whose source is a [link](Linker): no older value is latched.
+    pub link_limit: Option<Duration>,
 }
 
 /// How one controller meets the world outside.

@@ -1,7 +1,7 @@
 //! A driver's scans of one controller's inputs. This is where trains and lapses are counted.
 
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, take_time};
-use super::{LEASE, TICK, Watch, patience};
+use super::{LEASE, Relayed, TICK, Watch, patience};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -42,6 +42,8 @@ struct Line {
     next: Option<u64>,
     /// The watch that this driver has kept in other cells, until its first scan in these.
     resumed: Option<Watch>,
+    /// For a link, whose linker has done the counting.
+    relayed: Option<Relayed>,
 }
 
 impl Line {
@@ -81,6 +83,11 @@ impl Scanner {
         self.lines[input].next = Some(bits);
     }
 
+    /// Gives the next scan a link's reading.
+    pub fn relay(&mut self, input: usize, relayed: Relayed) {
+        (self.lines[input].next, self.lines[input].relayed) = (Some(relayed.bits), Some(relayed));
+    }
+
     /// Ends a scan whose readings were all true at `taken` or later, and shows it. Those left out are kept.
     /// The `last` scan may have gone to other cells. With no `port`, it only counts.
     pub fn write(
@@ -97,7 +104,7 @@ impl Scanner {
             if self.lines.iter().any(|line| line.next.is_some() && !line.is_own()) {
                 let found = self.lines.iter_mut().zip(latest_points(self.shape, *port));
                 for (line, point) in found.filter(|it| !it.0.is_own()) {
-                    line.point = point.map(|it| Point { bits: None, ..it });
+                    line.point = point.map(|it| Point { bits: None, source: None, ..it });
                 }
             }
         }
@@ -108,6 +115,13 @@ impl Scanner {
             let Some(bits) = line.next.take().or(line.point.and_then(|it| it.bits)) else {
                 continue;
             };
+            if let Some(Relayed { watch, dated, .. }) = line.relayed {
+                let (born, source) = dated.unzip();
+                let taken = born.unwrap_or_default();
+                line.point =
+                    Some(Point { bits: Some(bits), watch, taken, written: next.at, source });
+                continue;
+            }
             let reads_safe = line.safe == Some(bits);
             let (mut watch, has_lapsed) = match (resumed, line.point) {
                 (Some(watch), _) => (watch, has_lapsed),
@@ -117,8 +131,13 @@ impl Scanner {
             };
             watch.lapses += u64::from(has_lapsed && line.safe.is_some());
             watch.scan(reads_safe);
-            line.point =
-                Some(Point { bits: Some(bits), watch, taken: self.taken, written: next.at });
+            line.point = Some(Point {
+                bits: Some(bits),
+                watch,
+                taken: self.taken,
+                written: next.at,
+                source: None,
+            });
         }
         let Some(port) = port else { return };
         for (cell, lines) in

@@ -3,6 +3,7 @@
 
 mod lamps;
 mod link;
+mod relay;
 mod signals;
 mod taped;
 mod ties;
@@ -17,6 +18,7 @@ use crate::owners::Owner;
 use crate::{Error, Input, Stream};
 use lamps::{Followed, Listener};
 use link::Link;
+use relay::Relay;
 use signals::{Entry, Signals};
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -50,6 +52,8 @@ pub struct Channel {
     written: Written,
     streams: Signals<Listener>,
     followed: Followed,
+    /// Only in the linker.
+    relay: Option<Relay>,
     notices: Vec<Error>,
 }
 
@@ -72,6 +76,7 @@ impl Channel {
             written: Written::default(),
             streams: Signals::new("output stream"),
             followed: Followed::default(),
+            relay: None,
             notices: Vec::new(),
         };
         channel.attach(None, None)?;
@@ -255,9 +260,23 @@ impl Channel {
             link.leave_seat(&self.host)?;
         }
         self.links.resize_with(ports, Link::default);
-        self.notices.extend(self.inputs.update(inputs, self.host.ports().map(|it| &it.inputs)));
-        self.notices.extend(self.streams.update(streams, self.host.ports().map(|it| &it.streams)));
+        let is_linker = self.host.scope.is_linker;
+        let is_served =
+            |input: &str| self.host.catalogue().link_source(input).is_some() == is_linker;
+        self.notices.extend(self.inputs.update(
+            inputs,
+            self.host.ports().map(|it| &it.inputs),
+            is_served,
+        ));
+        self.notices.extend(self.streams.update(
+            streams,
+            self.host.ports().map(|it| &it.streams),
+            |_| true,
+        ));
         self.inputs.entries.iter_mut().for_each(|entry| entry.state = None);
+        if is_linker {
+            return self.attach_relay();
+        }
         // An input that comes back has not been watched meanwhile.
         owned.retain(|&(number, ..)| !was_dropped[number] || self.is_dropped(Input(number)));
         if kept.is_none() {
@@ -287,7 +306,11 @@ impl Names for Channel {
     fn input(&self, name: &str) -> Result<Input, Error> {
         self.inputs.find(name).map(Input).map_err(|unknown| {
             let is_fed = self.host.catalogue().fed.iter().any(|it| it == name);
-            if is_fed { Error::NotField(name.into()) } else { unknown }
+            match self.host.catalogue().link_source(name) {
+                Some(_) => Error::Linked(name.into()),
+                None if is_fed => Error::NotField(name.into()),
+                None => unknown,
+            }
         })
     }
 

@@ -78,11 +78,12 @@ impl<T> Signals<T> {
     }
 
     /// Takes a new catalogue's signals, and each port's list of positions among them. Tells of
-    /// those in use that it drops.
+    /// those in use that it drops. A signal that is not served counts as dropped.
     pub fn update<'a>(
         &mut self,
         signals: &[Signal],
         ports: impl Iterator<Item = &'a Vec<usize>>,
+        is_served: impl Fn(&str) -> bool,
     ) -> Vec<Error> {
         let is_used = |entry: &Entry<T>| entry.state.is_some() && !entry.places.is_empty();
         let used = Vec::from_iter((0..self.entries.len()).filter(|&it| is_used(&self.entries[it])));
@@ -92,7 +93,9 @@ impl<T> Signals<T> {
             let numbers = positions.iter().enumerate().map(|(place, &position)| {
                 let number = self.follow(&signals[position]);
                 self.entries[number].position = position;
-                self.entries[number].places.push((port, place));
+                if is_served(&signals[position].column.name) {
+                    self.entries[number].places.push((port, place));
+                }
                 number
             });
             let numbers = numbers.collect();
@@ -148,6 +151,7 @@ impl<T> Signals<T> {
     /// Those that some port carries, in the catalogue's order.
     fn listed(&self) -> Vec<usize> {
         let mut numbers = self.carried.concat();
+        numbers.retain(|&number| !self.entries[number].places.is_empty());
         numbers.sort_by_key(|&number| self.entries[number].position);
         numbers.dedup();
         numbers

@@ -37,6 +37,7 @@ pub use frame::{MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 pub use gauge::Quality;
 pub use outlets::Outlets;
 pub use panel::{Counts, Cut, Cuts, LinkReport, Panel, Report};
+pub(crate) use process::bind;
 pub use process::run;
 pub use rest::Rest;
 pub use segment::Medium;

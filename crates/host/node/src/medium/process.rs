@@ -71,7 +71,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     }
 }
 
-fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
+pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
     set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;

@@ -5,7 +5,10 @@
 //! by the safe values. Every finding is such a run, so none is false. But the search is not complete.
 //! It makes one long trial, then short random ones, and then asks a SAT solver.
 
+mod reads;
 mod solver;
+
+pub use reads::{Assumption, assumptions};
 
 use crate::rule::{Leaf, Rule};
 use crate::unfold::Unfolded;

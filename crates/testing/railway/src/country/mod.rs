@@ -62,6 +62,7 @@ pub fn railway(title: String, controllers: usize, seed: u64, rng: &mut StdRng) -
     let (field, interlockings) = names.split_at(network.sections());
     let safe_values = String::from_iter(inputs.safe_values.into_values());
     Railway {
+        links: None,
         deployment: Some(machines::deployment(field, interlockings, rng)),
         model: Model { title, nodes, controllers },
         sections: network.sections(),

@@ -12,6 +12,7 @@ mod field;
 mod hosts;
 mod known_issues;
 mod lamps;
+mod links;
 mod loads;
 mod long_lead;
 mod outage;

@@ -94,7 +94,9 @@ impl<'a> Setter<'a> {
             .kind
             .parse(value)
             .map_err(|cause| Error::Value { input: name.into(), cause })?;
-        if cluster.settings.field.is_field(name) {
+        if cluster.settings.field.is_linked(name) {
+            return Err(Error::Linked(name.into()));
+        } else if cluster.settings.field.is_field(name) {
             return Err(Error::Field(name.into()));
         } else if let Some(input) = cluster.settings.field.flagged_by(name) {
             return Err(Error::Flag { flag: name.into(), input: input.clone() });

@@ -38,6 +38,8 @@ pub enum Cause {
     Changing(u64),
     /// Some inputs have no reading, and their safe values stand in.
     Substituted,
+    /// Some links have no value that is young enough, and their safe values stand in.
+    LinksFallen,
     /// Rows made on one controller do not reach another, on a path with no known fault.
     Undelivered {
         from: usize,
@@ -186,7 +188,7 @@ impl Cause {
                 )
             }
             Self::Substituted => {
-                let inputs = survey.substituted();
+                let inputs = Vec::from_iter(survey.unread_sensors());
                 let first = inputs.first().map_or("", |input| &input.column.name);
                 let text = match inputs.len().saturating_sub(1) {
                     0 => format!("{first} has no reading, so its safe value stands in"),
@@ -195,6 +197,26 @@ impl Cause {
                     }
                 };
                 ("substituted", text)
+            }
+            Self::LinksFallen => {
+                let mut links =
+                    survey.fallen_links().map(|it| &survey.links.by_input[&it.column.name]);
+                let first = links.next().map_or_else(String::new, |it| {
+                    let area = it
+                        .output
+                        .area
+                        .as_ref()
+                        .map(|it| format!(" in area {it}"))
+                        .unwrap_or_default();
+                    format!("{}{area} to {}", it.output.signal, it.input.signal)
+                });
+                let text = match links.count() {
+                    0 => format!("the link from {first} has fallen to its safe value"),
+                    more => format!(
+                        "the link from {first} and {more} more have fallen to their safe values"
+                    ),
+                };
+                ("link_fallen", text)
             }
             Self::Undelivered { from, to } => {
                 ("undelivered", format!("values from {} do not reach {}", name(from), name(to)))
@@ -309,10 +331,8 @@ impl Cause {
             &Self::NoReading(input) | &Self::InputBehind(input) => {
                 vec![survey.manifest.inputs[input as usize].controller as usize]
             }
-            Self::Substituted => {
-                let controllers = survey.substituted().into_iter().map(|it| it.controller as usize);
-                Vec::from_iter(BTreeSet::from_iter(controllers))
-            }
+            Self::Substituted => controllers_of(survey.unread_sensors()),
+            Self::LinksFallen => controllers_of(survey.fallen_links()),
             Self::ShadowDiffers { shadow: one, home: other }
             | Self::ValuesDiffer { mirror: one, from: other } => {
                 vec![one.controller as usize, other.controller as usize]
@@ -321,6 +341,10 @@ impl Cause {
             Self::Deadlock(buffer) => vec![buffer.controller as usize],
         }
     }
+}
+
+fn controllers_of<'a>(inputs: impl Iterator<Item = &'a deploy::Input>) -> Vec<usize> {
+    Vec::from_iter(BTreeSet::from_iter(inputs.map(|it| it.controller as usize)))
 }
 
 /// Names for the numbers in a survey.

@@ -57,6 +57,15 @@ pub(crate) enum State {
     Stopped,
 }
 
+impl State {
+    pub const ALL: [Self; 5] =
+        [Self::Healthy, Self::Degraded, Self::Stalled, Self::Unknown, Self::Stopped];
+
+    pub fn word(self) -> &'static str {
+        ["healthy", "degraded", "stalled", "unknown", "stopped"][self as usize]
+    }
+}
+
 /// A cause with the streams that wait on it.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Finding {
@@ -181,8 +190,11 @@ impl<'a> Diagnosis<'a> {
         if !counts.keys().any(|cause| matches!(cause, Cause::NoReading(_))) {
             counts.extend(unread.iter().map(|cause| (cause, [0, 0])));
         }
-        if !self.survey.substituted().is_empty() {
+        if self.survey.unread_sensors().next().is_some() {
             counts.entry(&Cause::Substituted).or_default();
+        }
+        if self.survey.fallen_links().next().is_some() {
+            counts.entry(&Cause::LinksFallen).or_default();
         }
         let lost = if self.survey.is_unanswered() { Vec::new() } else { self.lost_standbys() };
         counts.extend(lost.iter().map(|cause| (cause, [0, 0])));
@@ -197,7 +209,10 @@ impl<'a> Diagnosis<'a> {
             Finding {
                 cause: cause.describe(self.survey),
                 is_complete: is_complete
-                    || matches!(cause, Cause::StandbysLost { .. } | Cause::Substituted),
+                    || matches!(
+                        cause,
+                        Cause::StandbysLost { .. } | Cause::Substituted | Cause::LinksFallen
+                    ),
                 streams_waiting: waiting,
                 streams_held_back: held_back,
                 streams_slowed: slowed.clone().count(),

@@ -18,6 +18,9 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "changing" => "Wait. The hold lapses 5 s after lockstep change has ended.",
         "no_input" => "Restart the feeder.",
         "input_behind" => "Wait, or give that input a driver of its own.",
+        "link_fallen" => {
+            "Look at the output's stream and area, and then at the network between the two hosts."
+        }
         "no_reading" | "substituted" => "Start the driver, and check its device.",
         "standby_lost" => "Mend the standby before its leader fails too.",
         "undelivered" | "no_snapshot" | "deadlock" => {

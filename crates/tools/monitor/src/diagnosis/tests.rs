@@ -101,6 +101,7 @@ pub(super) fn healthy() -> Survey {
     Survey {
         checkers: Vec::new(),
         keep_ticks: None,
+        links: Default::default(),
         recovered: Vec::new(),
         stopped: false,
         tick_limit: None,

@@ -44,6 +44,9 @@ pub struct Event {
     /// When it began, in Unix milliseconds.
     pub time_ms: u64,
     pub text: String,
+    /// In a list of several areas' events.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub area: Option<String>,
     /// Once it is known to have ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub duration_ms: Option<u64>,
@@ -106,7 +109,8 @@ impl Event {
 
 impl std::fmt::Display for Event {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(out, "{} {:<10} {}", self.local_time(), self.kind, self.text)
+        let area = self.area.as_ref().map(|it| format!("area {it}: ")).unwrap_or_default();
+        write!(out, "{} {:<10} {area}{}", self.local_time(), self.kind, self.text)
     }
 }
 
@@ -117,6 +121,7 @@ pub(crate) struct Context<'a> {
     /// By number.
     pub hosts: &'a BTreeMap<u32, String>,
     pub models: &'a Models,
+    pub links: &'a deploy::links::Links,
     /// The boots that run now, and have told what they have seen.
     pub running: &'a BTreeSet<u64>,
     /// Instances that are known not to lead now.
@@ -147,6 +152,7 @@ impl Events {
             manifest: &cluster.manifest,
             hosts: &hosts.collect(),
             models: &Models::of(cluster)?,
+            links: &cluster.settings.field.links,
             running: &gathered.running,
             deposed: &BTreeSet::new(),
             is_whole: true,
@@ -172,7 +178,7 @@ impl Events {
         let (stalled, substituted) = spells::all(timeline, places, context);
         let suspects = stalls::Suspects { faults: &faults, absences };
         all.extend(stalls::events(&stalled, &suspects, places, grouping));
-        all.extend(spells::substitutions(&substituted, grouping));
+        all.extend(spells::substitutions(&substituted, context));
         all.extend(falls(timeline, grouping));
         all.extend(notices(timeline));
         all.extend(timeline.all.iter().filter_map(wrong_clock));

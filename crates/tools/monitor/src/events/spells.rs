@@ -7,7 +7,7 @@
 use super::groups::{LOOK_MS, Likeness, Span};
 use super::places::Places;
 use super::timeline::{Life, Timeline};
-use super::{Context, Event, Grouping, controller_of, first_and_more, other_than, sorted};
+use super::{Context, Event, controller_of, first_and_more, other_than, sorted};
 use deploy::events::{Awaited, Fact, STALL_MS, Term};
 use deploy::{Instance, STANDBY_SUFFIX};
 use std::borrow::Cow;
@@ -175,28 +175,42 @@ fn end_at_takeovers(spells: &mut Vec<Spell>, timeline: &Timeline) {
 
 pub(super) fn substitutions<'a>(
     spells: &'a [Spell],
-    grouping: Grouping,
+    &Context { links, grouping, .. }: &'a Context,
 ) -> impl Iterator<Item = Event> {
     let input = |it: &'a Spell| match it.subject {
         Subject::Input(input) => input,
         _ => None,
     };
-    let likeness = |it: &&'a Spell| Likeness(it.span, input(it).is_some(), (&it.node, it.subject));
+    let is_linked = move |it| input(it).map(|name| links.by_input.contains_key(name));
+    let likeness = |it: &&'a Spell| Likeness(it.span, is_linked(it), (&it.node, it.subject));
     grouping.join_within(LOOK_MS / 2, spells.iter().collect(), likeness).into_iter().map(
         move |(span, group)| {
             let controllers = sorted(group.iter().map(|it| controller_of(&it.node)));
+            let are_links = is_linked(group[0]) == Some(true);
             let signals = sorted(group.into_iter().filter_map(input));
             let text = match signals.len() {
                 0 => format!(
                     "inputs of {} took their safe values for a moment",
                     first_and_more(&controllers)
                 ),
+                1 if are_links => {
+                    format!("the link to {} fell to its safe value {}", signals[0], span.words())
+                }
+                _ if are_links => format!(
+                    "the links to {} fell to their safe values {}",
+                    first_and_more(&signals),
+                    span.words()
+                ),
                 1 => format!("{} took its safe value {}", signals[0], span.words()),
                 _ => {
                     format!("{} took their safe values {}", first_and_more(&signals), span.words())
                 }
             };
-            Event { controllers, signals, ..span.event("substitute", text) }
+            Event {
+                controllers,
+                signals,
+                ..span.event(if are_links { "link" } else { "substitute" }, text)
+            }
         },
     )
 }

@@ -70,6 +70,7 @@ fn written_by(host: &str, facts: &[(u64, Fact)]) -> Vec<Observation> {
 fn events(running: &[&str], observations: &[Observation], grouping: Grouping) -> Vec<Event> {
     let boot = |host: &&str| Some(observations.iter().rfind(|it| it.host == *host)?.stamp?.boot);
     let context = Context {
+        links: &Default::default(),
         manifest: &crate::diagnosis::tests::standbys::paired().manifest,
         hosts: &(0..).zip(ALL.map(String::from)).collect(),
         models: &Models::default(),

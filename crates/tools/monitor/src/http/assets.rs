@@ -6,8 +6,12 @@ use axum::{Router, http::header, routing::get};
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
+/// The page of one area, or of a railway that is not divided.
+pub const AREA: &str = include_str!("../../web/index.html");
+pub const RAILWAY: &str = include_str!("../../web/railway.html");
+
 const FILES: [(&str, &str, &str); 15] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
+    ("/railway.js", SCRIPT, include_str!("../../web/railway.js")),
     ("/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
     ("/app.js", SCRIPT, include_str!("../../web/app.js")),
@@ -24,13 +28,16 @@ const FILES: [(&str, &str, &str); 15] = [
     ("/plot.js", SCRIPT, include_str!("../../web/plot.js")),
 ];
 
-pub fn routes() -> Router {
-    FILES.into_iter().fold(Router::new(), |routes, (path, content_type, text)| {
-        let headers = [
-            (header::CONTENT_TYPE, content_type),
-            (header::CONTENT_SECURITY_POLICY, POLICY),
-            (header::CACHE_CONTROL, "no-cache"),
-        ];
-        routes.route(path, get((headers, text)))
-    })
+pub fn routes(page: &'static str) -> Router {
+    FILES.into_iter().chain([("/", "text/html; charset=utf-8", page)]).fold(
+        Router::new(),
+        |routes, (path, content_type, text)| {
+            let headers = [
+                (header::CONTENT_TYPE, content_type),
+                (header::CONTENT_SECURITY_POLICY, POLICY),
+                (header::CACHE_CONTROL, "no-cache"),
+            ];
+            routes.route(path, get((headers, text)))
+        },
+    )
 }

@@ -8,9 +8,11 @@ mod changes;
 mod ending;
 mod incidents;
 mod past;
+mod railway;
 mod site;
 mod values;
 
+pub use railway::RailwayConsole;
 pub(crate) use site::Site;
 
 use crate::frame::Frame;
@@ -44,9 +46,7 @@ impl Console {
     /// Takes the first of `ports` that is free. Port 0 stands for any.
     pub fn bind(dir: &std::path::Path, ports: &[u16]) -> Result<Self, deploy::Error> {
         let site = Arc::new(Site::open(dir)?);
-        let (&last, others) = ports.split_last().unwrap_or((&0, &[]));
-        let server = others.iter().find_map(|&port| listen(&site, port).ok());
-        Ok(Self { server: server.map_or_else(|| listen(&site, last), Ok)?, site })
+        Ok(Self { server: listen_on_first(&site.cluster.network, ports)?, site })
     }
 
     /// Calls `announce` with the page's address and the token, and again if a new run brings a new
@@ -63,7 +63,7 @@ impl Console {
         site.ending.follow(&site.cluster, &site.client);
         loop {
             announce(&format!("http://{}:{port}/", Ipv4Addr::LOCALHOST), site.token());
-            let routes = routes(Guarded { sites: sites.clone(), token: site.token().into() });
+            let routes = routes(Guarded { sites: sites.clone(), token: Some(site.token().into()) });
             drop(site);
             // Connections outlive their server, so whoever follows values goes on.
             tokio::select! {
@@ -74,18 +74,20 @@ impl Console {
                 () = sites.new_token.notified() => site = sites.last().await,
                 _ = &mut dismissed => break,
             }
-            server = listen(&site, port)?;
+            server = listen_on_first(&site.cluster.network, &[port])?;
         }
         sites.unsent.closed().await;
         Ok(())
     }
 }
 
-fn listen(site: &Site, port: u16) -> Result<net::Server, net::Error> {
+fn listen_on_first(network: &net::Network, ports: &[u16]) -> Result<net::Server, net::Error> {
     // A client has no certificate to serve with.
-    let mut network = site.cluster.network.clone();
+    let mut network = network.clone();
     network.credentials.certificate = None;
-    net::Server::bind(&network, (Ipv4Addr::LOCALHOST, port).into())
+    let listen = |port| net::Server::bind(&network, (Ipv4Addr::LOCALHOST, port).into());
+    let (&last, others) = ports.split_last().unwrap_or((&0, &[]));
+    others.iter().find_map(|&port| listen(port).ok()).map_or_else(|| listen(last), Ok)
 }
 
 fn routes(guarded: Guarded) -> Router {
@@ -104,7 +106,7 @@ fn routes(guarded: Guarded) -> Router {
         .route("/v1/nodes/{node}/{action}", post(changes::order))
         .route("/metrics", get(scrape))
         .with_state(guarded)
-        .merge(assets::routes())
+        .merge(assets::routes(assets::AREA))
 }
 
 /// An `EventSource` gives up for good at a 503, but asks again after a stream that has ended.

@@ -173,13 +173,14 @@ impl Sites {
 #[derive(Clone)]
 pub struct Guarded {
     pub sites: Arc<Sites>,
-    pub token: Arc<str>,
+    /// None if the server has a token of its own, which holds for any site.
+    pub token: Option<Arc<str>>,
 }
 
 impl Guarded {
     pub async fn current(&self) -> Result<Arc<Site>, String> {
         let site = self.sites.current().await.map_err(|error| error.to_string())?;
-        let is_known = *site.token() == *self.token;
+        let is_known = self.token.as_deref().is_none_or(|it| it == site.token());
         is_known.then_some(site).ok_or_else(|| "the run has a new token; ask again".into())
     }
 

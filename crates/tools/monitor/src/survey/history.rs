@@ -77,6 +77,7 @@ impl History {
         }
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
         let context = Context {
+            links: &cluster.settings.field.links,
             manifest,
             hosts: &hosts.collect(),
             models: &self.models,

@@ -57,6 +57,7 @@ pub struct Survey {
     pub(crate) checkers: Vec<(String, deploy::events::Checking)>,
     /// How much history the run is to keep.
     pub(crate) keep_ticks: Option<u64>,
+    pub(crate) links: deploy::links::Links,
 }
 
 impl Survey {
@@ -236,6 +237,7 @@ impl Surveyor {
             events: Arc::default(),
             checkers,
             keep_ticks: self.cluster.settings.keep_ticks(),
+            links: self.cluster.settings.field.links.clone(),
             recovered,
             away: BTreeSet::new(),
             unknown_leads: BTreeSet::new(),

@@ -17,11 +17,11 @@ const CONTROLLERS_PER_CORE: usize = 20;
 const LOOPBACK_DATAGRAM_US: f64 = 5.0;
 
 /// The one-way delay between hosts in two domains, or in one if it is named twice.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Delay {
-    between: [String; 2],
-    ms: f64,
+    pub between: [String; 2],
+    pub ms: f64,
 }
 
 impl Deployment {

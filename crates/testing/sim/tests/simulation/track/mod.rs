@@ -9,8 +9,13 @@ pub const HOME: NodeId = NodeId::Controller(0);
 pub const STANDBY: NodeId = NodeId::Standby(0);
 pub const READERS: [NodeId; 2] = [NodeId::Controller(1), NodeId::Standby(1)];
 pub const OCCUPIED: u64 = 1;
-pub const FIELD: Declared =
-    Declared { is_field: true, safe: Some(OCCUPIED), valid: None, continues: false };
+pub const FIELD: Declared = Declared {
+    is_field: true,
+    safe: Some(OCCUPIED),
+    valid: None,
+    continues: false,
+    link_limit: None,
+};
 /// Trains pass the first input, and never the second. Controller 1 reads both.
 const MODEL: &str = "node main(busy, quiet: bool) returns (x: bool); let x = busy or quiet; tel";
 

@@ -1,0 +1,98 @@
+//! The latest ticks of one linked output, as either end of the link knows them.
+
+use crate::field::Saved;
+use alloc::collections::VecDeque;
+use core::time::Duration;
+
+/// Five seconds of ticks. An output may be so far ahead of the others of its trunk.
+const KEPT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub saved: Saved,
+    /// The output had this value at every tick from here on.
+    pub since: u64,
+}
+
+/// Its ticks rise, and may have gaps.
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    pub entries: VecDeque<Entry>,
+    /// How often the output's run has been put back, as by a restore.
+    pub restores: u64,
+    /// A time by which the last tick had been saved.
+    saved_by: Duration,
+    /// The birth of the first value since the last restore.
+    restored: Option<Duration>,
+}
+
+impl History {
+    /// The last tick whose age is known, and its birth. A new leader's first ticks have no age.
+    pub fn last_dated(&self) -> Option<(u64, Duration)> {
+        self.entries.iter().rev().find_map(|it| Some((it.saved.tick, it.saved.born?)))
+    }
+
+    /// Takes a value from any instance of the output's controller. `now` is a time after it was sampled.
+    pub fn take(&mut self, Entry { saved, mut since }: Entry, now: Duration) {
+        match self.entries.back_mut() {
+            // A tick that is made anew, from later readings, shows that the run has been put back.
+            Some(last) if saved.tick <= last.saved.tick && saved.born > Some(self.saved_by) => {
+                self.entries.clear();
+                (self.restores, self.restored) = (self.restores + 1, saved.born);
+            }
+            Some(last) if saved.tick <= last.saved.tick => {
+                let is_same = (saved.tick, saved.bits) == (last.saved.tick, last.saved.bits);
+                if is_same && saved.born > last.saved.born {
+                    last.saved = saved;
+                }
+                return;
+            }
+            // It may be of the abandoned history.
+            Some(last) if saved.tick > last.saved.tick + 1 && saved.born < self.restored => return,
+            Some(last) if since <= last.saved.tick + 1 && saved.bits == last.saved.bits => {
+                since = since.min(last.since);
+            }
+            _ => {}
+        }
+        if self.entries.len() == KEPT {
+            self.entries.pop_front();
+        }
+        self.entries.push_back(Entry { saved, since });
+        self.saved_by = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take(history: &mut History, (tick, bits): (u64, u64), born_ms: u64, now_ms: u64) {
+        let saved = Saved { tick, bits, born: Some(Duration::from_millis(born_ms)), lag_ms: 0 };
+        history.take(Entry { saved, since: tick }, Duration::from_millis(now_ms));
+    }
+
+    fn last(history: &History) -> (u64, u64) {
+        history.entries.back().map(|it| (it.since, it.saved.tick)).unwrap()
+    }
+
+    #[test]
+    fn a_run_of_one_value_ends_at_a_missing_tick() {
+        let mut history = History::default();
+        take(&mut history, (7, 1), 100, 150);
+        take(&mut history, (8, 1), 120, 170);
+        assert_eq!(last(&history), (7, 8));
+        take(&mut history, (10, 1), 160, 210);
+        assert_eq!(last(&history), (10, 10));
+    }
+
+    #[test]
+    fn a_lower_tick_is_taken_only_if_it_was_made_after_the_higher_was_heard() {
+        let mut history = History::default();
+        take(&mut history, (900, 1), 100, 150);
+        take(&mut history, (899, 0), 150, 160);
+        assert_eq!((last(&history), history.restores), ((900, 900), 0));
+        take(&mut history, (20, 0), 5_000, 5_050);
+        take(&mut history, (901, 1), 120, 5_060);
+        assert_eq!((last(&history), history.restores), ((20, 20), 1));
+    }
+}

@@ -1,0 +1,232 @@
+//! Carries outputs to the inputs that they are linked to. docs/internals/links.md explains the rules.
+//!
+//! ```text
+//!   controller --output cell--> linker <--request-- linker --scan cell--> controller
+//!                                      --values--->
+//! ```
+//!
+//! Each host has one [`Linker`], which is a driver to its controllers. All times are on that host's clock.
+
+mod cells;
+mod history;
+mod peer;
+mod trunk;
+
+use super::{Saved, Watch};
+use crate::age::{Dial, Echo, Stamp};
+use alloc::collections::BTreeMap;
+use alloc::vec;
+use alloc::vec::Vec;
+use cells::{REQUEST, VALUES, pack, put_values, seal, take_values, unseal};
+use core::time::Duration;
+use history::{Entry, History};
+use peer::Peer;
+use port::bytes::{Put, Take};
+use trunk::{Counter, Trunk};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Between two requests to a host that has offered a link.
+const REQUEST_PERIOD: Duration = Duration::from_millis(50);
+/// Between two searches, in which every host is told of all links that are wanted or offered.
+const SEARCH_PERIOD: Duration = Duration::from_secs(1);
+/// A host whose offer is so much older than another's is asked only in searches.
+const OUTDATED: Duration = Duration::from_secs(60);
+
+/// Stands for an output's name and type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkId(u64);
+
+impl LinkId {
+    pub fn of(name_and_type: &[u8]) -> Self {
+        Self(xxh3_64(name_and_type))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkedInput {
+    /// The caller's, which outlasts a change of plan.
+    pub number: usize,
+    pub link: LinkId,
+    pub safe: u64,
+    pub is_real: bool,
+}
+
+impl LinkedInput {
+    /// A model takes the two zeros of a real for equal.
+    fn is_safe(self, bits: u64) -> bool {
+        bits == self.safe || self.is_real && (bits | self.safe) << 1 == 0
+    }
+}
+
+/// What a link gives its input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Relayed {
+    pub bits: u64,
+    pub watch: Watch,
+    /// With the value's birth. None if the value must not be latched.
+    pub dated: Option<(Duration, SourceTick)>,
+}
+
+/// Where a value stands in its output's stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SourceTick {
+    pub tick: u64,
+    /// The output had the value at every tick from here on.
+    pub since: u64,
+    /// As [`Saved::lag_ms`].
+    pub lag_ms: u16,
+}
+
+/// Both ends of all links of one host. The caller numbers the hosts, this one included, from 0.
+#[derive(Clone, Debug)]
+pub struct Linker {
+    /// For the next watch that it begins.
+    boot: u64,
+    dial: Dial,
+    limit: Duration,
+    outputs: BTreeMap<LinkId, History>,
+    heard: BTreeMap<LinkId, History>,
+    trunks: Vec<Trunk>,
+    peers: Vec<Peer>,
+    next_request: Duration,
+    next_search: Duration,
+}
+
+impl Linker {
+    /// `nonce` is random.
+    pub fn new(nonce: u64) -> Self {
+        Self {
+            boot: nonce,
+            dial: Dial::new(nonce),
+            limit: Duration::ZERO,
+            outputs: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            trunks: Vec::new(),
+            peers: Vec::new(),
+            next_request: Duration::ZERO,
+            next_search: Duration::ZERO,
+        }
+    }
+
+    /// Takes a plan's links and their age limit. Each trunk has the inputs of one controller that are linked to
+    /// outputs of one controller. What it knows of a link that stays is kept.
+    pub fn configure(
+        &mut self,
+        outputs: impl Iterator<Item = LinkId>,
+        trunks: impl Iterator<Item = Vec<LinkedInput>>,
+        limit: Duration,
+    ) {
+        let known = self.trunks.drain(..).flat_map(|it| it.0).map(|it| (it.input.number, it));
+        let known = BTreeMap::from_iter(known);
+        self.boot = self.boot.wrapping_add(1);
+        let counter = |input: LinkedInput| {
+            let kept = known.get(&input.number).filter(|it| it.input == input);
+            kept.copied().unwrap_or(Counter::new(input, self.boot))
+        };
+        self.trunks.extend(trunks.map(|inputs| Trunk(inputs.into_iter().map(counter).collect())));
+        keep_only(&mut self.heard, self.trunks.iter().flat_map(|it| &it.0).map(|it| it.input.link));
+        keep_only(&mut self.outputs, outputs);
+        (self.limit, self.next_search) = (limit, Duration::ZERO);
+    }
+
+    /// Takes a value from an output cell of this host. `now` is a time after it was sampled.
+    pub fn send(&mut self, link: LinkId, saved: Saved, now: Duration) {
+        if let Some(history) = self.outputs.get_mut(&link) {
+            history.take(Entry { saved, since: saved.tick }, now);
+        }
+    }
+
+    /// Takes a cell from a host. `now` is a time after it arrived.
+    pub fn hear(&mut self, host: usize, cell: &[u8], now: Duration) -> Option<()> {
+        let (mut bytes, dial) = (unseal(cell)?, self.dial);
+        self.meet(host + 1);
+        let peer = &mut self.peers[host];
+        if bytes.number::<u8>()? == REQUEST {
+            peer.hear_clock(Echo { reader: bytes.number()?, writer: dial.at(now) });
+            let links = core::iter::from_fn(|| bytes.number().map(LinkId));
+            links.filter(|it| self.outputs.contains_key(it)).for_each(|link| peer.want(link, now));
+        }
+        while !bytes.is_empty() {
+            // A time from the future shows that this clock has stood still.
+            let time_of =
+                |code| dial.stamp(code, Stamp::at(now)).time().filter(|_| code <= dial.at(now));
+            let link = take_values(&mut bytes, time_of, |link, entry| {
+                self.heard.get_mut(&link).into_iter().for_each(|it| it.take(entry, now));
+            })?;
+            if self.heard.contains_key(&link) && peer.offers.insert(link, now).is_none() {
+                self.next_request = now;
+            }
+        }
+        Some(())
+    }
+
+    /// Returns whether any of its [readings](Self::readings) has changed.
+    pub fn advance(&mut self, now: Duration) -> bool {
+        let is_young = |born| now < born + self.limit;
+        self.trunks.iter_mut().fold(false, |any, trunk| any | trunk.advance(&self.heard, is_young))
+    }
+
+    /// By the inputs' numbers. An input whose link has never had a value has none.
+    pub fn readings(&self) -> impl Iterator<Item = (usize, Relayed)> {
+        let counters = self.trunks.iter().flat_map(|it| &it.0);
+        counters.filter_map(|it| Some((it.input.number, it.reading()?)))
+    }
+
+    /// Gives each cell that is due, with its place among so many `hosts`.
+    pub fn show(&mut self, hosts: usize, now: Duration, mut give: impl FnMut(usize, Vec<u8>)) {
+        self.meet(hosts);
+        let searches = now >= self.next_search;
+        let requests = searches || now >= self.next_request;
+        if searches {
+            self.next_search = now + SEARCH_PERIOD;
+            self.forget_offers();
+        }
+        if requests {
+            self.next_request = now + REQUEST_PERIOD;
+        }
+        let (mut head, mut item) = (vec![REQUEST], Vec::new());
+        head.put(self.dial.at(now));
+        for (host, peer) in self.peers.iter_mut().enumerate() {
+            let (mut values, mut wanted) = (peer.values(&self.outputs, self.dial, now), Vec::new());
+            for &link in self.outputs.keys().take_while(|_| searches) {
+                item.clear();
+                put_values(link, [].iter(), |_| None, &mut item);
+                pack(&mut values, &[VALUES], &item);
+            }
+            let offered = peer.offers.keys().take_while(|_| requests && !searches);
+            for link in self.heard.keys().take_while(|_| searches).chain(offered) {
+                item.clear();
+                item.put(link.0);
+                pack(&mut wanted, &head, &item);
+            }
+            values.into_iter().chain(wanted).for_each(|cell| give(host, seal(cell)));
+        }
+    }
+
+    fn meet(&mut self, hosts: usize) {
+        if hosts > self.peers.len() {
+            self.peers.resize_with(hosts, Peer::default);
+            self.next_search = Duration::ZERO;
+        }
+    }
+
+    /// The last hosts that had a link are asked for it however long they are silent, so it returns with them.
+    fn forget_offers(&mut self) {
+        let mut latest = BTreeMap::new();
+        for (&link, &time) in self.peers.iter().flat_map(|it| &it.offers) {
+            latest.entry(link).and_modify(|it| *it = time.max(*it)).or_insert(time);
+        }
+        for peer in &mut self.peers {
+            peer.offers.retain(|link, time| {
+                self.heard.contains_key(link) && latest[link] < *time + OUTDATED
+            });
+        }
+    }
+}
+
+fn keep_only(histories: &mut BTreeMap<LinkId, History>, links: impl Iterator<Item = LinkId>) {
+    let mut known = core::mem::take(histories);
+    for link in links {
+        histories.entry(link).or_insert_with(|| known.remove(&link).unwrap_or_default());
+    }
+}

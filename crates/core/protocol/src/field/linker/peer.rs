@@ -1,0 +1,86 @@
+//! What a linker knows of another host: the links that it wants and offers, and its clock.
+
+use super::cells::{VALUES, pack, put_values};
+use super::history::History;
+use super::{LinkId, REQUEST_PERIOD, SEARCH_PERIOD};
+use crate::age::{Code, Dial, Echo, HORIZON_MS};
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+use core::time::Duration;
+
+/// A request counts for this long.
+const WANTED: Duration = SEARCH_PERIOD.saturating_add(REQUEST_PERIOD);
+/// A cell repeats so many ticks, so that a loss of that length hides no train.
+const REPEATED: usize = 16;
+/// Ten seconds of echoes. An older value cannot be dated.
+const ECHOES: usize = 200;
+/// The quickest of so many requests dates a value.
+const COMPARED: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Peer {
+    /// When it last offered each link.
+    pub offers: BTreeMap<LinkId, Duration>,
+    wants: BTreeMap<LinkId, Want>,
+    echoes: VecDeque<Echo>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Want {
+    asked: Duration,
+    /// The last tick that it has been sent, and when.
+    sent: Option<(Option<u64>, Duration)>,
+}
+
+impl Peer {
+    pub fn hear_clock(&mut self, echo: Echo) {
+        let is_other_boot = |it: &Echo| it.reader.abs_diff(echo.reader) > HORIZON_MS as u64;
+        if self.echoes.back().is_some_and(is_other_boot) {
+            self.echoes.clear();
+        } else if self.echoes.len() == ECHOES {
+            self.echoes.pop_front();
+        }
+        self.echoes.push_back(echo);
+    }
+
+    pub fn want(&mut self, link: LinkId, now: Duration) {
+        self.wants.entry(link).or_default().asked = now;
+    }
+
+    /// The cells of the links that have a new tick for it, or a request that no cell has answered.
+    pub fn values(
+        &mut self,
+        outputs: &BTreeMap<LinkId, History>,
+        dial: Dial,
+        now: Duration,
+    ) -> Vec<Vec<u8>> {
+        let (mut cells, mut item) = (Vec::new(), Vec::new());
+        self.wants.retain(|link, want| now < want.asked + WANTED && outputs.contains_key(link));
+        for (&link, want) in &mut self.wants {
+            let entries = &outputs[&link].entries;
+            let latest = entries.back().map(|it| it.saved.tick);
+            if want
+                .sent
+                .is_some_and(|(tick, at)| tick == latest && want.asked < at + REQUEST_PERIOD)
+            {
+                continue;
+            }
+            want.sent = Some((latest, now));
+            let newest = entries.iter().rev().take(REPEATED).zip(0..);
+            let count =
+                newest.take_while(|(it, back)| Some(it.saved.tick + back) == latest).count();
+            item.clear();
+            let date = |born| date(&self.echoes, dial.at(born));
+            put_values(link, entries.range(entries.len() - count..), date, &mut item);
+            pack(&mut cells, &[VALUES], &item);
+        }
+        cells
+    }
+}
+
+/// The earliest that the peer's clock can have read at `born`. Only echoes from before that time count, so a
+/// freeze of this machine's clock can only make the value seem older.
+fn date(echoes: &VecDeque<Echo>, born: Code) -> Option<Code> {
+    let earlier = echoes.range(..echoes.partition_point(|it| it.writer < born));
+    earlier.rev().take(COMPARED).map(|it| it.translate(born)).max()
+}

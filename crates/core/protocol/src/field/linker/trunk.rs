@@ -1,0 +1,87 @@
+//! The links from one controller to another, whose inputs all show one tick of their source.
+
+use super::history::{Entry, History};
+use super::{LinkId, LinkedInput, Relayed, SourceTick};
+use crate::field::Watch;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::time::Duration;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Trunk(pub Vec<Counter>);
+
+/// Goes through every tick of a link, and counts its trains.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Counter {
+    pub input: LinkedInput,
+    /// The last tick that it has counted, and the restores before that.
+    counted: Option<(Entry, u64)>,
+    watch: Watch,
+    /// Whether that is the trunk's tick.
+    is_in_step: bool,
+}
+
+impl Trunk {
+    /// Moves on to the latest tick that all its sound links have. A link that is too old, or is behind a tick that
+    /// has been shown, holds no other back, and shows nothing. Returns whether any reading has changed.
+    pub fn advance(
+        &mut self,
+        histories: &BTreeMap<LinkId, History>,
+        is_young: impl Fn(Duration) -> bool,
+    ) -> bool {
+        let young = self.0.iter().filter_map(|counter| {
+            let history = &histories[&counter.input.link];
+            let (tick, born) = history.last_dated()?;
+            is_young(born).then_some((tick, counter.last_tick(history)))
+        });
+        let shown = young.clone().filter_map(|it| it.1).max();
+        let Some(tick) = young.map(|it| it.0).filter(|&it| Some(it) >= shown).min() else {
+            return false;
+        };
+        self.0.iter_mut().fold(false, |has_changed, counter| {
+            let before = counter.reading();
+            counter.count_to(tick, &histories[&counter.input.link]);
+            has_changed | (counter.reading() != before)
+        })
+    }
+}
+
+impl Counter {
+    pub fn new(input: LinkedInput, boot: u64) -> Self {
+        Self { input, counted: None, watch: Watch::begin(boot, false), is_in_step: false }
+    }
+
+    fn last_tick(&self, history: &History) -> Option<u64> {
+        self.counted.filter(|it| it.1 == history.restores).map(|it| it.0.saved.tick)
+    }
+
+    fn count_to(&mut self, tick: u64, history: &History) {
+        let (entries, last) = (&history.entries, self.last_tick(history));
+        let end = entries.binary_search_by_key(&tick, |it| it.saved.tick).ok();
+        let Some(end) = end.filter(|_| last <= Some(tick)) else {
+            self.is_in_step = false;
+            return;
+        };
+        let first = last.map_or(end, |last| entries.partition_point(|it| it.saved.tick < last));
+        for &entry in entries.range(first..=end) {
+            let reads_safe = self.input.is_safe(entry.saved.bits);
+            if self.counted.is_some() {
+                let has_gap = self.last_tick(history).is_none_or(|last| last + 1 < entry.since);
+                self.watch.lapses += u64::from(has_gap);
+                self.watch.scan(reads_safe);
+            }
+            (self.watch.reads_safe, self.counted) = (reads_safe, Some((entry, history.restores)));
+        }
+        self.is_in_step = true;
+    }
+
+    pub fn reading(&self) -> Option<Relayed> {
+        let (Entry { saved, since }, _) = self.counted?;
+        let source = SourceTick { tick: saved.tick, since, lag_ms: saved.lag_ms };
+        Some(Relayed {
+            bits: saved.bits,
+            watch: self.watch,
+            dated: saved.born.filter(|_| self.is_in_step).map(|born| (born, source)),
+        })
+    }
+}

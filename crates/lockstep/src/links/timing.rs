@@ -1,0 +1,134 @@
+//! What the plans say of links: how old their values get, and how old they may be.
+
+use crate::declarations::reading_ms;
+use crate::exit::refuse;
+use anyhow::Result;
+use deploy::FieldSettings;
+use deploy::links::Link;
+use flatten::Graph;
+use petgraph::unionfind::UnionFind;
+use planner::{Conditions, Plan};
+use std::collections::HashMap;
+
+/// What the two linkers add to a value's age, by their periods and by rounding.
+const LINKERS_MS: f64 = 12.0;
+/// An age beside which all others vanish, to find what a link's readers add.
+const ANCIENT_MS: f64 = 1e9;
+
+/// One area, or a railway that is not divided.
+pub struct Part<'a> {
+    pub field: &'a mut FieldSettings,
+    pub graph: &'a Graph,
+    pub plan: &'a Plan,
+    pub conditions: &'a Conditions,
+}
+
+/// Gives each part its age limit, and each link between them its planned age. Refuses a link that would fall
+/// with no fault.
+pub fn settle(parts: &mut [Part]) -> Result<()> {
+    let links = parts.iter().flat_map(|it| it.field.links.by_input.values());
+    let Some(depth) = links.map(|it| it.depth).max() else { return Ok(()) };
+    // An age reaches back through any links of one tick, and through one more behind a `pre`.
+    for _ in 0..depth + 2 {
+        let ages = HashMap::<_, _>::from_iter(parts.iter().flat_map(|it| it.ages(None)));
+        for Part { field, conditions, .. } in &mut *parts {
+            let network_ms = conditions.network_ms.max(field.links.network_ms as f64);
+            for link in field.links.by_input.values_mut() {
+                // The way counts twice: once for the value, and once for the request that dates it.
+                let age_ms =
+                    ages.get(&*link.output.signal).map(|it| it + 2.0 * network_ms + LINKERS_MS);
+                link.age_ms = age_ms.map_or(link.age_ms, |it| it as u64);
+            }
+        }
+    }
+    parts.iter_mut().try_for_each(|part| part.check_trunks().and_then(|()| part.set_limit()))
+}
+
+impl<'a> Part<'a> {
+    /// Each output's, if links' values are so old, or else as old as planned.
+    fn ages(&self, link_ms: Option<f64>) -> impl Iterator<Item = (&'a str, f64)> + use<'a> {
+        let Self { graph, plan, conditions, .. } = *self;
+        let ages = plan.ages_ms(conditions, |input| {
+            let name = &graph.inputs[input as usize].column.name;
+            link_ms
+                .filter(|_| self.field.is_linked(name))
+                .unwrap_or_else(|| reading_ms(self.field, name, conditions))
+        });
+        graph.outputs.iter().map(|it| &*it.column.name).zip(ages)
+    }
+
+    /// A value may be as old as leaves the slowest lamp that reads a link its time.
+    fn set_limit(&mut self) -> Result<()> {
+        let lamps = self.ages(Some(ANCIENT_MS)).filter(|it| self.field.safe_row(it.0).is_some());
+        let onward_ms = lamps.map(|it| it.1 - ANCIENT_MS).fold(0.0, f64::max) as u64;
+        let FieldSettings { links, max_age_ms, .. } = &mut *self.field;
+        links.limit_ms = max_age_ms.saturating_sub(onward_ms);
+        let oldest = links.incoming().max_by_key(|it| it.age_ms);
+        if let Some(Link { place, input, age_ms, .. }) =
+            oldest.filter(|it| it.age_ms >= links.limit_ms)
+        {
+            refuse!(
+                "{place}: `{}` would fall to its safe value with no fault: its link's value gets {age_ms} ms old, the lamps \
+                 that read links need {onward_ms} ms more, and --max-age-ms is {max_age_ms}. Raise that to {}, or place the \
+                 link's ends fewer hops from its sensors and its lamps",
+                input.signal,
+                (age_ms + onward_ms + 200).next_multiple_of(100)
+            );
+        }
+        Ok(())
+    }
+
+    /// The links from one controller to another show one tick, so their outputs must not drift apart. A region
+    /// drifts from another when a controller that only it needs stalls.
+    fn check_trunks(&self) -> Result<()> {
+        let Self { graph, plan: Plan { stages, .. }, .. } = *self;
+        let regions = stages.regions();
+        let flagged = graph.inputs.iter().map(|it| &it.column.name);
+        let flagged = HashMap::<_, _>::from_iter(
+            flagged.filter_map(|it| Some((self.field.flag_of(it)?, it))),
+        );
+        let (mut joined, mut scans, mut of_output) =
+            (UnionFind::new(regions.count), HashMap::new(), HashMap::new());
+        for id in stages.ids() {
+            let region = regions.of_stage[id as usize];
+            let input = stages.body(id).sensor.map(|it| &graph.inputs[it as usize].column.name);
+            let input = input.map(|it| flagged.get(it).copied().unwrap_or(it));
+            if let Some(input) = input.filter(|it| self.field.is_field(it)) {
+                let scan = (stages.stage(id).controller, self.field.is_linked(input));
+                joined.union(region, *scans.entry(scan).or_insert(region));
+            }
+            of_output.extend(
+                stages
+                    .streams(id)
+                    .iter()
+                    .map(|&it| (&graph.outputs[it as usize].column.name, region)),
+            );
+        }
+        // None for a region that has several controllers.
+        let mut homes = HashMap::new();
+        for id in stages.ids() {
+            let controller = stages.stage(id).controller;
+            let home =
+                homes.entry(joined.find(regions.of_stage[id as usize])).or_insert(Some(controller));
+            home.take_if(|it| *it != controller);
+        }
+        let mut trunks = HashMap::new();
+        for link in self.field.links.outgoing() {
+            let first =
+                *trunks.entry((&link.output.controller, &link.input.controller)).or_insert(link);
+            let [one, other] = [first, link].map(|it| joined.find(of_output[&it.output.signal]));
+            if one != other && homes[&one].and(homes[&other]).is_none() {
+                refuse!(
+                    "{}: the links from `{}` to `{}` show one tick, but no wire joins `{}` to `{}`, so after a stall they might \
+                     never have a young tick in common. Put one of them, or its input, on another controller",
+                    link.place,
+                    link.output.controller,
+                    link.input.controller,
+                    link.output.signal,
+                    first.output.signal
+                );
+            }
+        }
+        Ok(())
+    }
+}

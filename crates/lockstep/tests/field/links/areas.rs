@@ -1,0 +1,159 @@
+//! Each area is a deployment of its own.
+
+use super::{DECLARED, FILES, MODEL, await_value, heard, host, link_states, sandbox};
+use crate::support::{Background, Sandbox, eventually, until_met};
+use serde_json::Value;
+use std::io::{Read, Write};
+
+const EAST: &str = "bundles/client/areas/east";
+const WEST: &str = "bundles/client/areas/west";
+
+fn start_host(site: &Sandbox, area: &str, number: u8) -> Background {
+    site.spawn(&format!("host bundles/areas/{area}/hosts/h{number}"))
+}
+
+/// Gives `west`'s host and `east`'s.
+fn start(site: &Sandbox, max_age_ms: u64) -> [Background; 2] {
+    site.ok(&format!(
+        "bundle {FILES} {DECLARED} --max-age-ms {max_age_ms} --hosts hosts.toml --out bundles"
+    ));
+    let hosts = [start_host(site, "west", 1), start_host(site, "east", 2)];
+    site.ok("begin --bundles bundles");
+    await_value(site, EAST, "aspect_e", "Green");
+    await_value(site, WEST, "aspect_w", "Green");
+    hosts
+}
+
+fn change(area: &str) -> String {
+    format!("change --bundles bundles --hosts hosts.toml {FILES} --area {area} --yes")
+}
+
+/// Waits until `east` has latched a tick that `west` has yet to save.
+fn await_news(site: &Sandbox) -> Vec<Vec<u64>> {
+    let saved = site.count(WEST);
+    eventually("the link carries on", || {
+        Some(heard(site, EAST)).filter(|it| it.concat().last() > Some(&saved))
+    })
+}
+
+fn get(console: &str, path: &str) -> String {
+    let address = console.trim_start_matches("http://").trim_end_matches('/');
+    let (mut stream, mut reply) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    stream.read_to_string(&mut reply).unwrap();
+    reply.split_once("\r\n\r\n").unwrap().1.into()
+}
+
+#[test]
+fn while_one_area_is_dead_another_runs_and_changes_and_the_view_shows_both() {
+    let site = sandbox();
+    let [west, _east] = start(&site, 1_500);
+    site.expect(2, "such as bundles/client/areas/east", "verify --dir bundles/client");
+    drop(west);
+    await_value(&site, EAST, "aspect_e", "Red");
+
+    let shows_both = |it: &Value| {
+        link_states(&it["areas"][0]) == ["fallen"; 2] && it["areas"][1]["running"] == false
+    };
+    let status =
+        eventually("the status shows both", || site.status_of("bundles/client").filter(shows_both));
+    assert_eq!(
+        (&status["boundaries"][1]["from"], &status["boundaries"][1]["fallen"]),
+        (&"west".into(), &2.into())
+    );
+    assert_eq!(site.await_event("bundles/client", "link", &["beyond_e"])["area"], "east");
+    site.expect(1, "area west: no host answers", "events --dir bundles/client");
+    let console = site.spawn("console --dir bundles/reader --port 0");
+    let address = console.line().unwrap();
+    eventually("the console shows both", || {
+        serde_json::from_str(&get(&address, "/v1/status")).ok().filter(shows_both)
+    });
+    let fallen = r#"lockstep_link_live{area="east",input="beyond_e"} 0"#;
+    let metrics = eventually("the metrics show the link", || {
+        Some(get(&address, "/metrics")).filter(|it| it.contains(fallen))
+    });
+    assert!(metrics.contains(r#"lockstep_state{area="west",state="healthy"} 0"#));
+    assert_eq!(
+        [metrics.matches("# TYPE lockstep_state ").count(), metrics.matches("# EOF").count()],
+        [1, 1]
+    );
+    assert!(get(&address, "/areas/east/v1/map").contains("aspect_e"));
+
+    site.write("model.lus", &MODEL.replace("busy_e = key_e", "busy_e = not key_e"));
+    site.expect(2, "as in --area east", &change("east").replace("--area east", ""));
+    site.ok(&change("east"));
+    let _west = start_host(&site, "west", 1);
+    await_value(&site, EAST, "aspect_e", "Green");
+    site.ok(&format!("set --dir {EAST} key_e true"));
+    await_value(&site, WEST, "aspect_w", "Green");
+    assert!(heard(&site, EAST).concat().is_sorted());
+    [EAST, WEST].iter().for_each(|dir| _ = site.ok(&format!("verify --dir {dir}")));
+    site.ok("stop --dir bundles/client");
+}
+
+#[test]
+fn a_link_stays_valid_through_a_change_on_either_side_also_one_that_moves_its_end_to_a_new_host() {
+    // A linker that is kept from the processor for eight ticks misses one, and must then break its watch.
+    until_met("no linker has missed a tick", moves_both_ends_with_no_fall);
+}
+
+fn moves_both_ends_with_no_fall() -> bool {
+    let site = sandbox();
+    let _hosts = start(&site, 30_000);
+    let runs = await_news(&site).len();
+    let (mut hosts, mut added) =
+        ([host(&site, "west", 1, "west"), host(&site, "east", 2, "east")], Vec::new());
+    for (at, area) in [(0, "west"), (1, "east")] {
+        hosts[at as usize] = host(&site, area, at + 1, "")
+            + &host(&site, area, at + 3, area)
+            + "recorders = false\n";
+        site.write("hosts.toml", &hosts.concat());
+        let change = site.spawn(&change(area));
+        let bundle = site.path(&format!("bundles/areas/{area}/hosts/h{}", at + 3));
+        eventually("the new host has a bundle", || bundle.exists().then_some(()));
+        added.push(start_host(&site, area, at + 3));
+        change.expect(0, "");
+        let heard = await_news(&site);
+        assert!(heard.concat().is_sorted());
+        if heard.len() > runs {
+            return false;
+        }
+    }
+    true
+}
+
+#[test]
+fn a_link_follows_an_area_that_is_restored_to_an_earlier_tick() {
+    let site = sandbox();
+    let [mut west, _east] = start(&site, 1_500);
+    site.ok(&format!("backup --dir {WEST} --out backup"));
+    site.await_more(WEST, 100);
+    site.ok(&format!("stop --dir {WEST}"));
+    west.exit_code();
+    await_value(&site, EAST, "aspect_e", "Red");
+
+    std::fs::rename(site.path("bundles/areas/west"), site.path("old")).unwrap();
+    let restore = format!("bundle {FILES} --hosts hosts.toml --out bundles --from backup");
+    site.expect(2, "--from needs --area", &restore);
+    site.expect(2, "is of area `west`", &format!("{restore} --area east"));
+    site.ok(&format!("{restore} --area west"));
+    let _west = start_host(&site, "west", 1);
+    site.ok("begin --bundles bundles");
+    await_value(&site, EAST, "aspect_e", "Green");
+    await_value(&site, WEST, "aspect_w", "Green");
+}
+
+#[test]
+fn a_link_whose_ends_differ_in_type_falls_alone() {
+    let site = sandbox();
+    let _hosts = start(&site, 1_500);
+    site.write(
+        "model.lus",
+        &MODEL.replace(": int", ": real").replace("0 -> pre count_w + 1", "1.0"),
+    );
+    site.migrate(&change("west"));
+    let has_one = |it: &Value| link_states(it) == ["live", "fallen"];
+    eventually("one link has fallen", || site.status_of(EAST).filter(has_one));
+    await_value(&site, EAST, "aspect_e", "Green");
+    assert!(heard(&site, EAST).concat().iter().all(|&it| it < 1 << 20));
+}

@@ -1,0 +1,121 @@
+//! What `plan` says of links and areas, and what it refuses.
+
+use super::{DECLARED, FILES, LINKS, MODEL, PLACEMENT, host, sandbox};
+use serde_json::{Value, json};
+
+const AREAS: &str = "--hosts hosts.toml";
+
+#[track_caller]
+fn assert_refused(files: &[(&str, &str)], options: &str, message: &str) {
+    let site = sandbox();
+    files.iter().for_each(|(name, text)| site.write(name, text));
+    let stderr = site.stderr(2, &format!("plan {FILES} {DECLARED} {options}"));
+    assert!(stderr.contains(message), "{stderr}");
+}
+
+#[test]
+fn a_bad_link_is_refused_with_its_line_with_or_without_areas() {
+    for areas in ["", AREAS] {
+        for (row, message) in [
+            ("busy_x,key_e", "links.csv:5: the model has no output `busy_x`"),
+            ("busy_w,", "links.csv:5: column `input` is empty"),
+            ("count_w,key_e", "links.csv:5: a link's ends must have the same type"),
+            ("busy_w,key_e", "links.csv:5: `key_e` has no safe value"),
+            (
+                "busy_e,beyond_e",
+                "links.csv:5: `beyond_e` has another source: the link from `busy_w` at links.csv:2",
+            ),
+            ("busy_w,is_heard_e", "links.csv:5: `is_heard_e` has another source"),
+        ] {
+            assert_refused(&[("links.csv", &format!("{LINKS}{row}\n"))], areas, message);
+        }
+        for option in ["--field beyond_*", "--no-field beyond_e"] {
+            assert_refused(
+                &[],
+                &format!("{areas} {option}"),
+                "links.csv:2: `beyond_e` has another source",
+            );
+        }
+        assert_refused(
+            &[],
+            &format!("{areas} --max-age-ms 200"),
+            "would fall to its safe value with no fault",
+        );
+    }
+}
+
+#[test]
+fn a_cycle_of_links_needs_a_pre() {
+    let cycle = MODEL.replace("= key_w", "= beyond_w").replace("= key_e", "= beyond_e");
+    assert_refused(&[("model.lus", &cycle)], AREAS, "this link is on a cycle with no `pre`");
+    let site = sandbox();
+    site.write("model.lus", &cycle.replace("busy_e =", "busy_e = false -> pre"));
+    site.ok(&format!("plan {FILES} {DECLARED} {AREAS}"));
+}
+
+#[test]
+fn an_assertion_may_tie_neither_a_link_nor_two_areas() {
+    let with = |assertion: &str| MODEL.replace("tel", &format!("assert {assertion};\ntel"));
+    for areas in ["", AREAS] {
+        let message = "links.csv:2: the `assert` at model.lus:15 ties `beyond_e` to `busy_w`";
+        assert_refused(&[("model.lus", &with("true -> (pre busy_w => beyond_e)"))], areas, message);
+    }
+    let message = "ties `key_e` in area `east` to `key_w` in area `west`";
+    assert_refused(&[("model.lus", &with("not (key_w and key_e)"))], AREAS, message);
+    let site = sandbox();
+    site.write("model.lus", &with("(key_w or count_w >= 0) and heard_e >= -1"));
+    site.ok(&format!("plan {FILES} {DECLARED} {AREAS}"));
+}
+
+#[test]
+fn each_wire_between_areas_is_listed() {
+    let wired = MODEL.replace("= key_e", "= key_w").replace("if beyond_w", "if busy_e");
+    let listed = "model.lus:12: `aspect_w` in area `west` reads `busy_e` in area `east`\n  model.lus:13: `busy_e` in area `east` reads `key_w`";
+    assert_refused(&[("model.lus", &wired)], AREAS, listed);
+}
+
+#[test]
+fn links_between_two_controllers_must_keep_step() {
+    let placement = PLACEMENT.replace("key_w,west", "key_w,hut");
+    assert_refused(&[("placement.csv", &placement)], "", "no wire joins `count_w` to `busy_w`");
+}
+
+#[test]
+fn every_host_and_controller_needs_an_area() {
+    let site = sandbox();
+    let (west, plan) = (host(&site, "west", 1, "west"), format!("plan {FILES} {DECLARED} {AREAS}"));
+    site.write("hosts.toml", &format!("{west}[[host]]\nname = 'h2'\n"));
+    site.expect(2, "host `h2` has no `area`", &plan);
+    site.write("hosts.toml", &west);
+    site.expect(2, "`east` is in no area", &plan);
+}
+
+#[test]
+fn a_row_may_link_a_whole_array_and_a_file_may_come_from_a_spreadsheet() {
+    let site = sandbox();
+    site.write("model.lus", "node main(x, far: bool^2) returns (y: bool^2); let y = x; tel");
+    site.write("safe.csv", "signal,value\nfar,true\n");
+    site.write(
+        "links.csv",
+        "\u{feff}Links of the north\r\ninput;output;note\r\n far ;y;both ways\r\n;;\r\n",
+    );
+    let plan = site.ok(&format!("plan model.lus --controllers 1 {DECLARED}"));
+    assert!(plan.contains("far[0] from y[0]") && plan.contains("far[1] from y[1]"), "{plan}");
+}
+
+#[test]
+fn plan_says_what_falls_while_an_area_is_down() {
+    let site = sandbox();
+    let plan = format!("plan {FILES} {DECLARED} {AREAS} --down west");
+    let report: Value = serde_json::from_str(&site.ok(&format!("{plan} --json"))).unwrap();
+    let [east, west] = [0, 1].map(|it| &report["areas"][it]);
+    assert_eq!(
+        (&east["down"], &east["falls"]),
+        (&Value::Null, &json!({"lamps": [], "links": ["beyond_e", "heard_e"]}))
+    );
+    assert_eq!(west["falls"], json!({"lamps": ["aspect_w"], "links": []}));
+    assert!(
+        site.ok(&plan)
+            .contains("no stream stalls\n  fallen to their safe values: 0 lamps and 2 links")
+    );
+}

@@ -1,0 +1,212 @@
+//! The links that have an end in one area, as its settings keep them.
+
+use crate::{Error, HostBundle};
+use field::catalogue::{self, LinkNetwork, LinkSource, Signal};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::Path;
+use trace::{Column, Hint, Kind, Row};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Links {
+    /// None if the railway is one area.
+    pub area: Option<String>,
+    /// By the name of the input.
+    pub by_input: BTreeMap<String, Link>,
+    /// No input of this area takes an older value from its link.
+    pub limit_ms: u64,
+    /// The longest one-way delay to a linked area.
+    pub network_ms: u64,
+    /// The address and base port of each host that may have a link's other end.
+    pub peers: BTreeSet<(String, u16)>,
+}
+
+/// Of one column.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub output: End,
+    pub input: End,
+    /// The file and line of its row.
+    pub place: String,
+    /// How many links in a row lead to its output with no `pre`.
+    pub depth: u32,
+    /// How old its value gets in calm running. Zero if its output's area was not planned with its input's.
+    pub age_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    pub signal: String,
+    pub controller: String,
+    pub area: Option<String>,
+}
+
+impl Links {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Those whose inputs are in this area.
+    pub fn incoming(&self) -> impl Iterator<Item = &Link> {
+        self.by_input.values().filter(|it| it.input.area == self.area)
+    }
+
+    /// Those whose outputs are in this area.
+    pub fn outgoing(&self) -> impl Iterator<Item = &Link> {
+        self.by_input.values().filter(|it| it.output.area == self.area)
+    }
+
+    /// From which they can be made again, for another model or placement.
+    pub fn rows(&self) -> Vec<LinkRow> {
+        let row = |it: &Link| LinkRow {
+            output: it.output.signal.clone(),
+            input: it.input.signal.clone(),
+            place: it.place.clone(),
+        };
+        self.by_input.values().map(row).collect()
+    }
+}
+
+/// Each end is a column, or a whole record or array.
+#[derive(Clone, Debug)]
+pub struct LinkRow {
+    pub output: String,
+    pub input: String,
+    /// Its file and line.
+    pub place: String,
+}
+
+/// One column of a row, by its positions among the model's outputs and inputs.
+#[derive(Clone, Copy, Debug)]
+pub struct Pair<'a> {
+    pub output: usize,
+    pub input: usize,
+    pub place: &'a str,
+}
+
+/// Reads a file with the header `output,input`.
+pub fn read(path: &Path) -> Result<Vec<LinkRow>, Error> {
+    let sheet = trace::open_sheet(path, ["output", "input"], 2)?;
+    let is_name = |cell: &String| !cell.is_empty() && !cell.contains(' ');
+    if let Some(row) = sheet.title.iter().find(|row| row.cells.iter().all(is_name)) {
+        return Err(row.above_header(path).into());
+    }
+    let row = |Row { line, cells: [output, input], .. }: Row<2>| LinkRow {
+        output,
+        input,
+        place: format!("{}:{line}", path.display()),
+    };
+    Ok(sheet.rows.into_iter().map(row).collect())
+}
+
+/// Refuses a name that the model lacks, ends of two types, and a second link to one input.
+pub fn pairs<'a>(
+    rows: &'a [LinkRow],
+    outputs: &[&Column],
+    inputs: &[&Column],
+) -> Result<Vec<Pair<'a>>, Error> {
+    let (from, to) = (Side::new("output", outputs), Side::new("input", inputs));
+    let mut pairs = BTreeMap::new();
+    for LinkRow { output, input, place } in rows {
+        let refuse = |cause: String| Error::Refused(format!("{place}: {cause}"));
+        let (sources, targets) =
+            (from.find(output).map_err(refuse)?, to.find(input).map_err(refuse)?);
+        let parts = sources.iter().map(|&it| &outputs[it].name[output.len()..]);
+        if !parts.eq(targets.iter().map(|&it| &inputs[it].name[input.len()..])) {
+            return Err(refuse(format!(
+                "`{output}` and `{input}` must have the same type, and their parts differ"
+            )));
+        }
+        for (output, input) in sources.into_iter().zip(targets) {
+            let (source, target) = (outputs[output], inputs[input]);
+            if source.kind != target.kind {
+                let [one, other] =
+                    [source, target].map(|it| format!("`{}` is {}", it.name, describe(&it.kind)));
+                return Err(refuse(format!(
+                    "a link's ends must have the same type, but {one}, and {other}"
+                )));
+            }
+            let first = *pairs.entry(input).or_insert(Pair { output, input, place });
+            if first.output != output {
+                let (name, other) = (&target.name, &outputs[first.output].name);
+                return Err(refuse(format!(
+                    "`{name}` has another source: the link from `{other}` at {}",
+                    first.place
+                )));
+            }
+        }
+    }
+    Ok(pairs.into_values().collect())
+}
+
+fn describe(kind: &Kind) -> String {
+    match kind {
+        Kind::Bool => "a bool".into(),
+        Kind::Int { min, max } => format!("an integer from {min} to {max}"),
+        Kind::Real => "a real".into(),
+        Kind::Enum(names) => format!("an enum of {}", names.join(", ")),
+    }
+}
+
+/// The model's inputs, or its outputs.
+struct Side<'a> {
+    what: &'static str,
+    columns: &'a [&'a Column],
+    by_variable: HashMap<&'a str, Vec<usize>>,
+}
+
+impl<'a> Side<'a> {
+    fn new(what: &'static str, columns: &'a [&'a Column]) -> Self {
+        let mut by_variable = HashMap::<_, Vec<_>>::new();
+        for (at, column) in columns.iter().enumerate() {
+            by_variable.entry(trace::variable_of(&column.name)).or_default().push(at);
+        }
+        Self { what, columns, by_variable }
+    }
+
+    fn find(&self, name: &str) -> Result<Vec<usize>, String> {
+        let Self { what, columns, by_variable } = self;
+        if name.is_empty() {
+            return Err(format!("column `{what}` is empty"));
+        } else if name.ends_with('*') {
+            return Err(format!("a link has one {what}, so it takes no `*`"));
+        }
+        let mut found = by_variable.get(trace::variable_of(name)).cloned().unwrap_or_default();
+        found.retain(|&it| trace::matches(name, &columns[it].name));
+        if found.is_empty() {
+            let name = trace::excerpt(name);
+            let hint = Hint::new(&name, columns.iter().map(|it| it.name.as_str()));
+            return Err(format!("the model has no {what} `{name}`{hint}"));
+        }
+        Ok(found)
+    }
+}
+
+impl HostBundle {
+    /// For a host with these field inputs and streams. Its linker has the UDP port beside the supervisor's TCP port.
+    pub(crate) fn catalogue_links(
+        &self,
+        inputs: &[Signal],
+        streams: &[Signal],
+    ) -> Option<catalogue::Links> {
+        let links = &self.settings.field.links;
+        let sources = BTreeMap::from_iter(inputs.iter().filter_map(|input| {
+            let End { signal: output, controller, .. } =
+                links.by_input.get(&input.column.name)?.output.clone();
+            Some((input.column.name.clone(), LinkSource { output, controller }))
+        }));
+        let linked = BTreeSet::from_iter(links.outgoing().map(|it| &it.output.signal));
+        let outputs = streams.iter().map(|it| &it.column).filter(|it| linked.contains(&it.name));
+        let outputs = Vec::from_iter(outputs.cloned());
+        // A run holds that port itself, and its linker has no peer to be found by.
+        let port = if links.peers.is_empty() { 0 } else { self.host().base_port };
+        let network = LinkNetwork {
+            key: self.network.credentials.member.as_ref()?.link_key(),
+            listen: (self.listen, port).into(),
+            own: (self.host().address.clone(), port),
+            peers: links.peers.clone(),
+        };
+        let has_ends = !sources.is_empty() || !outputs.is_empty();
+        has_ends.then_some(catalogue::Links { sources, outputs, limit_ms: links.limit_ms, network })
+    }
+}
