@@ -117,7 +117,11 @@ fn read_field(folder: &Path, planned: &Planned) -> Result<(FieldSettings, Vec<Ve
     let inputs = Vec::from_iter(planned.graph.inputs.iter().map(|it| it.column.clone()));
     let outputs = Vec::from_iter(planned.graph.outputs.iter().map(|it| &it.column));
     let mut settings = FieldSettings::default();
-    settings.read_safe(&folder.join("safe.csv"), &Vec::from_iter(&inputs), &outputs)?;
+    settings.read_safe(
+        (&folder.join("safe.csv"), &|_| false),
+        &Vec::from_iter(&inputs),
+        &outputs,
+    )?;
     let mut reader = trace::InputReader::open(&folder.join("inputs.csv"), &inputs)?;
     let mut rows = Vec::new();
     while let Some(row) = reader.next_row()? {
