@@ -101,26 +101,36 @@ impl FieldArgs {
         Ok(self.links.as_deref().map_or_else(|| Ok(earlier.rows()), deploy::links::read)?)
     }
 
+    /// This area's, or the whole railway's if that is not divided.
+    pub fn resolve_links(
+        &self,
+        earlier: &Links,
+        graph: &Graph,
+        placement: &Placement,
+    ) -> Result<Links> {
+        let mut next = self.surroundings.links.clone();
+        if next.area.is_none() {
+            if let Some(area) = &earlier.area {
+                refuse!(
+                    "this is area `{area}` of a railway; give --area {area}, with that railway's bundles and deployment file"
+                );
+            }
+            next.by_input =
+                links::resolve(&self.link_rows(earlier)?, (graph, placement), |_| None)?;
+            if next.by_input.is_empty() {
+                return Ok(Links::default());
+            }
+        }
+        Ok(links::after(earlier, next))
+    }
+
     fn amend_links(
         &self,
         settings: &mut FieldSettings,
         graph: &Graph,
         placement: &Placement,
     ) -> Result<()> {
-        let mut next = self.surroundings.links.clone();
-        if next.area.is_none() {
-            if let Some(area) = &settings.links.area {
-                refuse!(
-                    "this is area `{area}` of a railway; give --area {area}, with that railway's bundles and deployment file"
-                );
-            }
-            next.by_input =
-                links::resolve(&self.link_rows(&settings.links)?, (graph, placement), |_| None)?;
-            if next.by_input.is_empty() {
-                settings.links = Links::default();
-                return Ok(());
-            }
-        }
+        let next = self.resolve_links(&settings.links, graph, placement)?;
         let is_undriven = |name: &str| {
             self.no_field.iter().any(|it| !settings.inputs.contains(it) && trace::matches(it, name))
         };
@@ -134,7 +144,7 @@ impl FieldArgs {
                 link.input.signal
             );
         }
-        settings.links = links::after(&settings.links, next);
+        settings.links = next;
         Ok(())
     }
 

@@ -123,10 +123,14 @@ impl LaunchArgs {
 
     pub fn plan(
         &self,
-        (model, graph): (ModelText, Graph),
+        (model, mut graph): (ModelText, Graph),
         deployment: Option<&Deployment>,
+        earlier: Option<&deploy::Cluster>,
     ) -> Result<Planned> {
         let placement = self.place(&graph)?;
+        let links = earlier.map(|it| it.settings.field.links.clone()).unwrap_or_default();
+        let links = self.field.resolve_links(&links, &graph, &placement)?;
+        crate::links::mark(&mut graph, &links);
         let (options, plan) = plan::plan(&graph, &placement, &self.timing, deployment)?;
         Ok(Planned { model, graph, placement, options, plan })
     }

@@ -33,7 +33,7 @@ pub fn plan(
         tracing::warn!("{wrong}; the new plan gets the reference's state");
     }
     let graph = launch.placement.flatten(&model, &resumption.begins(&model))?;
-    let planned = launch.plan((text, graph), deployment)?;
+    let planned = launch.plan((text, graph), deployment, Some(cluster))?;
     let handover = resumption.hand_over(&planned).map_err(blame)?;
     Ok((planned, handover, resumption.cluster))
 }

@@ -101,7 +101,9 @@ impl Draft {
     fn new(launch: &LaunchArgs, area: Area, earlier: Option<&Cluster>) -> Result<Self> {
         let (launch, hosts) = (launch.of_area(&area), Some(&area.deployment));
         let (planned, past) = area.explain(match earlier {
-            None => launch.load(None).and_then(|it| launch.plan(it, hosts)).map(|it| (it, None)),
+            None => {
+                launch.load(None).and_then(|it| launch.plan(it, hosts, None)).map(|it| (it, None))
+            }
             Some(cluster) => takeover::plan(&launch, cluster, hosts)
                 .map(|(planned, handover, ended)| (planned, Some((handover, ended)))),
         })?;

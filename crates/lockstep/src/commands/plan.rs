@@ -171,7 +171,7 @@ impl Draft {
         deployment: Option<Deployment>,
     ) -> Result<Self> {
         let model = model.load()?;
-        let graph = placement.flatten(&model, &[])?;
+        let mut graph = placement.flatten(&model, &[])?;
         let placement = place(&graph, placement).bad_input()?;
         let field = field.amend(Default::default(), &graph, &placement)?;
         declarations::check_assertions(&field, &model)?;
@@ -179,6 +179,7 @@ impl Draft {
         if !field.inputs.is_empty() {
             declarations::check_undriven(&field, &graph)?;
         }
+        crate::links::mark(&mut graph, &field.links);
         let (options, plan) = plan(&graph, &placement, timing, deployment.as_ref())?;
         Ok(Self { deployment, field, graph, placement, options, plan })
     }

@@ -134,7 +134,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
     let automatic = launch.placement.controllers.is_some();
     let (verb, bundle) = match dir.existing()? {
         None => {
-            let planned = launch.plan(model, None)?;
+            let planned = launch.plan(model, None, None)?;
             let run_options = launch.run_options(Default::default(), &planned)?;
             let bundle = dir.create(
                 &planned,
@@ -166,6 +166,14 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                 (&model.0, &model.1),
                 &origin.placement,
             )?;
+            let ends = |it: &deploy::links::Links| {
+                Vec::from_iter(it.rows().into_iter().map(|it| (it.output, it.input)))
+            };
+            if ends(&run_options.field.links) != ends(&cluster.settings.field.links) {
+                refuse!(
+                    "a resume keeps its plan, and so its links; resume, and give the new --links to `change`"
+                );
+            }
             run_options.ages_ms =
                 ages_ms(&cluster.settings, (&origin, &model.1), &mut run_options)?;
             ("resuming", dir.resume(&cluster, &run_options)?)
@@ -195,6 +203,8 @@ fn ages_ms(
         return Ok(last.ages_ms.clone());
     }
     let options = origin.options().unwrap_or_default();
+    let graph = &mut graph.clone();
+    crate::links::mark(graph, &new.field.links);
     let plan = planner::plan(graph, &origin.placement, &options)?;
     let conditions = Conditions { drift_ppm, jitter_ms, medium_ms, ..options.conditions };
     declarations::ages_ms(&mut new.field, graph, &plan, &conditions)

@@ -42,6 +42,14 @@ fn pairs_of<'a>(rows: &'a [LinkRow], graph: &Graph) -> Result<Vec<Pair<'a>>> {
     Ok(pairs(rows, &Vec::from_iter(graph.outputs.iter().map(|it| &it.column)), &inputs)?)
 }
 
+/// Tells the planner which outputs the links carry.
+pub fn mark(graph: &mut Graph, links: &Links) {
+    let depths = BTreeMap::from_iter(links.outgoing().map(|it| (&it.output.signal, it.depth)));
+    let outputs = graph.outputs.iter().enumerate();
+    graph.link_depths =
+        outputs.filter_map(|(at, it)| Some((at, *depths.get(&it.column.name)?))).collect();
+}
+
 /// The `next` links, with what an earlier plan worked out of those that stay.
 pub fn after(earlier: &Links, mut next: Links) -> Links {
     for (input, link) in &mut next.by_input {

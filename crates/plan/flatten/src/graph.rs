@@ -23,6 +23,9 @@ pub struct Graph {
     /// The leaves of the main node's variables, such as `a[1].f`. No other signal crosses blocks,
     /// except between a block and its parts.
     pub names: HashMap<SignalId, String>,
+    /// For each output that a link carries, by its position: how many links in a row lead to it with no `pre`.
+    /// Whoever knows the links fills it in before planning.
+    pub link_depths: Vec<(usize, u32)>,
 }
 
 /// What one row of a placement puts on a controller.

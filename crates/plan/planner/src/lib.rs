@@ -9,6 +9,7 @@ mod emit;
 mod forwarding;
 mod grouping;
 pub mod hosts;
+mod link_stages;
 pub mod netlist;
 mod options;
 mod partition;
@@ -102,7 +103,7 @@ fn passes(
     options: &Options,
 ) -> Result<(Netlist, StageGraph, Option<StageGraph>, emit::Emitted), PlanError> {
     let mut netlist = Netlist::new(graph, placement);
-    let groups = grouping::group(&netlist);
+    let groups = link_stages::split(graph, &netlist, grouping::group(&netlist));
     let stages = StageGraph::new(&netlist, groups, hosts.into());
     let mut stages = forwarding::forward(&mut netlist, stages);
     let links = Adjacency::from_links(placement.controllers.len(), placement.links(graph));

@@ -3,7 +3,7 @@
 use crate::{Blueprint, NextPlan, Planned};
 use deploy::change::crosscheck::digest;
 use deploy::{ModelText, names, stored};
-use flatten::Begins;
+use flatten::{Begins, Graph};
 use planner::{Hosts, Options, Placement};
 use serde::{Deserialize, Serialize};
 use trace::PlacementRow;
@@ -14,6 +14,7 @@ pub struct Recipe {
     /// There are none if the planner places the blocks.
     rows: Vec<PlacementRow>,
     controllers: u32,
+    link_depths: Vec<(usize, u32)>,
     options: Options,
     layout: Layout,
     run: u64,
@@ -35,6 +36,7 @@ impl Recipe {
             model: planned.model.clone(),
             rows: rows.into(),
             controllers: planned.placement.controllers.len() as u32,
+            link_depths: planned.graph.link_depths.clone(),
             options: planned.options,
             layout: next.layout.clone(),
             run: next.manifest.run,
@@ -46,8 +48,8 @@ impl Recipe {
         &self,
         begins: &[Begins],
     ) -> Result<(Planned, Blueprint), Box<dyn std::error::Error + Send + Sync>> {
-        let Self { model, rows, controllers, options, layout, run } = self.clone();
-        let graph = flatten::flatten_for(&model.load()?, begins, &rows)?;
+        let Self { model, rows, controllers, link_depths, options, layout, run } = self.clone();
+        let graph = Graph { link_depths, ..flatten::flatten_for(&model.load()?, begins, &rows)? };
         let placement = match rows.is_empty() {
             true => Placement::automatic(&graph, controllers)?,
             false => Placement::from_rows(&graph, &rows)?,

@@ -299,8 +299,10 @@ impl Engine {
                 let is_read_twice = sensor.backlog.is_empty() && self.flows[buffer].was_made(head);
                 assert!(!is_read_twice, "a tick that was latched once comes only from the log");
                 let read_at = sensor.read_at(self.now).filter(|&time| time >= self.thawed);
-                let stamps =
-                    Stamps::lagging(read_at.map_or(Stamp::UNKNOWN, Stamp::at), sensor.lag_ms);
+                let stamps = Stamps::lagging(
+                    read_at.map_or(Stamp::UNKNOWN, Stamp::at),
+                    sensor.lag_ms.unwrap_or(0),
+                );
                 self.rings.push_stamped(buffer, stamps)[0] = sensor.latch(head, command, log);
                 self.rings[buffer].withhold(sensor.uncommitted());
             }

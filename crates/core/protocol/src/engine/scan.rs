@@ -71,6 +71,8 @@ impl Engine {
     fn offer_flag(&mut self, flag: usize, input: usize) {
         let (input, ring) = self.sensor(input);
         let (tick, seat, offered_at) = (input.logged(ring), input.seat, input.offered_at);
+        // A link's flag says that the value is young enough now, which is no older news than this trigger.
+        let offered_at = offered_at.filter(|_| input.lag_ms.is_none());
         let is_true = input.reading(tick).map(|it| !it.is_substitute);
         let (flag, ring) = self.sensor(flag);
         let is_true = match flag.logged(ring).cmp(&tick) {

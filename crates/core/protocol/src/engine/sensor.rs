@@ -46,8 +46,8 @@ pub struct Sensor {
     pub offer: Option<Offer>,
     /// The offer was true at this time or later. None for a file's rows.
     pub offered_at: Option<Duration>,
-    /// For a link's offer, as [`super::Saved::lag_ms`].
-    pub(super) lag_ms: u16,
+    /// Only for a link's offer, as [`super::Saved::lag_ms`].
+    pub(super) lag_ms: Option<u16>,
     /// The safe value, while it is to be latched in place of any offer.
     pub substitute: Option<u64>,
     /// For a field input, its driver's seat. Those of one seat latch together.
@@ -81,7 +81,7 @@ impl Sensor {
             wary: 0,
             offer: None,
             offered_at: None,
-            lag_ms: 0,
+            lag_ms: None,
             substitute: None,
             seat: None,
             waits_for: None,

@@ -36,7 +36,7 @@ impl Sensor {
     /// For a link, once its ledger is posted. `lag_ms` is None if the offer must not be latched. Otherwise even a
     /// safe value keeps the offer's age.
     pub fn settle_link(&mut self, lag_ms: Option<u16>) {
-        self.lag_ms = lag_ms.unwrap_or(0);
+        self.lag_ms = lag_ms;
         match lag_ms {
             Some(_) => self.substitute = None,
             None => (self.offer, self.offered_at) = (None, None),

@@ -151,3 +151,23 @@ fn a_scenario_closes_the_links_with_a_delay_and_can_cut_one() {
     site.write("scenario.csv", "tick,beyond_e\n0,false\n");
     site.expect(2, "scenario.csv:2: `beyond_e` takes its value from a link", &test);
 }
+
+#[test]
+fn an_age_does_not_grow_round_a_cycle_of_links_that_has_a_pre() {
+    let site = sandbox();
+    let model = "node main(back: int; is_back: bool) returns (laps: int); var next: int;
+        let next = back + 1; laps = if is_back then 0 -> pre next else 0; tel";
+    site.write("model.lus", model);
+    site.write("safe.csv", "signal,value,valid\nback,-1,is_back\n");
+    site.write("links.csv", "output,input\nlaps,back\n");
+    let _run = site.start(&format!("model.lus --controllers 1 {DECLARED} --max-age-ms 600000"));
+    let watch = site.spawn("watch --dir run laps --json");
+    // Each lap takes over two ticks, so an age that grew would be over 40 ms for each.
+    let is_young = |line: Value| {
+        let (laps, age_ms) = (line["value"].as_u64()?, line["age_ms"].as_u64()?);
+        (laps >= 10 && age_ms < 25 * laps).then_some(())
+    };
+    eventually("a value is young after many laps", || {
+        (0..10).find_map(|_| is_young(serde_json::from_str(&watch.line()?).ok()?))
+    });
+}
