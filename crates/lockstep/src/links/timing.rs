@@ -79,7 +79,7 @@ impl<'a> Part<'a> {
     }
 
     /// The links from one controller to another show one tick, so their outputs must not drift apart. A region
-    /// drifts from another when a controller that only it needs stalls.
+    /// drifts from another whenever it alone waits, for an input or for another controller.
     fn check_trunks(&self) -> Result<()> {
         let Self { graph, plan: Plan { stages, .. }, .. } = *self;
         let regions = stages.regions();
@@ -104,13 +104,13 @@ impl<'a> Part<'a> {
                     .map(|&it| (&graph.outputs[it as usize].column.name, region)),
             );
         }
-        // None for a region that has several controllers.
+        // None for a region that may have to wait.
         let mut homes = HashMap::new();
         for id in stages.ids() {
             let controller = stages.stage(id).controller;
             let home =
                 homes.entry(joined.find(regions.of_stage[id as usize])).or_insert(Some(controller));
-            home.take_if(|it| *it != controller);
+            home.take_if(|it| *it != controller || stages.body(id).sensor.is_some());
         }
         let mut trunks = HashMap::new();
         for link in self.field.links.outgoing() {
@@ -120,7 +120,7 @@ impl<'a> Part<'a> {
             if one != other && homes[&one].and(homes[&other]).is_none() {
                 refuse!(
                     "{}: the links from `{}` to `{}` show one tick, but no wire joins `{}` to `{}`, so after a stall they might \
-                     never have a young tick in common. Put one of them, or its input, on another controller",
+                     never have a young tick in common. Compute both from a common input, or put an end of one link on another controller",
                     link.place,
                     link.output.controller,
                     link.input.controller,

@@ -149,7 +149,7 @@ fn a_link_whose_ends_differ_in_type_falls_alone() {
     let _hosts = start(&site, 1_500);
     site.write(
         "model.lus",
-        &MODEL.replace(": int", ": real").replace("0 -> pre count_w + 1", "1.0"),
+        &MODEL.replace(": int", ": real").replace("1 else 0) -> pre count_w + 1", "1.0 else 2.0)"),
     );
     site.migrate(&change("west"));
     let has_one = |it: &Value| link_states(it) == ["live", "fallen"];

@@ -1,6 +1,6 @@
 //! What `plan` says of links and areas, and what it refuses.
 
-use super::{DECLARED, FILES, LINKS, MODEL, PLACEMENT, host, sandbox};
+use super::{DECLARED, FILES, LINKS, MODEL, host, sandbox};
 use serde_json::{Value, json};
 
 const AREAS: &str = "--hosts hosts.toml";
@@ -46,7 +46,7 @@ fn a_bad_link_is_refused_with_its_line_with_or_without_areas() {
 
 #[test]
 fn a_cycle_of_links_needs_a_pre() {
-    let cycle = MODEL.replace("= key_w", "= beyond_w").replace("= key_e", "= beyond_e");
+    let cycle = MODEL.replace("= key_w", "= key_w or beyond_w").replace("= key_e", "= beyond_e");
     assert_refused(&[("model.lus", &cycle)], AREAS, "this link is on a cycle with no `pre`");
     let site = sandbox();
     site.write("model.lus", &cycle.replace("busy_e =", "busy_e = false -> pre"));
@@ -76,8 +76,8 @@ fn each_wire_between_areas_is_listed() {
 
 #[test]
 fn links_between_two_controllers_must_keep_step() {
-    let placement = PLACEMENT.replace("key_w,west", "key_w,hut");
-    assert_refused(&[("placement.csv", &placement)], "", "no wire joins `count_w` to `busy_w`");
+    let model = MODEL.replace("(if key_w then 1 else 0)", "0");
+    assert_refused(&[("model.lus", &model)], "", "no wire joins `count_w` to `busy_w`");
 }
 
 #[test]
