@@ -18,7 +18,7 @@ node main(
 );
 let
   busy_w = key_w;
-  count_w = (if key_w then 1 else 0) -> pre count_w + 1;
+  count_w = 0 -> pre count_w + (if key_w then 2 else 1);
   aspect_w = if beyond_w then Red else Green;
   busy_e = key_e;
   aspect_e = if beyond_e then Red else Green;

@@ -50,7 +50,7 @@ fn a_cycle_of_links_needs_a_pre() {
     assert_refused(&[("model.lus", &cycle)], AREAS, "this link is on a cycle with no `pre`");
     let site = sandbox();
     site.write("model.lus", &cycle.replace("busy_e =", "busy_e = false -> pre"));
-    site.ok(&format!("plan {FILES} {DECLARED} {AREAS}"));
+    site.ok(&format!("plan {FILES} {DECLARED} {AREAS} --max-age-ms 1000"));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn each_wire_between_areas_is_listed() {
 
 #[test]
 fn links_between_two_controllers_must_keep_step() {
-    let model = MODEL.replace("(if key_w then 1 else 0)", "0");
+    let model = MODEL.replace("(if key_w then 2 else 1)", "1");
     assert_refused(&[("model.lus", &model)], "", "no wire joins `count_w` to `busy_w`");
 }
 
@@ -99,7 +99,7 @@ fn a_row_may_link_a_whole_array_and_a_file_may_come_from_a_spreadsheet() {
         "links.csv",
         "\u{feff}Links of the north\r\ninput;output;note\r\n far ;y;both ways\r\n;;\r\n",
     );
-    let plan = site.ok(&format!("plan model.lus --controllers 1 {DECLARED}"));
+    let plan = site.ok(&format!("plan model.lus --controllers 1 {DECLARED} --field x"));
     assert!(plan.contains("far[0] from y[0]") && plan.contains("far[1] from y[1]"), "{plan}");
 }
 

@@ -22,8 +22,8 @@ pub(super) struct Counter {
 }
 
 impl Trunk {
-    /// Moves on to the latest tick that all its sound links have. A link that is too old, or is behind a tick that
-    /// has been shown, holds no other back, and shows nothing. Returns whether any reading has changed.
+    /// Moves on to the latest tick that all its sound links have. A link that is too old holds no other back. When it
+    /// returns, the others wait at their tick until it has caught up. Returns whether any reading has changed.
     pub fn advance(
         &mut self,
         histories: &BTreeMap<LinkId, History>,
@@ -35,7 +35,7 @@ impl Trunk {
             is_young(born).then_some((tick, counter.last_tick(history)))
         });
         let shown = young.clone().filter_map(|it| it.1).max();
-        let Some(tick) = young.map(|it| it.0).filter(|&it| Some(it) >= shown).min() else {
+        let Some(tick) = young.map(|it| it.0).min().max(shown) else {
             return false;
         };
         self.0.iter_mut().fold(false, |has_changed, counter| {
@@ -83,5 +83,38 @@ impl Counter {
             watch: self.watch,
             dated: saved.born.filter(|_| self.is_in_step).map(|born| (born, source)),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::field::Saved;
+
+    #[test]
+    fn a_link_that_returns_behind_the_others_of_its_trunk_rejoins_them() {
+        let links = [LinkId(0), LinkId(1)];
+        let counter =
+            |link| Counter::new(LinkedInput { number: 0, link, safe: 0, is_real: false }, 1);
+        let (mut trunk, mut shown) = (Trunk(links.map(counter).into()), Vec::new());
+        let mut histories = BTreeMap::from(links.map(|it| (it, History::default())));
+        for step in 0..6 {
+            let now = Duration::from_millis(20 * step);
+            for (link, tick) in
+                links.into_iter().zip([Some(step + 2), Some(step).filter(|&it| it >= 2)])
+            {
+                let entry = tick.map(|tick| Entry {
+                    saved: Saved { tick, born: Some(now), ..Saved::default() },
+                    since: tick,
+                });
+                entry.into_iter().for_each(|it| histories.get_mut(&link).unwrap().take(it, now));
+            }
+            trunk.advance(&histories, |_| true);
+            shown.push([0, 1].map(|it| Some(trunk.0[it].reading()?.dated?.1.tick)));
+        }
+        assert_eq!(
+            shown[1..],
+            [[Some(3), None], [Some(3), None], [Some(3); 2], [Some(4); 2], [Some(5); 2]]
+        );
     }
 }
