@@ -1,0 +1,49 @@
+# Links and areas
+
+Losing both hosts of one plain section stopped all 200 controllers of a test railway in 0.1 s. Wires must stall, so the engineer needs a second kind of join that falls to a safe value.
+[The protocol](../docs/internals/links.md) has the result. The options below were argued, and only the chosen ones were built.
+
+## Who carries a link
+
+| Option | Verdict |
+|---|---|
+| The media, in cells between two controllers | Media and cells are sealed by a plan, and two areas have none in common. A count of trains in the source controller would also end at each takeover and change. |
+| A client that follows the source's recorders | It sees every tick, but needs the other area's manifest and keys, and follows that area's changes. |
+| **A driver on each host** | Drivers already have two channels, outlive plans, and are the two sources of an input. The reader counts trains from numbered ticks, so the source keeps no state that a takeover could lose. |
+
+Rules for a sensor were not enough in two places. A standby's linker may be behind its home's, so the ledger logs the source tick of each change of value. Waiting for a value born after the takeover would need no log,
+but would drop the link at every takeover and change. And a value is dated only by an echo from before its birth, which replaces all detection of frozen clocks at the sender.
+
+## What an area's model is
+
+Storing a list of variables beside the text would have touched every format and hash. A comment at the end of the text does the same with no change to any of them.
+
+The design had areas share one authority. Host numbers and signed successions would then be valid in the wrong area, so each area has its own keys, and only the secret of the links is shared.
+
+## Wrong guesses
+
+- **A `pre` on each cycle of links was thought to bound ages.** On the generated line, sound links were invalid for 435 and 542 ticks in about 45 s. A link's flag had its value's age, and was read with no `pre`. Also,
+  by reading, the planner fires the blocks on both sides of a local `pre` together, so they share an age. The flag is now as old as its trigger, and linked outputs get stages of their own.
+- **A link that was behind its trunk's tick was left out until it caught up.** It never did, because the trunk followed the link that was ahead. After a freeze, two of three links stayed down. The trunk now waits.
+- **A new leader was thought to show every tick.** It made its first before it had looked for drivers, so a takeover cost a lapse. The simulator found that.
+- **Unwired outputs of one controller were thought to keep step.** Each waits for its own inputs, so they drift apart for good. Such a trunk is refused.
+
+## Measured
+
+`generate line --controllers 640 --areas 16`, as 48 hosts on one 32-core machine, with standbys, a driver on each host, clear tracks and the default age limit. One area was frozen for 8 s, killed for 8 s while another
+was changed, and stopped and started. A script matched each valid link value against the source's exported stream.
+
+| Three runs | 1 | 2 | 3 |
+|---|---|---|---|
+| Time for which the machine's processors waited for their host, s | 0.5 | 81 | 311 |
+| Slowest aspect of the other areas, Hz | 49.73 | 49.73 | 49.57 |
+| Their longest gap, but for the changed area's own switch, ms | 80 | 85 | **105** |
+| Their aspects that were ever Red | the 2 at the boundary | the same | the same, and **2 at the changed area's boundary** |
+| Link values, and how many were wrong or out of order | 80,796, 0 | 80,383, 0 | 81,540, 0 |
+| From the order to thaw or start until the links were valid, at most, ms | 443 | 484 | 523 |
+| All 48 linkers, in cores | 1.2 | 1.3 | 1.5 |
+
+In run 3 the links of the changed area were invalid for 5 and 6 ticks, and that area had a `fall` event. In each run a neighbour of the lost area had one `fall` event too, whose lamp and time were not recorded. The likely cause is that the
+plan's allowance for a link's readers is a little short, so that the boundary's lamp falls just before the link does.
+
+With the area frozen, `status` of the railway took 0.7 to 0.8 s, and `events` 3.3 s. A linker costs 2.5 to 3% of a core, and has not been tuned.
