@@ -50,6 +50,11 @@ pub trait Put {
     fn put_byte(&mut self, byte: u8);
 
     #[inline(always)]
+    fn put_array<const N: usize>(&mut self, bytes: [u8; N]) {
+        bytes.into_iter().for_each(|byte| self.put_byte(byte));
+    }
+
+    #[inline(always)]
     fn put(&mut self, number: impl Number) {
         let mut wire = number.to_wire();
         while wire >= MORE.into() {
@@ -80,12 +85,30 @@ impl Put for Pen<'_> {
         self.bytes[self.at] = byte;
         self.at += 1;
     }
+
+    #[inline(always)]
+    fn put_array<const N: usize>(&mut self, bytes: [u8; N]) {
+        self.bytes[self.at..][..N].copy_from_slice(&bytes);
+        self.at += N;
+    }
+}
+
+impl Pen<'_> {
+    #[inline(always)]
+    pub fn written(&self) -> &[u8] {
+        &self.bytes[..self.at]
+    }
 }
 
 /// Taking from the front of a slice.
 pub trait Take<'a> {
     fn number<N: Number>(&mut self) -> Option<N>;
     fn run(&mut self, length: usize) -> Option<&'a [u8]>;
+
+    #[inline(always)]
+    fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.run(N)?.first_chunk().copied()
+    }
 }
 
 impl<'a> Take<'a> for &'a [u8] {

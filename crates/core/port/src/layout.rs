@@ -18,6 +18,15 @@ pub enum NodeId {
 }
 
 impl NodeId {
+    /// The number of the controller that it is an instance of.
+    pub fn controller(self) -> Option<u32> {
+        if let Self::Controller(number) | Self::Standby(number) = self {
+            Some(number)
+        } else {
+            None
+        }
+    }
+
     pub fn is_standby(self) -> bool {
         matches!(self, Self::Standby(_))
     }

@@ -5,6 +5,7 @@
 
 extern crate alloc;
 
+pub mod annex;
 pub mod bytes;
 pub mod cache;
 mod layout;
@@ -46,6 +47,14 @@ pub trait Port {
     fn sample(&mut self, cell: usize) -> Option<&[u8]>;
     /// Shows `payload` in outgoing `cell`. Showing what is already there costs no write.
     fn show(&mut self, cell: usize, payload: &[u8]);
+    /// As [`Self::sample`], and the sample's [annex](annex), whatever its seal.
+    fn sample_with_annex(&mut self, cell: usize) -> (Option<&[u8]>, &[u8]) {
+        (self.sample(cell), &[])
+    }
+    /// As [`Self::show`]. The [annex](annex) must follow from the payload, and may be lost.
+    fn show_with_annex(&mut self, cell: usize, payload: &[u8], _annex: &[u8]) {
+        self.show(cell, payload);
+    }
     /// What outgoing `cell` shows, whoever wrote that, if the port can tell.
     fn recall(&mut self, _cell: usize) -> Option<&[u8]> {
         None

@@ -1,8 +1,8 @@
-//! The end-to-end check on every cell: a 64-bit hash of the format, the run, the cell and the
+//! The end-to-end check on every cell: a 63-bit hash of the format, the run, the cell and the
 //! payload. Between controllers it covers the era too.
 
 use crate::cache::warm;
-use crate::{Cells, Layout, MAX_PAYLOAD, NodeId, Port};
+use crate::{Cells, Layout, MAX_PAYLOAD, NodeId, Port, annex};
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -13,7 +13,7 @@ const THOROUGH_EVERY: usize = 64;
 const USUAL_SAMPLE: usize = 128;
 /// Raise it in each release that changes what any cell holds. Hosts of two versions then hear
 /// nothing of each other, where they might have misread a value.
-const CELL_FORMAT: u64 = 3;
+const CELL_FORMAT: u64 = 4;
 
 /// Turns raw [`Cells`] into a [`Port`].
 #[derive(Clone, Debug)]
@@ -105,9 +105,15 @@ impl<C: Cells> Sealed<C> {
 }
 
 #[inline]
-fn unseal(sealed: &[u8], key: u64) -> Option<&[u8]> {
-    let (seal, payload) = sealed.split_first_chunk()?;
-    (u64::from_le_bytes(*seal) == xxh3_64(payload) ^ key).then_some(payload)
+fn seal_of(payload: &[u8], key: u64) -> u64 {
+    (xxh3_64(payload) ^ key) & !u64::from(annex::FLAG)
+}
+
+#[inline]
+fn unseal(sample: &[u8], key: u64) -> Option<&[u8]> {
+    let (seal, payload) = annex::split(sample).0.split_first_chunk()?;
+    (u64::from_le_bytes(*seal) & !u64::from(annex::FLAG) == seal_of(payload, key))
+        .then_some(payload)
 }
 
 impl<C: Cells> Port for Sealed<C> {
@@ -120,6 +126,13 @@ impl<C: Cells> Port for Sealed<C> {
     fn sample(&mut self, cell: usize) -> Option<&[u8]> {
         let length = self.cells.read(cell, &mut self.scratch);
         unseal(&self.scratch[..length], self.incoming_keys[cell])
+    }
+
+    #[inline]
+    fn sample_with_annex(&mut self, cell: usize) -> (Option<&[u8]>, &[u8]) {
+        let length = self.cells.read(cell, &mut self.scratch);
+        let sample = &self.scratch[..length];
+        (unseal(sample, self.incoming_keys[cell]), annex::split(sample).1)
     }
 
     fn recall(&mut self, cell: usize) -> Option<&[u8]> {
@@ -143,13 +156,19 @@ impl<C: Cells> Port for Sealed<C> {
 
     #[inline]
     fn show(&mut self, cell: usize, payload: &[u8]) {
+        self.show_with_annex(cell, payload, &[]);
+    }
+
+    #[inline]
+    fn show_with_annex(&mut self, cell: usize, payload: &[u8], annex: &[u8]) {
         let shown = &mut self.outgoing[cell];
-        let seal = xxh3_64(payload) ^ shown.key;
+        let seal = seal_of(payload, shown.key);
         if shown.seal.replace(seal) != Some(seal) {
             let sealed = &mut self.scratch[..SEAL_BYTES + payload.len()];
             sealed[..SEAL_BYTES].copy_from_slice(&seal.to_le_bytes());
             sealed[SEAL_BYTES..].copy_from_slice(payload);
-            self.cells.write(cell, sealed);
+            let length = annex::replace(&mut self.scratch, SEAL_BYTES + payload.len(), annex);
+            self.cells.write(cell, &self.scratch[..length]);
         }
     }
 }

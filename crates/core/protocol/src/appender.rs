@@ -3,6 +3,7 @@
 use crate::age::{Dial, Stamp};
 use crate::entry::LogAges;
 use crate::entry::{Encoder, MAX_RECORD, Record};
+use crate::gate::Tips;
 use core::time::Duration;
 use quorum::{MAX_ENTRY, Writer};
 
@@ -10,6 +11,7 @@ use quorum::{MAX_ENTRY, Writer};
 pub struct Appender {
     pub writer: Writer,
     pub ages: LogAges,
+    pub tips: Tips,
     /// How many safe values have been latched in place of a reading.
     pub substitutes: u64,
     /// The entry being filled. The writer always has room for it.
@@ -28,6 +30,7 @@ impl Appender {
         Self {
             writer,
             ages: LogAges::new(dial),
+            tips: Tips::new(),
             substitutes: 0,
             open: Encoder::with_capacity(MAX_ENTRY),
             replay_from: 0,
@@ -38,6 +41,7 @@ impl Appender {
 
     /// Call it once the writer has started, and before the first record.
     pub fn resume(&mut self) {
+        self.tips.clear();
         self.ages.resume(self.writer.have_promised());
         self.replay_from = self.writer.replay().last().map_or(0, |(_, entry)| entry.replay_from);
     }

@@ -13,13 +13,13 @@
 //! | 1 | Sample the other instance's challenge, and the drivers' scans. | The clock is read after it, so no scan is from the future. A standby takes scans too, since step 2 may start it. |
 //! | 2 | Sample the recorders' receipts, start or drop the engine, and count the inputs that have no good reading. | The commit index and the log's room are then fixed for the whole trigger. |
 //! | 3 | Sample the feeder's offers and the other instance's reports, log the trains that are counted, and sample the neighbours' rows and acknowledgements. | Leases and windows are judged on the newest samples. |
-//! | 4 | Time the commit, free committed inputs, and earn a token for this trigger and for each that was slept through. | Once only, since these count triggers, and before anything is appended. |
+//! | 4 | Time the commit, and earn a token for this trigger and for each that was slept through. | Once only, since these count triggers, and before anything is appended. |
 //! | 5 | Latch and fire until nothing can, and log inputs and outputs. | A replay samples again between rounds. |
-//! | 6 | Note a committed snapshot, then show rows and acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. |
+//! | 6 | Note a committed snapshot, then work out the acknowledgements. | The acknowledgements release what that snapshot covers. A neighbour's standby that has invited it is shown all since then. |
 //! | 7 | Show the feeder what is needed next, and log the commands that are refused. | That depends on what was latched. A starting controller shows its challenge alone. |
-//! | 8 | Log the exported rows, close the entry, and go on with a snapshot. | A snapshot follows every record that it covers. A controller that has met a sign of two histories then asks for an audit, and drops the engine. |
+//! | 8 | Log the exported rows, close the entry, go on with a snapshot, and show rows and acknowledgements. | A snapshot follows every record that it covers, and the [gate](crate::gate) names the end of the log. A controller that has met a sign of two histories then asks for an audit, and drops the engine. |
 //! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
-//! | 10 | Show the drivers committed outputs. | They are in the other port. No cell of either leaves before the trigger has ended. |
+//! | 10 | Show the drivers the outputs. | They are in the other port. No cell of either leaves before the trigger has ended. |
 
 use crate::age::Dial;
 use crate::appender::Appender;
@@ -138,17 +138,19 @@ impl Running {
             self.receivers.rewind(invitation, &mut self.engine, &mut self.ages, &clock);
         }
         self.ages.follow(&mut log.ages);
-        self.senders.show(&mut self.engine, &mut self.ages, port);
+        self.senders.acknowledge(&mut self.engine);
         log.call_roll(clock);
     }
 
     #[inline]
-    fn close_entry(&mut self, log: &mut Appender) {
+    fn finish(&mut self, log: &mut Appender, port: &mut Routed<impl Port>) {
         if let Some(rows) = &mut self.rows {
             rows.append(&self.engine, log);
         }
         log.flush();
         self.snapshots.step(&mut self.engine, log);
+        log.tips.note(&log.writer);
+        self.senders.show(&mut self.engine, log, &mut self.ages, port);
     }
 }
 
@@ -277,7 +279,7 @@ impl Controller {
                 &clock,
             );
             self.io.show(feed, port, Some((&mut running.engine, &mut self.log)), now);
-            running.close_entry(&mut self.log);
+            running.finish(&mut self.log, &mut routes.route_cells(port));
             // An audit has passed since a fork that it meets again, so that is a node's fault.
             if let Some((buffer, tick)) = running.engine.take_fork()
                 && self.forks[buffer] < Some(tick)
@@ -307,7 +309,7 @@ impl Controller {
         self.report(port, now);
         if let Some(field) = field {
             let engine = self.running.as_mut().map(|(running, _)| &mut running.engine);
-            self.io.show_field(field, engine, self.log.committed());
+            self.io.show_field(field, engine, &self.log);
         }
     }
 

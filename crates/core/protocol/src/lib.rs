@@ -1,8 +1,8 @@
 //! The controller and the feeder, as pure state machines: no clock, socket or file.
 //!
 //! A value's way through a controller: `feeder` or `field` offers it, `process_io` takes the offer,
-//! `engine` latches it, `appender` has the log commit it, `engine` fires the stages that read it,
-//! and then `link` shows their rows to other controllers while `appender` saves their outputs.
+//! `engine` latches it and fires the stages that read it, `appender` has the log commit it with their outputs,
+//! and `link` shows their rows to other controllers, whom the `gate` keeps from using them until that commit.
 //! `offer` and `entry` are formats. `controller` states the order of a trigger.
 
 #![cfg_attr(not(test), no_std)]
@@ -14,6 +14,7 @@ pub mod age;
 pub mod command;
 pub mod entry;
 pub mod field;
+pub mod gate;
 pub mod health;
 pub mod wiring;
 

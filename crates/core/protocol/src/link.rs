@@ -1,9 +1,11 @@
 //! The cells between two controllers.
 //!
 //! ```text
-//!   | clock | ack | ack | first, rows, values.., digest, stamps | first, rows, .. | pongs, if pinged
+//!   | clock | ack | ack | first, rows, values.., digest, stamps | first, rows, .. | instalments | pongs, if pinged
 //!     for the reader's exports            of the writer's exports
 //! ```
+//!
+//! The runs hold committed rows. Each [instalment](crate::gate) has one more run of each export.
 //!
 //! `first` also tells whether the writer has forgotten rows that the reader asks for. In one history
 //! that happens only with an old acknowledgement, and the reader then has those rows.
@@ -13,8 +15,10 @@
 
 pub(crate) mod ages;
 
-use crate::age::Code;
+use crate::age::{Arrival, Code};
+use crate::appender::Appender;
 use crate::engine::{Ack, Choices, Engine, RowDigest};
+use crate::gate;
 use crate::lists::Lists;
 use crate::ring::{Rings, Tick};
 use crate::routes::Routed;
@@ -31,6 +35,7 @@ use machine::program::MAX_EXPORT_WIDTH;
 use port::bytes::{MAX_VARINT, Pen, Put, Take};
 use port::cache::warm;
 use port::{MAX_PAYLOAD, Port};
+use quorum::Proof;
 use serde::{Deserialize, Serialize};
 
 const RESERVED_ROWS: usize = 4;
@@ -39,6 +44,9 @@ const MAX_ROWS: Tick = u8::MAX as Tick;
 const USUAL_ACK_BYTES: usize = 8;
 /// Of a digest. Rows of another history fail every later check too, each by other bits.
 const CHECK_BYTES: usize = size_of::<u32>();
+/// A cell with instalments is carried twice. A controller that shows rows in more cells than this is a hub or sends bulk
+/// data, and that would cost its machine more than the trigger that it saves. See journal/gate.md.
+const MOST_GATED_CELLS: usize = 32;
 const MEMO_BYTES: usize = 32;
 pub const ACK_BYTES: usize = 4 * MAX_VARINT;
 
@@ -94,7 +102,9 @@ pub struct Senders {
     acks: Lists<u32>,
     encoded: Acks,
     runs: Lists<Run>,
-    memos: Box<[Memo]>,
+    /// For each choice, that of its committed rows and that of an instalment.
+    memos: Box<[[Memo; 2]]>,
+    has_instalments: bool,
     scratch: Box<[u8]>,
 }
 
@@ -157,6 +167,7 @@ struct Memo {
     /// A row never changes, so the same rows give the same bytes.
     rows: Range<Tick>,
     has_forgotten: bool,
+    /// The check is included.
     length: usize,
     bytes: [u8; MEMO_BYTES],
 }
@@ -191,8 +202,10 @@ impl Senders {
             acks: links.iter().map(|link| link.acks.iter().map(position)).collect(),
             encoded: Acks::new(mirrors),
             runs: links.iter().map(|link| (0..link.runs.len()).map(|it| run(link, it))).collect(),
-            memos: vec![Memo::default(); choices.len()].into(),
-            scratch: vec![0; MAX_PAYLOAD + MEMO_BYTES].into(),
+            memos: vec![Default::default(); choices.len()].into(),
+            has_instalments: links.iter().filter(|it| !it.runs.is_empty()).count()
+                <= MOST_GATED_CELLS,
+            scratch: vec![0; 2 * MAX_PAYLOAD + gate::HEAD_BYTES + MEMO_BYTES].into(),
         }
     }
 
@@ -206,63 +219,117 @@ impl Senders {
         warm(&self.scratch[..2 * MEMO_BYTES]);
     }
 
-    pub fn show(&mut self, engine: &mut Engine, ages: &mut LinkAges, port: &mut Routed<impl Port>) {
+    /// Works out the acknowledgements for the next [`Self::show`]. The mirrors forget what their readers are past.
+    #[inline]
+    pub fn acknowledge(&mut self, engine: &mut Engine) {
         self.encoded.encode(engine);
+    }
+
+    /// Call it after the trigger's last log entry.
+    pub fn show(
+        &mut self,
+        engine: &mut Engine,
+        log: &Appender,
+        ages: &mut LinkAges,
+        port: &mut Routed<impl Port>,
+    ) {
+        let committed = log.committed();
         for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
+            let (cell, bytes) = (cell as usize, bytes as usize);
             let mut out = Pen { bytes: &mut self.scratch, at: 0 };
             if let acks @ [_, ..] = &self.acks[link] {
                 let got = acks.iter().map(|&ack| self.encoded.got[ack as usize]);
                 ages.put_clock(link, got.fold(0, Tick::wrapping_add), &mut out);
             }
-            let mut last_stamp = 0;
             self.acks[link].iter().for_each(|&ack| self.encoded.copy(ack as usize, &mut out));
-            for run in &self.runs[link] {
-                let (buffer, choice) = (run.buffer as usize, run.choice as usize);
-                let rows = engine.wanted(buffer, run.export as usize)..engine.usable(buffer);
-                let has_forgotten = engine.has_forgotten(buffer, run.export as usize);
-                let (memo, start) = (&mut self.memos[choice], out.at);
-                let (columns, first) = (engine.choices().columns(choice), rows.start);
-                let trailer = trailer_bytes(columns.len());
-                let end = if memo.rows == rows
-                    && memo.has_forgotten == has_forgotten
-                    && memo.length > 0
-                {
-                    out.bytes[start..][..MEMO_BYTES].copy_from_slice(&memo.bytes);
-                    out.at += memo.length;
-                    rows.end
-                } else {
-                    let own = reserved_bytes(columns.len());
-                    let share = ((bytes - start as u32) * own as u32 / run.reserved) as usize;
-                    let follows = || engine.shares_last_row(buffer, run.export as usize);
-                    let (room, source) = (start + share - trailer, (buffer, columns));
-                    out.put(first << 1 | Tick::from(has_forgotten));
-                    let end =
-                        put_run(&mut out, room, engine.rings(), source, rows.clone(), follows);
-                    // Within its reserved share, a narrow run suits every cell.
-                    let is_short = out.at - start <= MEMO_BYTES.min(own - trailer);
-                    if end >= rows.end && !is_wide(columns.len()) && is_short {
-                        (memo.rows, memo.length) = (rows, out.at - start);
-                        memo.has_forgotten = has_forgotten;
-                        memo.bytes.copy_from_slice(&out.bytes[start..][..MEMO_BYTES]);
-                    }
-                    end
-                };
-                if trailer > 0 && first < end {
-                    let check = (engine.exported_sum(choice, end) as u32).to_le_bytes();
-                    out.bytes[out.at..][..CHECK_BYTES].copy_from_slice(&check);
-                    out.at += CHECK_BYTES;
-                    let rows = (engine.rings(), buffer, first..end);
-                    ages.put_stamps(link, rows, &mut last_stamp, &mut out);
+            let mut runs = Runs {
+                runs: &self.runs[link],
+                memos: &mut self.memos,
+                engine,
+                ages,
+                link,
+                last_stamp: 0,
+            };
+            let needs = runs.put(&mut out, bytes - gate::COUNTS_BYTES, None, committed);
+            let needs = needs.filter(|_| self.has_instalments);
+            let pongs = port.pongs(cell);
+            let room = bytes - pongs.map_or(0, |it| size_of_val(&it));
+            let awaited = log.tips.put_instalments((&mut out, room), needs, |out, [from, to]| {
+                runs.put(out, out.at + bytes, Some(from), to).is_some()
+            });
+            if let Some(pongs) = pongs.filter(|_| out.at <= room) {
+                pongs.into_iter().for_each(|pong| out.put_array(pong));
+            }
+            gate::show(port, cell, out.written(), awaited);
+        }
+    }
+}
+
+/// The runs of one cell, while it is being filled.
+struct Runs<'a> {
+    runs: &'a [Run],
+    memos: &'a mut [[Memo; 2]],
+    engine: &'a mut Engine,
+    ages: &'a LinkAges,
+    link: usize,
+    last_stamp: Code,
+}
+
+impl Runs<'_> {
+    /// Puts a run of each export, before `end`. Their rows need more entries of the log than `from`, and no more than `to`.
+    /// Returns the least that a later row needs.
+    fn put(&mut self, out: &mut Pen, end: usize, from: Option<u64>, to: u64) -> Option<u64> {
+        let (engine, mut next_needs) = (&mut *self.engine, u64::MAX);
+        for run in self.runs {
+            let [buffer, export, choice] =
+                [run.buffer, run.export, run.choice].map(|it| it as usize);
+            let (rings, wanted) = (engine.rings(), engine.wanted(buffer, export));
+            let first = from.map_or(wanted, |from| rings.committed_end(buffer, from).max(wanted));
+            let rows = first..rings.committed_end(buffer, to).max(first);
+            if rows.end < rings[buffer].head() {
+                next_needs = next_needs.min(rings.label(buffer, rows.end).needs);
+            }
+            let has_forgotten = from.is_none() && engine.has_forgotten(buffer, export);
+            let (memo, start) = (&mut self.memos[choice][usize::from(from.is_some())], out.at);
+            let columns = engine.choices().columns(choice);
+            let (width, mut shown) = (columns.len(), rows.clone());
+            if memo.rows == rows && memo.has_forgotten == has_forgotten && memo.length > 0 {
+                out.bytes[start..][..MEMO_BYTES].copy_from_slice(&memo.bytes);
+                out.at += memo.length;
+            } else {
+                let (own, trailer) = (reserved_bytes(width), trailer_bytes(width));
+                let share = (end - start) * own / run.reserved as usize;
+                let follows = || first > wanted || engine.shares_last_row(buffer, export);
+                out.put(first << 1 | Tick::from(has_forgotten));
+                shown.end = put_run(
+                    out,
+                    start + share - trailer,
+                    rings,
+                    (buffer, columns),
+                    rows.clone(),
+                    follows,
+                );
+                // Within its reserved share, a narrow run suits every cell.
+                let is_reserved = out.at - start < own - trailer;
+                if width > 0 && !shown.is_empty() {
+                    out.put_array((engine.exported_sum(choice, shown.end) as u32).to_le_bytes());
+                }
+                if shown == rows && !is_wide(width) && is_reserved && out.at - start <= MEMO_BYTES {
+                    (memo.rows, memo.has_forgotten, memo.length) =
+                        (rows, has_forgotten, out.at - start);
+                    memo.bytes.copy_from_slice(&out.bytes[start..][..MEMO_BYTES]);
                 }
             }
-            if let Some(pongs) = port.pongs(cell as usize)
-                && out.at + pongs.len() <= bytes as usize
-            {
-                out.bytes[out.at..][..pongs.len()].copy_from_slice(pongs);
-                out.at += pongs.len();
+            if width > 0 && !shown.is_empty() {
+                self.ages.put_stamps(
+                    self.link,
+                    (engine.rings(), buffer, shown),
+                    &mut self.last_stamp,
+                    out,
+                );
             }
-            port.show(cell as usize, &out.bytes[..out.at]);
         }
+        (next_needs < u64::MAX).then_some(next_needs)
     }
 }
 
@@ -330,7 +397,7 @@ impl Receivers {
         let link = self.cells.iter().position(|it| it.0 as usize == cell).expect("it is a link's");
         self.cells[link].1 = true;
         for &(buffer, export) in &self.acks[link] {
-            ages.hear_clock(link, theirs, &clock);
+            ages.hear_clock(link, theirs, None, &clock);
             engine.rewind(buffer as usize, export as usize);
         }
     }
@@ -346,18 +413,20 @@ impl Receivers {
         let mut rows_left = false;
         for (link, (cell, unread)) in self.cells.iter_mut().enumerate() {
             if (*unread || port.changed(*cell as usize))
-                && let Some(mut payload) = port.sample(*cell as usize)
+                && let (Some(mut payload), mut annex) = port.sample_with_annex(*cell as usize)
             {
                 let (acks, mirrors) = (&self.acks[link], &self.mirrors[link]);
+                let (arrival, proof) = (Arrival::take(&mut annex), Proof::take(&mut annex));
                 if !acks.is_empty() {
                     ages.hear_clock(
                         link,
                         payload.number().expect("a sealed cell is whole"),
+                        arrival,
                         &clock,
                     );
                 }
-                *unread =
-                    apply(acks, mirrors, engine, ages, payload).expect("a sealed cell is whole");
+                *unread = apply(acks, mirrors, engine, ages, (payload, proof.as_ref()))
+                    .expect("a sealed cell is whole");
                 rows_left |= *unread;
             }
         }
@@ -372,7 +441,7 @@ fn apply(
     mirrors: &[u32],
     engine: &mut Engine,
     ages: &LinkAges,
-    mut payload: &[u8],
+    (mut payload, proof): (&[u8], Option<&Proof>),
 ) -> Option<bool> {
     let bytes = &mut payload;
     for &(buffer, export) in acks {
@@ -382,7 +451,22 @@ fn apply(
         let released = got - bytes.number::<Tick>()?;
         engine.acknowledged(buffer as usize, export as usize, Ack { got, limit, due, released });
     }
-    let (mut rows_left, mut last_stamp) = (false, 0);
+    let mut last_stamp = 0;
+    let mut rows_left = take_runs(mirrors, engine, (ages, &mut last_stamp), bytes)?;
+    for _ in 0..gate::take_head(bytes, proof)? {
+        rows_left |= take_runs(mirrors, engine, (ages, &mut last_stamp), bytes)?;
+    }
+    Some(rows_left)
+}
+
+/// Takes a run for each mirror. Returns whether there were rows that it had no room for yet.
+fn take_runs(
+    mirrors: &[u32],
+    engine: &mut Engine,
+    (ages, last_stamp): (&LinkAges, &mut Code),
+    bytes: &mut &[u8],
+) -> Option<bool> {
+    let mut rows_left = false;
     for mirror in mirrors.iter().map(|&mirror| mirror as usize) {
         let (first, has_forgotten) = bytes.number().map(|it: Tick| (it >> 1, it & 1 == 1))?;
         let end = first + Tick::from(bytes.run(1)?[0]);
@@ -418,7 +502,7 @@ fn apply(
                     false => engine.refuse_rows(mirror, head),
                 }
             }
-            ages.take_stamps((engine.rings_mut(), mirror), (head, end), &mut last_stamp, bytes)?;
+            ages.take_stamps((engine.rings_mut(), mirror), (head, end), last_stamp, bytes)?;
         }
         rows_left |= is_usable && (first..end).contains(&engine.rings()[mirror].head());
     }

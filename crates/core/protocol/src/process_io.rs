@@ -270,8 +270,8 @@ impl ProcessIo {
         &mut self,
         port: &mut impl Port,
         engine: Option<&mut Engine>,
-        committed: u64,
+        log: &Appender,
     ) {
-        engine.into_iter().for_each(|engine| self.outputs.show(port, engine, committed));
+        engine.into_iter().for_each(|engine| self.outputs.show(port, engine, log));
     }
 }

@@ -12,7 +12,7 @@
 //!   tick k + 1  | ring 0 | ring 1    | ring 4 |
 //! ```
 //!
-//! Each row's stamps lie in tables of the same shape, one to a row.
+//! Each row's [`Label`] lies in tables of the same shape, one to a row.
 
 use crate::age::Stamps;
 use alloc::boxed::Box;
@@ -35,18 +35,30 @@ pub struct Ring {
     tail: Tick,
     head: Tick,
     values: Column,
-    stamps: Column,
+    labels: Column,
     lines: u32,
     /// The line of the row `head`.
     line: u32,
-    /// How many of the newest rows may not leave the controller yet.
-    withheld: u32,
     /// How many rows from the head on an earlier boot made and logged. They may be shown.
     recalled: u32,
     capacity: u32,
     /// Whether the row before the head, forgotten or not, was ever in this ring.
     has_last: bool,
     width: u32,
+}
+
+/// What is known of the readings behind a row.
+#[derive(Clone, Copy, Debug)]
+pub struct Label {
+    pub stamps: Stamps,
+    /// How many entries of this controller's log must be committed before another machine may use the row. It never
+    /// falls from one row to the next, unless those entries are committed.
+    pub needs: u64,
+}
+
+impl Label {
+    /// For a row that is made from committed inputs of any age.
+    const UNKNOWN: Self = Self { stamps: Stamps::UNKNOWN, needs: 0 };
 }
 
 /// A ring's part of a table.
@@ -72,18 +84,6 @@ impl Ring {
 
     pub fn head(&self) -> Tick {
         self.head
-    }
-
-    /// The first row that may not leave the controller yet.
-    #[inline]
-    pub fn usable(&self) -> Tick {
-        self.head - Tick::from(self.withheld)
-    }
-
-    /// Keeps the newest `rows` from use, and frees all others.
-    pub fn withhold(&mut self, rows: Tick) {
-        assert!(rows <= self.head - self.tail, "no row is forgotten before it is committed");
-        self.withheld = rows.try_into().expect("the ring holds them");
     }
 
     #[inline]
@@ -150,7 +150,7 @@ impl Ring {
 pub struct Rings {
     rings: Box<[Ring]>,
     values: Box<[Value]>,
-    stamps: Box<[Stamps]>,
+    labels: Box<[Label]>,
 }
 
 impl Rings {
@@ -162,10 +162,9 @@ impl Rings {
                 tail: 0,
                 head: 0,
                 values: Column::default(),
-                stamps: Column::default(),
+                labels: Column::default(),
                 lines,
                 line: 0,
-                withheld: 0,
                 recalled: 0,
                 capacity,
                 has_last: false,
@@ -175,21 +174,21 @@ impl Rings {
         let mut rings: Box<[Ring]> = shapes.map(ring).collect();
         let mut tables = BTreeMap::<u32, Vec<&mut Ring>>::new();
         rings.iter_mut().for_each(|ring| tables.entry(ring.lines).or_default().push(ring));
-        let (mut values, mut stamps) = (0, 0);
+        let (mut values, mut labels) = (0, 0);
         let narrow = |place: usize| u32::try_from(place).expect("the rings fit in memory");
         for (lines, table) in tables {
             let (stride, count) = (table.iter().map(|ring| ring.width).sum(), table.len());
             let mut start = values;
             for (index, ring) in table.into_iter().enumerate() {
                 ring.values = Column { start: narrow(start), stride };
-                ring.stamps = Column { start: narrow(stamps + index), stride: narrow(count) };
+                ring.labels = Column { start: narrow(labels + index), stride: narrow(count) };
                 start += ring.width();
             }
             values += lines as usize * stride as usize;
-            stamps += lines as usize * count;
+            labels += lines as usize * count;
         }
         let values = vec![Value::default(); values].into();
-        Self { rings, values, stamps: vec![Stamps::UNKNOWN; stamps].into() }
+        Self { rings, values, labels: vec![Label::UNKNOWN; labels].into() }
     }
 
     #[inline(always)]
@@ -199,36 +198,45 @@ impl Rings {
     }
 
     #[inline(always)]
-    pub fn stamps(&self, ring: usize, tick: Tick) -> Stamps {
+    pub fn label(&self, ring: usize, tick: Tick) -> Label {
         let ring = &self.rings[ring];
-        self.stamps[ring.stamps.place(ring.line_of(tick))]
+        self.labels[ring.labels.place(ring.line_of(tick))]
+    }
+
+    /// The first row that needs more than `committed` entries of the log, or is not there yet.
+    #[inline(always)]
+    pub fn committed_end(&self, ring: usize, committed: u64) -> Tick {
+        let Ring { tail, head, recalled, .. } = self.rings[ring];
+        let waiting =
+            (tail..head).rev().take_while(|&tick| self.label(ring, tick).needs > committed);
+        waiting.last().unwrap_or(head + Tick::from(recalled))
     }
 
     #[inline(always)]
     pub fn restamp(&mut self, ring: usize, tick: Tick, stamps: Stamps) {
         let ring = &self.rings[ring];
-        self.stamps[ring.stamps.place(ring.line_of(tick))] = stamps;
+        self.labels[ring.labels.place(ring.line_of(tick))].stamps = stamps;
     }
 
     pub fn forget_stamps(&mut self) {
-        self.stamps.fill(Stamps::UNKNOWN);
+        self.labels.iter_mut().for_each(|label| label.stamps = Stamps::UNKNOWN);
     }
 
-    /// Adds a row of unknown age, for the caller to fill.
+    /// Adds a committed row of unknown age, for the caller to fill.
     #[inline(always)]
     pub fn push(&mut self, ring: usize) -> &mut [Value] {
-        self.push_stamped(ring, Stamps::UNKNOWN)
+        self.push_labelled(ring, Label::UNKNOWN)
     }
 
     #[inline(always)]
-    pub fn push_stamped(&mut self, ring: usize, stamps: Stamps) -> &mut [Value] {
+    pub fn push_labelled(&mut self, ring: usize, label: Label) -> &mut [Value] {
         let ring = &mut self.rings[ring];
         assert!(!ring.is_full(), "a row would be overwritten");
         let line = ring.line;
         ring.recalled = ring.recalled.saturating_sub(1);
         (ring.head, ring.has_last) = (ring.head + 1, true);
         ring.line = if line + 1 == ring.lines { 0 } else { line + 1 };
-        self.stamps[ring.stamps.place(line)] = stamps;
+        self.labels[ring.labels.place(line)] = label;
         &mut self.values[ring.values.place(line)..][..ring.width()]
     }
 
@@ -254,8 +262,8 @@ impl Rings {
             let last = ring.line_before(1);
             warm_at(&self.values, ring.values.place(last));
             warm(&self.values[ring.values.place(ring.line)..][..ring.width()]);
-            warm_at(&self.stamps, ring.stamps.place(last));
-            warm_at(&self.stamps, ring.stamps.place(ring.line));
+            warm_at(&self.labels, ring.labels.place(last));
+            warm_at(&self.labels, ring.labels.place(ring.line));
         }
     }
 }

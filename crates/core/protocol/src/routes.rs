@@ -164,6 +164,12 @@ impl Routes {
                 self.hear(at, &wiring.neighbours[at], port);
             }
         }
+        self.route_cells(port)
+    }
+
+    /// The same again, later in that trigger.
+    #[inline]
+    pub fn route_cells<'a, P: Port>(&'a self, port: &'a mut P) -> Routed<'a, P> {
         Routed { routes: self, port }
     }
 
@@ -242,9 +248,9 @@ impl<'a, P> Routed<'a, P> {
 
     /// What an outgoing cell is to end with.
     #[inline(always)]
-    pub fn pongs(&self, cell: usize) -> Option<&[u8]> {
+    pub fn pongs(&self, cell: usize) -> Option<Pongs> {
         let pongs = self.routes.is_pinged.then(|| self.routes.pongs.get(cell))??;
-        (*pongs != Pongs::default()).then_some(pongs.as_flattened())
+        (*pongs != Pongs::default()).then_some(*pongs)
     }
 }
 
@@ -260,13 +266,25 @@ impl<P: Port> Port for Routed<'_, P> {
     }
 
     #[inline(always)]
+    fn sample_with_annex(&mut self, cell: usize) -> (Option<&[u8]>, &[u8]) {
+        self.port.sample_with_annex(self.routes.route(&self.routes.incoming, cell))
+    }
+
+    #[inline(always)]
     fn show(&mut self, cell: usize, payload: &[u8]) {
+        self.show_with_annex(cell, payload, &[]);
+    }
+
+    #[inline(always)]
+    fn show_with_annex(&mut self, cell: usize, payload: &[u8], annex: &[u8]) {
         if self.routes.has_twins
             && let Some(&Some(twin)) = self.routes.twins.get(cell)
         {
-            return [cell, twin as usize].into_iter().for_each(|it| self.port.show(it, payload));
+            return [cell, twin as usize]
+                .into_iter()
+                .for_each(|it| self.port.show_with_annex(it, payload, annex));
         }
-        self.port.show(self.routes.route(&self.routes.outgoing, cell), payload);
+        self.port.show_with_annex(self.routes.route(&self.routes.outgoing, cell), payload, annex);
     }
 }
 

@@ -259,6 +259,11 @@ impl FrameEncoder {
         self.show_in_each(port, [cell]);
     }
 
+    pub fn show_with_annex(&mut self, port: &mut impl Port, cell: usize, annex: &[u8]) {
+        port.show_with_annex(cell, &self.0, annex);
+        self.0.clear();
+    }
+
     pub fn show_in_each<const N: usize>(&mut self, port: &mut impl Port, cells: [usize; N]) {
         cells.into_iter().for_each(|cell| port.show(cell, &self.0));
         self.0.clear();

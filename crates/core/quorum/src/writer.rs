@@ -13,6 +13,7 @@ use crate::entry_cells::EntryCells;
 use crate::epoch::{Epoch, EraTag, Rank, Vote, mark, quorums};
 use crate::frames::{Call, Control, Demand, FrameEncoder, Run, Status, decode};
 use crate::note::Note;
+use crate::proof::Tip;
 use crate::suspects::Suspects;
 use crate::tail::Tail;
 use crate::wiring::WriterWiring;
@@ -60,6 +61,8 @@ pub struct Writer {
     phase: WriterPhase,
     /// The latest sample from each recorder.
     statuses: [Option<Status>; SEATS],
+    /// How the annex of each began.
+    annexes: [Option<[u8; 8]>; SEATS],
     /// The highest promise that it has ever known of, if it has a twin. Recorders that go back with their memory
     /// forget a takeover, and its neighbours do not.
     highest: Epoch,
@@ -91,6 +94,7 @@ impl Writer {
             epoch: Epoch { counter: 0, nonce },
             phase: WriterPhase::Electing,
             statuses: [None; SEATS],
+            annexes: [None; SEATS],
             highest: Epoch::default(),
             adopted: Adopted::default(),
             known,
@@ -154,10 +158,12 @@ impl Writer {
         }
     }
 
-    /// Each recorder's clock, as its latest status has it.
+    /// Each recorder's clock, as its latest status has it, and what the medium has noted of that status's arrival.
     #[inline]
-    pub fn clocks(&self) -> [Option<i64>; SEATS] {
-        self.statuses.each_ref().map(|status| status.as_ref()?.clock)
+    pub fn clocks(&self) -> [Option<(i64, Option<[u8; 8]>)>; SEATS] {
+        core::array::from_fn(|seat| {
+            Some((self.statuses[seat].as_ref()?.clock?, self.annexes[seat]))
+        })
     }
 
     /// For how many entries of this epoch each of those statuses is a receipt.
@@ -225,6 +231,12 @@ impl Writer {
         self.tail.end()
     }
 
+    /// The end of its log, which has a meaning only while running.
+    #[inline]
+    pub fn tip(&self) -> Tip {
+        Tip::new(self.adopted.era, self.epoch, self.tail.tip())
+    }
+
     /// Every entry below this index is committed. It is 0 unless running.
     pub fn committed(&self) -> u64 {
         if self.phase == WriterPhase::Running { self.tail.settled } else { 0 }
@@ -290,9 +302,12 @@ impl Writer {
 
     /// Takes the promises and receipts. The commit index and the room grow only here.
     pub fn sample(&mut self, port: &mut impl Port) -> Option<Event> {
-        for (status, link) in self.statuses.iter_mut().zip(&self.wiring.links) {
+        let seats = self.statuses.iter_mut().zip(&mut self.annexes);
+        for ((status, annex), link) in seats.zip(&self.wiring.links) {
             if status.is_none() || port.changed(link.status) {
-                let sample = port.sample(link.status).and_then(decode::<Status>);
+                let (sample, noted) = port.sample_with_annex(link.status);
+                let sample = sample.and_then(decode::<Status>);
+                *annex = noted.first_chunk().copied();
                 *status = sample.filter(|it| it.is_coherent() || without!(Coherence)).or(*status);
             }
         }

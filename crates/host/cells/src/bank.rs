@@ -40,6 +40,12 @@ pub struct Place {
 }
 
 impl Place {
+    /// The most bytes that the cell holds.
+    #[inline(always)]
+    pub fn capacity(self) -> usize {
+        usize::from(self.head_words + self.tail_words) * WORD_BYTES
+    }
+
     #[inline(always)]
     pub(crate) fn cell(self, words: &[AtomicU64]) -> Cell<'_> {
         let pair = |start: u32, length: u16| {

@@ -19,7 +19,7 @@ pub const FILE: &str = "field.json";
 /// Beside it, while a staged plan has more inputs for this host: a [`Prospect`].
 pub const PROSPECT: &str = "field-next.json";
 /// Raise it with any change to this file or to the field's cells.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 /// How long a host waits for a driver that is paused or stuck.
 const JOINING: Duration = Duration::from_millis(500);
 

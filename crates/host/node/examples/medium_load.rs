@@ -68,6 +68,7 @@ fn main() -> Result<()> {
 fn ports(args: &Args, dir: &Path) -> Vec<Attached> {
     let id = |node: usize| NodeId::Controller(node as u32);
     let port = |node| Attached {
+        lamps: None,
         node: id(node),
         path: dir.join(node.to_string()),
         layout: Layout::default(),

@@ -43,7 +43,7 @@ fn main() {
             _ => Some(number),
         };
         for driver in &mut drivers {
-            driver.sample(|output, saved| {
+            driver.sample(driver.clock(cluster.now_ns()), |output, saved| {
                 arrivals[output as usize].entry(saved.tick).or_insert(ms);
             });
             if ms % scan_ms == 0 {

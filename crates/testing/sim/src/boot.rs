@@ -23,6 +23,13 @@ pub struct Boot {
     pub machine: Machine,
 }
 
+impl Boot {
+    /// What a controller's clock reads at a time since its last freeze.
+    pub fn clock(&self, now_ns: u64) -> std::time::Duration {
+        self.schedule.reading(now_ns.saturating_sub(self.frozen_ns))
+    }
+}
+
 #[derive(Clone)]
 pub enum Machine {
     Controller(Box<Controller>),

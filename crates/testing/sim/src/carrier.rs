@@ -8,6 +8,8 @@ pub trait Carrier {
     fn admit(&mut self, now_ns: u64, node: NodeId) -> u64;
     /// Visits each cell that has reached a node since its last trigger, by id.
     fn arrivals(&mut self, node: NodeId, visit: &mut dyn FnMut(u32, &[u8]));
+    /// Visits each instance whose medium has shown its drivers a new proof, by `now_ns`.
+    fn announcements(&mut self, now_ns: u64, visit: &mut dyn FnMut(NodeId, &[u8]));
     /// Takes the end of a trigger, with the cells that it has written. They can be read from `ready_ns`.
     fn triggered(&mut self, node: NodeId, cells: Vec<(u32, crate::Sample)>, times: Times);
     /// Takes note of a message between recorders, which the simulator carries itself.

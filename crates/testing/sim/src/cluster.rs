@@ -4,6 +4,7 @@ use crate::boot::{Boot, Machine, RecorderBoot};
 use crate::carrier::{Carrier, Times};
 use crate::changes::{self, Plans};
 use crate::field::FieldCells;
+use crate::gates::Moment;
 use crate::medium::{Medium, Sample, SimCells, Traffic};
 use crate::saved::{Column, Saved};
 use crate::track::{Inputs, Track};
@@ -159,6 +160,7 @@ impl Cluster {
             events: BTreeMap::new(),
             scheduled: 0,
         };
+        cluster.medium.borrow_mut().has_carrier = cluster.carrier.is_some();
         for node in cluster.nodes() {
             cluster.medium.borrow_mut().add_port(node, cluster.layout(node));
             if let NodeId::Recorder { .. } = node {
@@ -339,7 +341,15 @@ impl Cluster {
             match next.remove() {
                 Event::Trigger { boot } => self.trigger(boot)?,
                 Event::Deliver { cell, sample } => {
-                    self.medium.borrow_mut().deliver(cell, sample, &mut self.random)
+                    let mut medium = self.medium.borrow_mut();
+                    let reader = self.boots[self.newest[&medium.reader(cell)]].as_ref();
+                    let clock = |ns| reader.map_or(Duration::ZERO, |it| it.clock(ns));
+                    medium.deliver(
+                        cell,
+                        sample,
+                        Moment { now_ns: self.now_ns, clock },
+                        &mut self.random,
+                    )
                 }
                 Event::Resend => {
                     self.medium.borrow_mut().resend();
@@ -359,6 +369,12 @@ impl Cluster {
             self.carry_written_cells();
         }
         self.now_ns = end_ns;
+        if let Some(carrier) = self.carrier.as_ref().filter(|_| !self.field_cells.is_empty()) {
+            let mut show = |instance, sample: &[u8]| {
+                self.medium.borrow_mut().show_drivers(instance, sample.into())
+            };
+            carrier.borrow_mut().announcements(end_ns, &mut show);
+        }
         Ok(())
     }
 
@@ -426,7 +442,8 @@ impl Cluster {
                 return Ok(());
             }
             carrier.arrivals(boot.node, &mut |cell, sample| {
-                self.medium.borrow_mut().deliver(cell, sample.into(), &mut self.random)
+                let at = Moment { now_ns, clock: |ns| boot.clock(ns) };
+                self.medium.borrow_mut().deliver(cell, sample.into(), at, &mut self.random)
             });
         }
         let count = boot.schedule.count(now_ns);

@@ -100,6 +100,11 @@ impl Cluster {
         self.track.bad_bits = chance;
     }
 
+    /// From now on, the media release every instalment at once, with the last proof that they have.
+    pub fn jam_gates_open(&mut self) {
+        self.medium.borrow_mut().are_gates_jammed = true;
+    }
+
     pub fn mend_cuts(&mut self) {
         self.medium.borrow_mut().cuts.clear();
     }

@@ -17,7 +17,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::time::Duration;
 
-type Samples = Rc<RefCell<BTreeMap<usize, Rc<[u8]>>>>;
+pub(crate) type Samples = Rc<RefCell<BTreeMap<usize, Rc<[u8]>>>>;
 
 /// One side of a machine's field cells.
 pub(crate) struct Side {
@@ -43,6 +43,11 @@ impl Port for Side {
         let sample = self.incoming.borrow().get(&cell)?.clone();
         opt_out(|| drop(self.sampled.insert(cell, sample)));
         Some(&self.sampled[&cell])
+    }
+
+    /// Only the medium's cell has an annex.
+    fn sample_with_annex(&mut self, cell: usize) -> (Option<&[u8]>, &[u8]) {
+        (None, port::annex::split(self.sample(cell).unwrap_or_default()).1)
     }
 
     fn recall(&mut self, cell: usize) -> Option<&[u8]> {
@@ -142,10 +147,10 @@ impl Driver {
         found
     }
 
-    /// Visits what the output cells show, if they have changed.
-    pub fn sample(&mut self, mut visit: impl FnMut(u32, Saved)) {
+    /// Visits what the output cells show, if they have changed. `now` is by its machine's clock.
+    pub fn sample(&mut self, now: Duration, mut visit: impl FnMut(u32, Saved)) {
         let visit = |stream: usize, saved| visit(self.outputs[stream], saved);
-        sample_outputs(self.image.shape(), &mut self.side, visit);
+        sample_outputs(self.image.shape(), &mut self.side, now, visit);
     }
 }
 
@@ -164,6 +169,8 @@ impl Cluster {
             controller.connect(image.clone());
             let (scans, outputs) = Default::default();
             let cells = FieldCells { image, clock: schedule.clone(), scans, outputs };
+            let proof = (cells.outputs.clone(), cells.image.shape().proof_cell());
+            self.medium.borrow_mut().gates.entry(node).or_default().lamps = Some(proof);
             *field = Some(cells.controller_side());
             self.field_cells.insert(node, cells);
         }

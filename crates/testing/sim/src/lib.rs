@@ -29,6 +29,7 @@ mod cluster;
 mod even_fork;
 mod faults;
 mod field;
+mod gates;
 mod images;
 mod medium;
 mod reaction;

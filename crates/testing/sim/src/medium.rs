@@ -1,10 +1,12 @@
 //! The simulated medium: it carries samples late, twice, out of order, damaged or not at all.
 
+use crate::gates::{Gated, Gatekeeper, Moment, is_announcement};
 use port::{Cells, Layout, NodeId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 pub type Sample = Rc<[u8]>;
 
@@ -29,11 +31,15 @@ pub struct Traffic {
 
 /// A cell's two ends.
 #[derive(Clone, Debug)]
-struct Wire {
-    from: NodeId,
-    to: NodeId,
+pub(crate) struct Wire {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub bytes: usize,
+    pub gated: Box<Gated>,
     written: Option<Sample>,
-    delivered: Option<Sample>,
+    /// The last sample that has reached the reader's medium, and what that has made of it.
+    arrived: Option<Sample>,
+    pub delivered: Option<Sample>,
     writes: u64,
     deliveries: u64,
 }
@@ -41,12 +47,17 @@ struct Wire {
 #[derive(Debug, Default)]
 pub struct Medium {
     /// By cell id; `None` for a cell with no reader.
-    wires: Vec<Option<Wire>>,
+    pub(crate) wires: Vec<Option<Wire>>,
     /// What was written since `take_written`.
-    written: Vec<(u32, Sample)>,
+    pub(crate) written: Vec<(u32, Sample)>,
     /// How many boots each node has had. An old boot that lives on is on another host, with a port
     /// of its own: what it writes arrives, but is not what the newest boot's medium sends again.
     boots: BTreeMap<NodeId, u64>,
+    pub(crate) gates: BTreeMap<NodeId, Gatekeeper>,
+    /// Whether real media carry the cells, and keep the gates.
+    pub(crate) has_carrier: bool,
+    /// Whether every sample gets its gate's latest proof, as from a faulty medium.
+    pub(crate) are_gates_jammed: bool,
     pub noise: Noise,
     pub traffic: Traffic,
     /// Nothing passes from the first node of a pair to the second.
@@ -63,6 +74,9 @@ impl Medium {
             let wire = |to| Wire {
                 from: node,
                 to,
+                bytes: cell.bytes.into(),
+                gated: Box::default(),
+                arrived: None,
                 written: None,
                 delivered: None,
                 writes: 0,
@@ -70,6 +84,13 @@ impl Medium {
             };
             self.wires[id] = cell.peer.map(wire);
         }
+        let links =
+            layout.outgoing.iter().filter(|it| it.peer.and_then(NodeId::controller).is_some());
+        self.gates.entry(node).or_default().links = links.map(|it| it.id).collect();
+    }
+
+    pub(crate) fn reader(&self, id: u32) -> NodeId {
+        self.wires[id as usize].as_ref().expect("the cell has a reader").to
     }
 
     /// The cells written since the last call, each with its writer and its new sample.
@@ -101,19 +122,26 @@ impl Medium {
     /// resend does.
     pub fn resend(&mut self) {
         for (id, wire) in (0..).zip(&self.wires) {
-            if let Some(Wire { written: Some(sample), delivered, .. }) = wire
-                && delivered.as_ref() != Some(sample)
+            if let Some(Wire { written: Some(sample), arrived, .. }) = wire
+                && arrived.as_ref() != Some(sample)
             {
                 self.written.push((id, sample.clone()));
             }
         }
     }
 
-    pub fn deliver(&mut self, id: u32, mut sample: Sample, random: &mut SmallRng) {
+    pub(crate) fn deliver(
+        &mut self,
+        id: u32,
+        mut sample: Sample,
+        at: Moment<impl Fn(u64) -> Duration>,
+        random: &mut SmallRng,
+    ) {
         let wire = self.wires[id as usize].as_mut().expect("the cell has a reader");
         if self.cuts.contains(&(wire.from, wire.to)) || random.random_bool(self.noise.lost) {
             return;
         }
+        let is_announcement = is_announcement(&sample);
         if random.random_bool(self.noise.damaged) {
             let mut bytes = sample.to_vec();
             let at = random.random_range(0..bytes.len());
@@ -123,8 +151,15 @@ impl Medium {
             }
             sample = bytes.into();
         }
-        wire.delivered = Some(sample);
-        wire.deliveries += 1;
+        let delivered = if is_announcement {
+            self.release(id, &sample)
+        } else {
+            wire.arrived = Some(sample.clone());
+            Some(self.annotate(id, sample, at))
+        };
+        if let Some(wire) = self.wires[id as usize].as_mut().filter(|_| delivered.is_some()) {
+            (wire.delivered, wire.deliveries) = (delivered, wire.deliveries + 1);
+        }
     }
 
     /// What a node's port holds, by cell id.
@@ -140,7 +175,9 @@ impl Medium {
     pub fn put_port_back(&mut self, node: NodeId, samples: &[Option<Sample>]) {
         for (wire, sample) in self.wires.iter_mut().zip(samples) {
             match wire {
-                Some(wire) if wire.to == node => wire.delivered.clone_from(sample),
+                Some(wire) if wire.to == node => {
+                    (wire.delivered, wire.arrived) = (sample.clone(), None)
+                }
                 Some(wire) if wire.from == node => wire.written.clone_from(sample),
                 _ => {}
             }
@@ -151,7 +188,7 @@ impl Medium {
     pub fn wipe_port(&mut self, node: NodeId) {
         for wire in self.wires.iter_mut().flatten() {
             if wire.to == node {
-                wire.delivered = None;
+                (wire.delivered, wire.arrived) = (None, None);
             }
             if wire.from == node {
                 wire.written = None;
@@ -215,6 +252,7 @@ impl Cells for SimCells {
                 wire.writes += 1;
                 if medium.boots[&self.node] == self.boot {
                     wire.written = Some(sample.clone());
+                    wire.gated.written = protocol::gate::Awaited::by(bytes).flatten();
                 }
                 medium.written.push((cell.id, sample));
             }

@@ -103,7 +103,7 @@ impl Field {
 
 fn follow(driver: &mut Driver, lamps: &mut [Lamp], now_ns: u64) {
     let clock = driver.clock(now_ns);
-    driver.sample(|output, saved| {
+    driver.sample(clock, |output, saved| {
         if let Ok(at) = lamps.binary_search_by_key(&output, |lamp| lamp.output)
             && let Some(born) = saved.born
             && lamps[at].values.last().is_none_or(|last| last.tick < saved.tick)

@@ -133,7 +133,12 @@ impl Site {
                     }
                     _ => None,
                 };
-                ports.insert(node, Port { host, side, layout, work_ns, is_admitted: false });
+                let lamps = station::lamps(member, memory.path()).map(|(path, shape)| {
+                    cells::DriverSide::map(&path, &shape.layout())
+                        .map(|it| (it, shape.proof_cell()))
+                });
+                let lamps = lamps.transpose()?;
+                ports.insert(node, Port { host, side, layout, lamps, work_ns, is_admitted: false });
             }
         }
         stations.iter_mut().try_for_each(Station::start)?;

@@ -5,7 +5,7 @@
 
 use crate::processor::{MICROSECOND, Processor};
 use crate::station::Station;
-use cells::NodeSide;
+use cells::{DriverSide, NodeSide};
 use planner::{Conditions, Hosts};
 use port::{Cells, Layout, NodeId};
 use rand::rngs::SmallRng;
@@ -51,6 +51,8 @@ pub(crate) struct Port {
     pub host: usize,
     pub side: NodeSide,
     pub layout: Layout,
+    /// For a controller, the cell in which its medium shows proofs.
+    pub lamps: Option<(DriverSide, usize)>,
     /// For a controller, what its stages and links take at each tick while it leads.
     pub work_ns: Option<u64>,
     /// Whether the node has waited for the processor already, and runs at its next call.
@@ -199,6 +201,19 @@ impl Carrier for Machines {
             if side.changed(position) {
                 let length = side.read(position, &mut sample);
                 visit(cell.id, &sample[..length]);
+            }
+        }
+    }
+
+    fn announcements(&mut self, now_ns: u64, visit: &mut dyn FnMut(NodeId, &[u8])) {
+        self.run_to(now_ns);
+        let mut sample = [0; protocol::gate::ANNOUNCEMENT_BYTES];
+        for (&node, port) in &mut self.ports {
+            if let Some((side, cell)) =
+                port.lamps.as_mut().filter(|(side, cell)| side.changed(*cell))
+            {
+                let length = side.read(*cell, &mut sample);
+                visit(node, &sample[..length]);
             }
         }
     }

@@ -4,8 +4,9 @@ use deploy::share::{Job, Member, Share};
 use net::{Directory, Endpoint, Host, Key};
 use node::clock::{Clock, Schedule};
 use node::medium::{Attached, Boot, Config, Medium, Rest};
+use protocol::field::Shape;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 type Sent = Vec<(SocketAddr, Vec<u8>)>;
@@ -28,7 +29,12 @@ impl Station {
         let Member { node, job: Job::Medium { port, peers } } = member else { return None };
         let attach = |member: &Member| {
             let (node, layout) = member.job.cells()?;
-            Some(Attached { node, path: memory.join(&member.node.name), layout: layout.clone() })
+            Some(Attached {
+                node,
+                path: memory.join(&member.node.name),
+                layout: layout.clone(),
+                lamps: lamps(member, memory),
+            })
         };
         let served = share.members.iter().filter(|it| it.node.segment == node.segment);
         let known = share.neighbours().into_iter().chain([share.host]);
@@ -60,7 +66,7 @@ impl Station {
         self.boots += 1;
         let boot =
             Boot { started_ns: self.boots << 32, nonce: self.config.clock.seed ^ self.boots };
-        self.medium = Some(Medium::open(&self.config, boot)?);
+        self.medium.insert(Medium::open(&self.config, boot)?).use_virtual_time();
         Ok(())
     }
 
@@ -93,6 +99,12 @@ impl Station {
         }
         sent
     }
+}
+
+/// A port for a controller's proofs. Its other field cells are simulated.
+pub fn lamps(member: &Member, memory: &Path) -> Option<(PathBuf, Shape)> {
+    let path = memory.join(format!("{}.field", member.node.name));
+    matches!(member.job, Job::Controller { .. }).then_some((path, Shape { inputs: 0, streams: 0 }))
 }
 
 /// Every simulated host has it.

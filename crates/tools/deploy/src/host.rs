@@ -447,10 +447,18 @@ impl HostBundle {
                 let served = self.share.members.iter().filter(|it| it.node.segment == node.segment);
                 let attach = |member: &Member| {
                     let (id, layout) = member.job.cells()?;
+                    let lamps = match &member.job {
+                        Job::Controller { image, .. } => Some((
+                            field::port_path(memory, &member.node.name),
+                            self.field_image(&image.program, inputs).shape(),
+                        )),
+                        _ => None,
+                    };
                     Some(medium::Attached {
                         node: id,
                         path: port_of(&member.node),
                         layout: layout.clone(),
+                        lamps,
                     })
                 };
                 Config::Medium(medium::Config {

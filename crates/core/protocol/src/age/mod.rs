@@ -3,16 +3,19 @@
 //! A row carries times on its holder's own clock, so it ages wherever it waits, and through pauses.
 //! `link::ages` carries them between controllers, and `entry::ages` to the recorders.
 
+mod arrival;
 mod echo;
 mod peer;
 mod slips;
 mod thaw;
 
+pub use arrival::Arrival;
 pub(crate) use echo::HORIZON_MS;
 pub use echo::{Code, Dial, Echo, MAX_DRIFT_PPM, RECENT_MS, elapsed_ms};
 pub(crate) use peer::{Peer, RollCall};
 pub use slips::Slips;
 pub use thaw::Lead;
+pub(crate) use thaw::Leads;
 
 use core::time::Duration;
 

@@ -26,15 +26,16 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    /// Takes a sample at a trigger that began at `now`. Returns whether the clock [has leapt](Lead::has_leapt).
+    /// Takes a sample at a trigger that began at `now`, and that `arrived` then or earlier. Returns whether the clock [has leapt](Lead::has_leapt).
     #[inline]
     pub fn hear(
         &mut self,
         code: Code,
         dial: Dial,
-        now: Duration,
+        (arrived, now): (Option<Duration>, Duration),
         clock: impl Fn() -> Duration,
     ) -> bool {
+        let (now, clock) = (arrived.unwrap_or(now), || arrived.unwrap_or_else(&clock));
         Echo::hear(&mut self.heard, code, dial.at(now), || dial.at(clock()));
         let has_leapt = self.lead.has_leapt(code, now, clock);
         if self.lead.is_new() {

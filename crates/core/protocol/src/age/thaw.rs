@@ -8,6 +8,8 @@
 use super::echo::{HORIZON_MS, PARTING_MS};
 use super::{Code, Slips, Stamp};
 use core::time::Duration;
+use port::bytes::{Put, Take};
+use quorum::SEATS;
 
 /// A shorter freeze is not told from the samples' delays.
 const LEAP_MS: i64 = 100;
@@ -75,6 +77,40 @@ impl Lead {
     /// The last sample is known not to have waited in its cell.
     pub fn settle(&mut self) {
         (self.samples, self.unexplained) = (SETTLING, None);
+    }
+}
+
+/// The low bits of each recorder's lead. A driver that takes a value by the recorders' receipts, before the controller
+/// has seen those, looks for a freeze with these as the controller would have.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Leads([u32; SEATS]);
+
+impl Leads {
+    pub const BYTES: usize = size_of::<Self>();
+
+    #[inline]
+    pub fn new(leads: [&Lead; SEATS]) -> Self {
+        Self(leads.map(|it| it.most as u32))
+    }
+
+    /// For how long the machine's clock may have stood still, if these seats' clocks have arrived by `now`. None after a leap
+    /// or a recorder's restart.
+    pub fn slip(self, clocks: [(usize, u32); 2], now: Duration) -> Option<Duration> {
+        clocks.into_iter().try_fold(Duration::ZERO, |most, (seat, clock)| {
+            let ahead = clock.wrapping_sub(Stamp::at(now).0 as u32);
+            let gain = i64::from(ahead.wrapping_sub(self.0[seat]) as i32);
+            let slip = Duration::from_millis(gain.max(0) as u64);
+            (-super::RECENT_MS..=LEAP_MS).contains(&gain).then(|| most.max(slip))
+        })
+    }
+
+    #[inline]
+    pub fn put(self, out: &mut impl Put) {
+        self.0.into_iter().for_each(|lead| out.put_array(lead.to_le_bytes()));
+    }
+
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self([bytes.array()?, bytes.array()?, bytes.array()?].map(u32::from_le_bytes)))
     }
 }
 

@@ -330,7 +330,11 @@ impl Engine {
         goes_on: impl Fn(usize) -> bool,
     ) -> (Tick, Wait) {
         let flow = &self.flows[buffer];
-        let mut oldest = (self.rings[buffer].usable() - flow.tether, Wait::Log);
+        let kept = match &self.sources[buffer] {
+            Source::Sensor(sensor) => sensor.uncommitted(),
+            _ => flow.tether,
+        };
+        let mut oldest = (self.rings[buffer].head() - kept, Wait::Log);
         let mut need = |row, wait| {
             if row < oldest.0 {
                 oldest = (row, wait);

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Row `k` of a buffer is a function of the model's inputs up to `k`, whichever boot made it.
-//! - Until the log has committed a sensor's row, what is made from it goes only to that log.
+//! - Until the log has committed a sensor's row, no other machine uses what is made from it.
 //! - A row is forgotten only when no reader, stream or committed remote snapshot can need it.
 
 mod base;
@@ -10,7 +10,6 @@ mod commands;
 mod digests;
 mod extent;
 mod flow;
-mod private;
 mod report;
 mod retrace;
 mod ride;
@@ -36,7 +35,7 @@ use crate::appender::Appender;
 use crate::commit_time::CommitTime;
 use crate::health::Wait;
 use crate::lists::Lists;
-use crate::ring::{Ring, Rings, Tick};
+use crate::ring::{Label, Ring, Rings, Tick};
 use crate::rows::is_wide;
 use alloc::boxed::Box;
 use alloc::vec;
@@ -51,7 +50,7 @@ use port::cache::warm;
 use scan::Scans;
 use sensor::Sensor;
 use stage::Stage;
-use stream::{Stream, Uncommitted};
+use stream::Stream;
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_SWEEPS: usize = 256;
@@ -79,7 +78,6 @@ pub struct Engine {
     /// The buffers of sensors and stages.
     makers: Box<[usize]>,
     streams: Vec<Stream>,
-    uncommitted: Uncommitted,
     scans: Scans,
     commands: Commands,
     registers: Registers,
@@ -118,17 +116,11 @@ struct Mirror {
 
 impl Engine {
     pub fn new(controller: u32, program: &Program, tick_limit: Option<u64>) -> Self {
-        let source = |(buffer, is_private): (&program::Buffer, bool)| match &buffer.source {
+        let source = |buffer: &program::Buffer| match &buffer.source {
             &program::Source::Sensor { input, zero } => {
                 Source::Sensor(Box::new(Sensor::new(input, zero, buffer.capacity)))
             }
-            program::Source::Stage(stage) => {
-                assert!(
-                    !is_private || buffer.exports.is_empty(),
-                    "only committed inputs leave a controller"
-                );
-                Source::Stage(Box::new(Stage::new(stage, is_private)))
-            }
+            program::Source::Stage(stage) => Source::Stage(Box::new(Stage::new(stage))),
             &program::Source::Mirror(of) => Source::Mirror(Mirror {
                 of,
                 in_snapshot: 0,
@@ -138,8 +130,7 @@ impl Engine {
                 has_gap: false,
             }),
         };
-        let buffers = program.buffers.iter().zip(private::private_buffers(program));
-        let sources: Vec<Source> = buffers.map(source).collect();
+        let sources: Vec<Source> = program.buffers.iter().map(source).collect();
         let routines = sources.iter().filter_map(|source| match source {
             Source::Stage(stage) => Some(&stage.routine),
             _ => None,
@@ -160,7 +151,6 @@ impl Engine {
             makers: (0..sources.len()).filter(makes).collect(),
             registers: Registers::new(routines, program.tables.clone()),
             streams: program.streams.iter().map(Stream::new).collect(),
-            uncommitted: Uncommitted::new(program.streams.len()),
             scans: Scans::default(),
             commands: Commands::new(),
             idle: vec![(0, 0); sources.len()].into(),
@@ -215,7 +205,6 @@ impl Engine {
             self.flows[buffer].earn(tokens, &self.pacing);
             if let Source::Sensor(sensor) = &mut self.sources[buffer] {
                 sensor.commit(log.committed());
-                self.rings[buffer].withhold(sensor.uncommitted());
             }
         }
         while self.pass_replays_upstream() {}
@@ -235,7 +224,7 @@ impl Engine {
     pub fn forget_ages(&mut self, now: Duration) {
         self.thawed = now;
         self.rings.forget_stamps();
-        self.uncommitted.forget_ages();
+        self.streams.iter_mut().for_each(Stream::forget_ages);
         for source in &mut self.sources {
             if let Source::Stage(stage) = source {
                 stage.previous = stage.previous.and(Some(Stamp::UNKNOWN));
@@ -303,8 +292,9 @@ impl Engine {
                     read_at.map_or(Stamp::UNKNOWN, Stamp::at),
                     sensor.lag_ms.unwrap_or(0),
                 );
-                self.rings.push_stamped(buffer, stamps)[0] = sensor.latch(head, command, log);
-                self.rings[buffer].withhold(sensor.uncommitted());
+                let value = sensor.latch(head, command, log);
+                self.rings.push_labelled(buffer, Label { stamps, needs: sensor.needs() })[0] =
+                    value;
             }
             Source::Stage(stage) => {
                 if !stage.fire(buffer, &mut self.rings, &mut self.registers, Stamp::at(self.now)) {
@@ -328,6 +318,9 @@ impl Engine {
             Source::Sensor(sensor) => sensor.obstacle(tick, self.flows[buffer].was_made(tick), log),
             Source::Stage(stage) => match stage.differs_from() {
                 Some(home) => Some(Wait::Differs(self.origin(home))),
+                None if stage.compares_uncommitted(buffer, &self.rings, log.committed()) => {
+                    Some(Wait::Log)
+                }
                 None => stage
                     .missing(tick, &self.rings)
                     .next()
@@ -338,20 +331,9 @@ impl Engine {
         missing.or_else(|| self.lack_of_room(buffer))
     }
 
-    /// Why a row may not be used yet.
     #[inline]
     fn wait_for(&self, buffer: usize, row: Tick) -> Wait {
-        if row < self.rings[buffer].head() {
-            Wait::Log
-        } else {
-            Wait::Row { from: self.origin(buffer), row: row as u64 }
-        }
-    }
-
-    /// The first row of a buffer that cannot be shown to other controllers yet.
-    #[inline]
-    pub fn usable(&self, buffer: usize) -> Tick {
-        self.rings[buffer].usable() + self.rings[buffer].recalled()
+        Wait::Row { from: self.origin(buffer), row: row as u64 }
     }
 
     /// The sensor or stage that makes a buffer's rows.

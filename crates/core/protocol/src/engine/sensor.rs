@@ -93,6 +93,11 @@ impl Sensor {
         self.pending.len() as Tick
     }
 
+    /// How many entries of the log its last row needs.
+    pub(super) fn needs(&self) -> u64 {
+        self.pending.back().map_or(0, |entry| entry + 1)
+    }
+
     pub(super) fn commits_are_prompt(&self) -> bool {
         self.wary == 0
     }

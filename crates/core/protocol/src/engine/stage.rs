@@ -1,7 +1,7 @@
 //! One firing of one stage.
 
 use crate::age::{Stamp, Stamps};
-use crate::ring::{Ring, Rings, Tick};
+use crate::ring::{Label, Rings, Tick};
 use alloc::boxed::Box;
 use machine::program;
 use machine::{Registers, Routine, Value};
@@ -23,8 +23,8 @@ pub struct Stage {
     compares: Box<[Compare]>,
     /// The home's buffer, once a shadow has been found to differ from it.
     differs_from: Option<usize>,
-    /// Whether it may read a sensor's rows before they are committed.
-    is_private: bool,
+    /// How many entries of the log its last row needs.
+    needs: u64,
     /// The `same_tick` stamp of its last row, if it has state that carries that row's readings on.
     pub(super) previous: Option<Stamp>,
 }
@@ -45,7 +45,7 @@ struct Compare {
 }
 
 impl Stage {
-    pub fn new(program: &program::Stage, is_private: bool) -> Self {
+    pub fn new(program: &program::Stage) -> Self {
         let reads = || program.reads.iter();
         let read = |it: &program::Read| Read {
             buffer: it.buffer,
@@ -66,7 +66,7 @@ impl Stage {
             first: 0,
             initial: reads().flat_map(|it| &it.initial).copied().collect(),
             differs_from: None,
-            is_private,
+            needs: 0,
             previous: (!program.updates.is_empty()).then_some(Stamp::UNKNOWN),
         }
     }
@@ -83,13 +83,23 @@ impl Stage {
         warm(results);
     }
 
-    /// Each buffer and row that the firing of `tick` needs and may not use yet.
+    /// Each buffer and row that the firing of `tick` needs and lacks.
     #[inline]
     pub fn missing(&self, tick: Tick, rings: &Rings) -> impl Iterator<Item = (usize, Tick)> {
         let needs =
             self.reads.iter().map(move |it| (it.buffer as usize, tick - Tick::from(it.delay)));
-        let end = |ring: &Ring| if self.is_private { ring.head() } else { ring.usable() };
-        needs.filter(move |&(buffer, row)| row >= end(&rings[buffer]))
+        needs.filter(move |&(buffer, row)| row >= rings[buffer].head())
+    }
+
+    /// Whether a shadow's next firing would compare a row of its own that may never be committed. The home's row could then
+    /// be made from what another instance of this controller has latched, and rightly differ.
+    #[inline]
+    pub fn compares_uncommitted(&self, own: usize, rings: &Rings, committed: u64) -> bool {
+        self.needs > committed
+            && self.compares.iter().any(|it| {
+                let row = rings[own].head() - Tick::from(it.delay);
+                row >= self.first && rings.label(own, row).needs > committed
+            })
     }
 
     pub fn differs_from(&self) -> Option<usize> {
@@ -128,10 +138,14 @@ impl Stage {
                 if read.delay == 1 && row >= 0 && !columns.is_empty() {
                     stamps.include_previous(Stamp::UNKNOWN);
                 }
-            } else if !columns.is_empty() {
+            } else {
+                // Even a row that is only waited for counts: a restart takes it to have been made.
+                let label = rings.label(read.buffer as usize, row);
+                self.needs = self.needs.max(label.needs);
                 match read.delay {
-                    0 => stamps.include(rings.stamps(read.buffer as usize, row)),
-                    1 => stamps.include_previous(rings.stamps(read.buffer as usize, row).same_tick),
+                    _ if columns.is_empty() => {}
+                    0 => stamps.include(label.stamps),
+                    1 => stamps.include_previous(label.stamps.same_tick),
                     _ => {}
                 }
                 let values = rings.row(read.buffer as usize, row);
@@ -145,7 +159,8 @@ impl Stage {
             let previous = core::mem::replace(previous, stamps.same_tick);
             stamps.include_previous(if tick > 0 { previous } else { now });
         }
-        self.routine.finish(registers, rings.push_stamped(own, stamps));
+        self.routine
+            .finish(registers, rings.push_labelled(own, Label { stamps, needs: self.needs }));
         true
     }
 

@@ -25,30 +25,6 @@ pub struct Saved {
     pub lag_ms: u16,
 }
 
-/// Values in the order of the log, each with its entry and its stream. Only drivers need them.
-#[derive(Clone, Debug)]
-pub struct Uncommitted {
-    is_wanted: bool,
-    values: VecDeque<(u64, usize, Saved)>,
-}
-
-impl Uncommitted {
-    pub fn new(streams: usize) -> Self {
-        Self { is_wanted: false, values: VecDeque::with_capacity(streams * MAX_UNCOMMITTED) }
-    }
-
-    #[inline]
-    fn add(&mut self, entry: u64, stream: usize, saved: Saved) {
-        if self.values.len() < self.values.capacity() {
-            self.values.push_back((entry, stream, saved));
-        }
-    }
-
-    pub fn forget_ages(&mut self) {
-        self.values.iter_mut().for_each(|(_, _, saved)| saved.born = None);
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Stream {
     pub program: program::Stream,
@@ -59,11 +35,34 @@ pub struct Stream {
     pub stopped: Option<StopCause>,
     /// An earlier plan made its rows below this. That one's stages may have read fewer inputs for them.
     pub given: Tick,
+    /// The values that drivers have not been given as committed, each with how many entries it needs.
+    uncommitted: VecDeque<(u64, Saved)>,
+    has_drivers: bool,
 }
 
 impl Stream {
     pub fn new(&program: &program::Stream) -> Self {
-        Self { program, next: 0, expected: VecDeque::new(), stopped: None, given: 0 }
+        let (expected, uncommitted) = (VecDeque::new(), VecDeque::with_capacity(MAX_UNCOMMITTED));
+        Self {
+            program,
+            next: 0,
+            expected,
+            stopped: None,
+            given: 0,
+            uncommitted,
+            has_drivers: false,
+        }
+    }
+
+    #[inline]
+    fn keep_for_drivers(&mut self, needs: u64, saved: Saved) {
+        if self.uncommitted.len() < MAX_UNCOMMITTED {
+            self.uncommitted.push_back((needs, saved));
+        }
+    }
+
+    pub fn forget_ages(&mut self) {
+        self.uncommitted.iter_mut().for_each(|(_, saved)| saved.born = None);
     }
 
     /// The first row that the stream still needs.
@@ -77,16 +76,29 @@ impl Stream {
     }
 }
 
+impl Saved {
+    #[inline]
+    fn slipped(self, slips: &[Slips]) -> Self {
+        let born = self.born.map_or(Stamp::UNKNOWN, Stamp::at);
+        Self { born: born.earlier_by(Slips::most_since(slips, born)).time(), ..self }
+    }
+}
+
 impl Engine {
-    /// Hands over each value that has been logged since the first call, once it is committed.
-    pub fn take_saved(&mut self, committed: u64, mut take: impl FnMut(usize, Saved)) {
-        let Uncommitted { is_wanted, values } = &mut self.uncommitted;
-        *is_wanted = true;
-        while let Some((_, stream, saved)) = values.pop_front_if(|it| it.0 < committed) {
-            let born = saved.born.map_or(Stamp::UNKNOWN, Stamp::at);
-            let born = born.earlier_by(Slips::most_since(&self.slips, born)).time();
-            take(stream, Saved { born, ..saved });
+    /// Hands over each value of a stream that has been logged since the first call, once it is committed.
+    #[inline]
+    pub fn take_saved(&mut self, stream: usize, committed: u64, mut take: impl FnMut(Saved)) {
+        let stream = &mut self.streams[stream];
+        stream.has_drivers = true;
+        while let Some((_, saved)) = stream.uncommitted.pop_front_if(|it| it.0 <= committed) {
+            take(saved.slipped(&self.slips));
         }
+    }
+
+    /// The values that are left after that, each with how many entries of the log it needs.
+    #[inline]
+    pub fn unsaved(&self, stream: usize) -> impl Iterator<Item = (u64, Saved)> {
+        self.streams[stream].uncommitted.iter().map(|&(needs, it)| (needs, it.slipped(&self.slips)))
     }
 
     /// Logs the new rows of a buffer's streams. Returns whether there were any.
@@ -103,11 +115,7 @@ impl Engine {
                     Some(bits) if value.is_defined() && bits == value.bits => {
                         // The last leader may have died before it showed this tick, and a link must miss none.
                         if stream.expected.len() < REPLAYS_SHOWN {
-                            self.uncommitted.add(
-                                0,
-                                number,
-                                Saved { tick, bits, ..Saved::default() },
-                            );
+                            stream.keep_for_drivers(0, Saved { tick, bits, ..Saved::default() });
                         }
                         None
                     }
@@ -117,7 +125,7 @@ impl Engine {
                     }
                     None if value.is_defined() => {
                         let bits = value.bits;
-                        let stamps = self.rings.stamps(buffer, stream.next);
+                        let stamps = self.rings.label(buffer, stream.next).stamps;
                         let (born, lag_ms) = (stamps.oldest, stamps.lag_ms());
                         let record = Record::Output { output, tick, bits };
                         let slip = Slips::most_since(&self.slips, born);
@@ -126,10 +134,10 @@ impl Engine {
                         let saved = Saved {
                             tick,
                             bits,
-                            born: born.time().filter(|_| self.uncommitted.is_wanted),
+                            born: born.time().filter(|_| stream.has_drivers),
                             lag_ms,
                         };
-                        self.uncommitted.add(entry, number, saved);
+                        stream.keep_for_drivers(entry + 1, saved);
                         None
                     }
                     None => Some(StopCause::Undefined(value.fault)),

@@ -4,7 +4,7 @@
 //! recorder's clock, and now and then a [`Record::Echo`] hands that back.
 
 use super::{Encoder, MAX_RECORD, Record};
-use crate::age::{Code, Dial, Echo, Peer, RollCall, Slips, Stamp};
+use crate::age::{Arrival, Code, Dial, Echo, Leads, Peer, RollCall, Slips, Stamp};
 use core::time::Duration;
 use quorum::{MAX_ENTRY, SEATS};
 
@@ -16,6 +16,7 @@ pub(crate) struct LogAges {
     pub calls: RollCall,
     /// The echoes that are not in the log yet.
     untold: [bool; SEATS],
+    last_trigger: Stamp,
 }
 
 impl LogAges {
@@ -25,6 +26,7 @@ impl LogAges {
             recorders: Default::default(),
             calls: RollCall::default(),
             untold: [false; SEATS],
+            last_trigger: Stamp::UNKNOWN,
         }
     }
 
@@ -35,16 +37,19 @@ impl LogAges {
         fresh.for_each(|(recorder, _)| recorder.lead.settle());
     }
 
-    /// Takes each recorder's clock, at a trigger that began at `now`. Returns the length of a leap.
+    /// Takes each recorder's clock and its sample's annex, at a trigger that began at `now`. Returns the length of a leap.
     #[inline]
     pub fn hear(
         &mut self,
-        clocks: [Option<Code>; SEATS],
+        clocks: [Option<(Code, Option<[u8; Arrival::BYTES]>)>; SEATS],
         now: Duration,
         clock: impl Fn() -> Duration,
     ) -> Option<Duration> {
-        let leaps = self.recorders.iter_mut().zip(clocks).filter_map(|(recorder, code)| {
-            recorder.hear(code?, self.dial, now, &clock).then(|| recorder.lead.gain())
+        let last = core::mem::replace(&mut self.last_trigger, Stamp::at(now));
+        let leaps = self.recorders.iter_mut().zip(clocks).filter_map(|(recorder, sample)| {
+            let (code, annex) = sample?;
+            let arrived = annex.and_then(|it| Arrival::take(&mut &it[..])?.time(last, now));
+            recorder.hear(code, self.dial, (arrived, now), &clock).then(|| recorder.lead.gain())
         });
         leaps.max()
     }
@@ -62,6 +67,11 @@ impl LogAges {
     #[inline]
     pub fn slips(&self) -> [Slips; SEATS] {
         self.recorders.each_ref().map(|it| it.lead.slips)
+    }
+
+    #[inline]
+    pub fn leads(&self) -> Leads {
+        Leads::new(self.recorders.each_ref().map(|it| &it.lead))
     }
 
     /// Dates the outputs that come next in `entry`. Echoes go only with outputs, or each one's

@@ -8,12 +8,15 @@
 //! | role | a [`Role`](super::Role), if the controller has a standby |
 //! | thaw | when the instance last found that its machine's clock had stood still |
 //! | finding | for each input, when the leader last had each kind of [`Finding`](super::Finding) |
-//! | output | for each stream, its latest saved values |
+//! | output | for each stream, its latest saved values; the recorders' [leads](crate::age::Leads); and the [instalments](crate::gate) that are not committed yet |
+//! | proof | two recorders' latest receipts. The medium writes this cell. |
 
 use super::findings::{FINDING_BYTES, FINDINGS_PER_CELL};
 use super::pulse::{STREAMS_PER_PULSE, pulse_bytes};
 use super::role::ROLE_BYTES;
 use super::{MAX_DRIVERS, Saved, SourceTick, Watch};
+use crate::age::Leads;
+use crate::gate;
 use alloc::vec::Vec;
 use core::ops::Range;
 use core::time::Duration;
@@ -33,7 +36,8 @@ pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - 2 * MAX_VARINT) / INPUT
 pub(super) const VALUES_SHOWN: usize = 8;
 const LAG_UNIT_MS: u16 = 4;
 const STREAM_BYTES: usize = 1 + VALUES_SHOWN + (1 + 2 * VALUES_SHOWN) * MAX_VARINT;
-pub(super) const STREAMS_PER_CELL: usize = MAX_PAYLOAD / STREAM_BYTES;
+pub(super) const STREAMS_PER_CELL: usize =
+    (MAX_PAYLOAD - Leads::BYTES - gate::COUNTS_BYTES) / STREAM_BYTES;
 
 /// All that the cells' places depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +77,7 @@ impl Shape {
                     self.inputs.min(FINDINGS_PER_CELL) * FINDING_BYTES,
                 ),
                 cells(outputs, MAX_PAYLOAD),
+                cells(1, gate::ANNOUNCEMENT_BYTES - SEAL_BYTES),
             ]
             .concat(),
         }
@@ -100,6 +105,11 @@ impl Shape {
     pub(super) fn output_cells(self) -> Range<usize> {
         let first = self.finding_cells().end;
         first..first + self.streams.div_ceil(STREAMS_PER_CELL)
+    }
+
+    /// The outgoing cell that the medium writes, and not the controller.
+    pub fn proof_cell(self) -> usize {
+        self.output_cells().end
     }
 }
 
@@ -197,7 +207,7 @@ impl Point {
 
 impl Saved {
     /// For values whose ticks rise by one. Times are rounded down to microseconds.
-    pub(super) fn put_run(run: &[Self], out: &mut Vec<u8>) {
+    pub(super) fn put_run(run: &[Self], out: &mut impl Put) {
         out.put(run.len());
         out.put(run.first().map_or(0, |first| first.tick));
         let mut last = 0;

@@ -4,10 +4,14 @@
 
 use super::Saved;
 use super::cells::{BELL, FALLS_SHOWN, STREAMS_PER_CELL, Shape, put_time, take_time};
+use crate::age::Leads;
+use crate::gate;
 use alloc::vec::Vec;
+use core::ops::Range;
 use core::time::Duration;
 use port::Port;
 use port::bytes::{Put, Take};
+use quorum::Proof;
 
 /// A lamp's fall to its safe value: the stream's position in the controller's program, and the time.
 pub type Fall = (usize, Duration);
@@ -44,13 +48,48 @@ impl Bell {
     }
 }
 
-/// Visits the values in each output cell that has changed, with their stream's position in the
-/// controller's program. Most have been visited before.
-pub fn sample_outputs(shape: Shape, port: &mut impl Port, mut visit: impl FnMut(usize, Saved)) {
+/// Visits the committed values in each output cell that has news, with their stream's position in the
+/// controller's program. Most have been visited before. `now` is by the machine's clock.
+pub fn sample_outputs(
+    shape: Shape,
+    port: &mut impl Port,
+    now: Duration,
+    mut visit: impl FnMut(usize, Saved),
+) {
+    let is_proof_new = port.changed(shape.proof_cell());
+    let mut proof = None;
     for (cell, first) in shape.output_cells().zip((0..).step_by(STREAMS_PER_CELL)) {
-        let Some(mut bytes) = port.news(cell) else { continue };
-        for stream in first..shape.streams.min(first + STREAMS_PER_CELL) {
-            Saved::take_run(&mut bytes, |saved| visit(stream, saved));
+        let is_new = port.changed(cell);
+        if is_new || is_proof_new {
+            let proof = *proof.get_or_insert_with(|| {
+                gate::take_announcement(port.sample_with_annex(shape.proof_cell()).1).map(|it| it.1)
+            });
+            let Some(mut bytes) = port.sample(cell) else { continue };
+            let streams = first..shape.streams.min(first + STREAMS_PER_CELL);
+            for stream in streams.clone() {
+                Saved::take_run(&mut bytes, |saved| {
+                    if is_new {
+                        visit(stream, saved);
+                    }
+                });
+            }
+            proof.and_then(|proof| take_instalments(bytes, streams, &proof, now, &mut visit));
         }
     }
+}
+
+fn take_instalments(
+    mut bytes: &[u8],
+    streams: Range<usize>,
+    proof: &Proof,
+    now: Duration,
+    mut visit: impl FnMut(usize, Saved),
+) -> Option<()> {
+    let slip = Leads::take(&mut bytes)?.slip(proof.clocks(), now)?;
+    for stream in (0..gate::take_head(&mut bytes, Some(proof))?).flat_map(|_| streams.clone()) {
+        Saved::take_run(&mut bytes, |saved| {
+            visit(stream, Saved { born: saved.born.and_then(|it| it.checked_sub(slip)), ..saved })
+        })?;
+    }
+    Some(())
 }

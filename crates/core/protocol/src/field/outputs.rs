@@ -1,13 +1,17 @@
-//! The controller's end of the output cells. They hold only values that the log has committed.
+//! The controller's end of the output cells. A driver can use only values that the log has committed.
 
 use super::cells::{BELL, ROLE, STREAMS_PER_CELL, Shape, VALUES_SHOWN};
 use super::pulse::Pulses;
 use super::role::Lead;
+use crate::appender::Appender;
 use crate::engine::{Engine, Saved};
+use crate::gate;
+use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::ops::Range;
 use core::time::Duration;
-use port::bytes::Take;
+use port::bytes::{Pen, Take};
 use port::{MAX_PAYLOAD, Port};
 use quorum::{Lamps, Writer};
 
@@ -20,6 +24,8 @@ pub struct Outputs {
     pulses: Pulses,
     runs: Vec<Run>,
     scratch: Vec<u8>,
+    /// For an output cell, and an instalment that does not fit it.
+    draft: Box<[u8]>,
 }
 
 /// A stream's latest values, whose ticks rise by one.
@@ -53,6 +59,7 @@ impl Outputs {
             pulses: Pulses::new(shape),
             runs,
             scratch: Vec::with_capacity(MAX_PAYLOAD),
+            draft: vec![0; 2 * MAX_PAYLOAD + gate::HEAD_BYTES].into(),
         }
     }
 
@@ -98,20 +105,53 @@ impl Outputs {
         self.lead.written
     }
 
-    pub fn show(&mut self, port: &mut impl Port, engine: &mut Engine, committed: u64) {
+    pub fn show(&mut self, port: &mut impl Port, engine: &mut Engine, log: &Appender) {
         if !self.is_wanted(port) {
             return;
         }
-        engine.take_saved(committed, |stream, saved| self.runs[stream].push(saved));
-        for (cell, runs) in self.shape.output_cells().zip(self.runs.chunks_mut(STREAMS_PER_CELL)) {
-            if runs.iter().any(|run| run.is_new) {
-                self.scratch.clear();
-                for run in runs {
-                    run.is_new = false;
-                    Saved::put_run(&run.values[..run.count], &mut self.scratch);
-                }
-                port.show(cell, &self.scratch);
+        let cells = self.shape.output_cells().zip((0..).step_by(STREAMS_PER_CELL));
+        for ((cell, first), runs) in cells.zip(self.runs.chunks_mut(STREAMS_PER_CELL)) {
+            let streams = first..first + runs.len();
+            for (stream, run) in streams.clone().zip(runs.iter_mut()) {
+                engine.take_saved(stream, log.committed(), |saved| run.push(saved));
             }
+            let needs = streams.clone().filter_map(|it| Some(engine.unsaved(it).next()?.0)).min();
+            if needs.is_none() && !runs.iter().any(|run| run.is_new) {
+                continue;
+            }
+            let mut out = Pen { bytes: &mut self.draft, at: 0 };
+            for run in runs {
+                run.is_new = false;
+                Saved::put_run(&run.values[..run.count], &mut out);
+            }
+            log.ages.leads().put(&mut out);
+            log.tips.put_instalments((&mut out, MAX_PAYLOAD), needs, |out, lengths| {
+                put_instalment(engine, streams.clone(), lengths, out)
+            });
+            port.show(cell, out.written());
         }
     }
+}
+
+/// Puts each stream's values that need more entries of the log than `from`, and no more than `to`. Returns whether there
+/// are later values.
+fn put_instalment(
+    engine: &Engine,
+    streams: Range<usize>,
+    [from, to]: [u64; 2],
+    out: &mut Pen,
+) -> bool {
+    let mut has_more = false;
+    for stream in streams {
+        let mut run = Run::default();
+        for (needs, saved) in engine.unsaved(stream).filter(|it| it.0 > from) {
+            if needs > to {
+                has_more = true;
+                break;
+            }
+            run.push(saved);
+        }
+        Saved::put_run(&run.values[..run.count], out);
+    }
+    has_more
 }

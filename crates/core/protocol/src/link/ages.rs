@@ -9,7 +9,7 @@
 //! its `oldest`. A row that there is no room for has no known age.
 
 use super::{ExportAt, Links};
-use crate::age::{Code, Dial, HORIZON_MS, Peer, Stamp, Stamps};
+use crate::age::{Arrival, Code, Dial, HORIZON_MS, Peer, Stamp, Stamps};
 use crate::entry::LogAges;
 use crate::ring::{Rings, Tick};
 use alloc::boxed::Box;
@@ -35,6 +35,8 @@ const NO_GAP: u32 = 2;
 pub struct LinkAges {
     dial: Dial,
     now: Stamp,
+    /// When the last trigger began, and exactly when this one did.
+    since: (Stamp, Duration),
     /// One for each controller that reads this one.
     readers: Box<[Peer]>,
     /// Whether one of those has shown that its own clock has stood still.
@@ -68,6 +70,7 @@ impl LinkAges {
         Self {
             dial,
             now: Stamp::UNKNOWN,
+            since: (Stamp::UNKNOWN, Duration::ZERO),
             incoming: heard().map(position).collect(),
             outgoing: outgoing.collect(),
             readers: vec![Peer::default(); readers.len()].into(),
@@ -91,7 +94,7 @@ impl LinkAges {
 
     #[inline]
     pub fn begin_trigger(&mut self, now: Duration) {
-        self.now = Stamp::at(now);
+        (self.since, self.now) = ((self.now, now), Stamp::at(now));
     }
 
     #[inline(always)]
@@ -110,10 +113,17 @@ impl LinkAges {
     }
 
     #[inline(always)]
-    pub fn hear_clock(&mut self, link: usize, theirs: Code, clock: impl Fn() -> Duration) {
-        let now = self.now.time().expect("a trigger has begun");
+    pub fn hear_clock(
+        &mut self,
+        link: usize,
+        theirs: Code,
+        arrival: Option<Arrival>,
+        clock: impl Fn() -> Duration,
+    ) {
+        let (last, now) = self.since;
+        let arrived = arrival.and_then(|it| it.time(last, now));
         let reader = &mut self.readers[self.incoming[link] as usize];
-        self.has_thawed |= reader.hear(theirs, self.dial, now, clock);
+        self.has_thawed |= reader.hear(theirs, self.dial, (arrived, now), clock);
     }
 
     /// Call it before rows are shown.
@@ -144,7 +154,7 @@ impl LinkAges {
                     break;
                 }
                 count += 1;
-                let Stamps { same_tick, oldest } = rings.stamps(buffer, tick);
+                let Stamps { same_tick, oldest } = rings.label(buffer, tick).stamps;
                 let Some(code) = translate(same_tick) else {
                     out.put(NO_STAMPS);
                     continue;

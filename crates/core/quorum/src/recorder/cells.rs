@@ -15,6 +15,7 @@ use crate::epoch::{Epoch, EraTag, Rank, Starts, Vote, mark};
 use crate::frames::{
     Call, Control, Demand, FrameEncoder, Holding, Promise, Rest, Run, RunCells, Status, decode,
 };
+use crate::proof::{Receipt, Tip};
 use crate::store::{Store, look_up};
 use crate::tail::Tail;
 use crate::wiring::{LOGS_PER_CELL, Link, PeerLink, RUN_BYTES, RecorderWiring, StandbyLink};
@@ -25,6 +26,7 @@ use core::ops::{ControlFlow, Range};
 use core::time::Duration;
 use fixedbitset::FixedBitSet;
 use port::Port;
+use port::bytes::Pen;
 use port::cache::warm;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -416,7 +418,13 @@ impl LogCells {
         let note = self.election.as_ref().map(|it| it.others_note()).unwrap_or_default();
         let digest = replica.ranked().digest;
         let status = Status { call: Call::None, starts, rank, digest, promise, clock, echo, note };
-        encoder.put(&status).show(port, self.link.status);
+        // A receipt's annex takes the room of the promise that it lacks.
+        let mut annex = Pen { bytes: &mut [0; Receipt::BYTES], at: 0 };
+        if promise.is_none() {
+            let tip = Tip::new(ledger.lineage().opened.tag(), rank.epoch, status.tip());
+            Receipt::new(tip, ledger.seat, starts, clock.unwrap_or(0)).put(&mut annex);
+        }
+        encoder.put(&status).show_with_annex(port, self.link.status, annex.written());
         if let Some((other, alert, note)) =
             self.election.as_mut().and_then(|it| it.tell(meta.promised, starts))
         {

@@ -294,7 +294,7 @@ impl Channel {
             let Some(cells) = &mut self.links[port].port else {
                 continue;
             };
-            sample_outputs(shape(host.port(port)), cells, |place, saved| {
+            sample_outputs(shape(host.port(port)), cells, now, |place, saved| {
                 let number = streams.carried[port][place];
                 let entry = &mut streams.entries[number];
                 let saved = Saved { bits: entry.to_driver(saved.bits), ..saved };

@@ -4,6 +4,7 @@ use crate::Error;
 use crate::clock::Clock;
 use net::{Directory, Endpoint, Host, Key, Tenure};
 use port::{Layout, NodeId};
+use protocol::field::Shape;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -36,6 +37,8 @@ pub struct Attached {
     pub node: NodeId,
     pub path: PathBuf,
     pub layout: Layout,
+    /// The port that a controller shares with its drivers, who are given its recorders' receipts there.
+    pub lamps: Option<(PathBuf, Shape)>,
 }
 
 /// Another segment.

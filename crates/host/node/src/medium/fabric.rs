@@ -1,12 +1,16 @@
 //! A segment's ports, and where each of their cells goes.
 
+use super::gatekeeper::Gatekeeper;
 use super::inspection::{Finding, finding};
 use super::{Attached, Config, Cut, Cuts};
 use crate::Error;
 use cells::{MediumSide, Place};
 use port::NodeId;
 use port::cache::{warm, warm_at};
+use protocol::age::Arrival;
+use protocol::gate::Awaited;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
 
 /// Cells are fetched into the cache and then copied, this many at a time or up to twice as many.
 pub const CELLS_AT_ONCE: usize = 128;
@@ -23,6 +27,24 @@ struct Number {
 pub struct End {
     port: u32,
     place: Place,
+    kind: Kind,
+}
+
+/// What a cell is to the gates. `keeper` is a position among the fabric's, and `cell` among that keeper's.
+#[derive(Clone, Copy, Hash, PartialEq, Eq)]
+enum Kind {
+    /// From one controller to another.
+    Link {
+        keeper: u32,
+        cell: u32,
+    },
+    /// A controller's end of a cell to or from a recorder.
+    Log,
+    /// No cell, but the slot in which one medium announces a gate's proofs to another. It borrows a link cell's place.
+    Announcement {
+        keeper: u32,
+    },
+    Other,
 }
 
 /// Where a cell for a peer goes.
@@ -34,7 +56,7 @@ pub struct Remote {
 }
 
 #[derive(Clone, Copy, Hash)]
-enum Route {
+pub enum Route {
     /// Observers read it in place.
     Nowhere,
     Local(End),
@@ -57,11 +79,18 @@ struct Attachment {
     /// feeder, that shares cells only with nodes of this segment for whose triggers it is.
     is_watched: bool,
     /// For each outgoing cell.
-    routes: Vec<(Place, Route)>,
+    routes: Vec<(End, Route)>,
+    /// The cell in which its drivers are shown its gate's proofs.
+    lamps: Option<(MediumSide, Place)>,
 }
 
 pub struct Fabric {
     ports: Vec<Attachment>,
+    /// One for each port, and then one for each controller elsewhere that writes to a controller here.
+    keepers: Vec<Gatekeeper>,
+    /// The controllers' clock. It is given `now_ns`, which only a simulation uses.
+    pub clock: fn(u64) -> Duration,
+    pub now_ns: u64,
     written: Vec<Number>,
     remote: Vec<Remote>,
     /// The next cell for [`Self::sweep`].
@@ -82,11 +111,25 @@ impl Fabric {
         let outward: HashSet<NodeId> =
             config.ports.iter().filter(is_outward).map(|port| port.node).collect();
         let mut ports = Vec::new();
-        for port in &config.ports {
+        for (number, port) in (0..).zip(&config.ports) {
             let side = MediumSide::open(&port.path, &port.layout)?;
-            let routes = (0..port.layout.outgoing.len())
-                .map(|cell| (side.outgoing(cell), Route::Nowhere))
+            let end = |(at, cell)| End {
+                port: number,
+                place: side.outgoing(at),
+                kind: Kind::of(port.node, cell),
+            };
+            let routes = port
+                .layout
+                .outgoing
+                .iter()
+                .enumerate()
+                .map(|it| (end(it), Route::Nowhere))
                 .collect();
+            let lamps = port.lamps.as_ref().map(|(path, shape)| {
+                let side = MediumSide::open(path, &shape.layout())?;
+                let place = side.outgoing(shape.proof_cell());
+                Ok::<_, Error>((side, place))
+            });
             let is_watched = !partners(port).all(|it| outward.contains(&it));
             ports.push(Attachment {
                 side,
@@ -94,38 +137,79 @@ impl Fabric {
                 cut: Cut::default(),
                 is_watched,
                 routes,
+                lamps: lamps.transpose()?,
             });
         }
         let mut shared = Vec::from_iter(config.peers.iter().map(|_| Shared::default()));
-        let peer = |node| peer_of.get(node).copied().ok_or(Error::NoSegment(*node));
-        let destination = |ports: &[Attachment], Number { port, cell }| End {
-            port,
-            place: ports[port as usize].side.incoming(cell as usize),
+        let peer = |node: &NodeId| peer_of.get(node).copied().ok_or(Error::NoSegment(*node));
+        let destination = |ports: &[Attachment], Number { port, cell }| {
+            let Attached { node, layout, .. } = &config.ports[port as usize];
+            let place = ports[port as usize].side.incoming(cell as usize);
+            End { port, place, kind: Kind::of(*node, &layout.incoming[cell as usize]) }
         };
-        for (id, (reader, from)) in &outgoing {
-            let route = match incoming.get(id) {
-                Some(&(_, to)) => Route::Local(destination(&ports, to)),
-                None => {
-                    let (link, port) = (peer(reader)?, from.port);
-                    let place = ports[port as usize].routes[from.cell as usize].0;
-                    shared[link].outgoing.push(End { port, place });
-                    let ends = (ports[port as usize].node, *reader);
-                    let is_prompt = config.peers[link].prompt.binary_search(&ends).is_ok();
-                    let slot = shared[link].outgoing.len() as u32 - 1;
-                    Route::Remote(Remote { link: link as u32, slot, is_prompt })
+        let mut keepers = Vec::from_iter(ports.iter().map(|_| Gatekeeper::default()));
+        // At both ends of a link, a controller's slot for announcements follows its first cell to a controller.
+        let mut announcements = HashMap::new();
+        for (id, &(reader, Number { port, cell })) in &outgoing {
+            let (writer, mut from) =
+                (ports[port as usize].node, ports[port as usize].routes[cell as usize].0);
+            let (keeper, is_gated) = (&mut keepers[port as usize], is_gated(writer, reader));
+            if is_gated {
+                from.kind = Kind::Link { keeper: port, cell: keeper.routes.len() as u32 };
+            }
+            let route = if let Some(&(_, to)) = incoming.get(id) {
+                let mut to = destination(&ports, to);
+                if is_gated {
+                    to.kind = from.kind;
+                    keeper.add(Route::Local(to));
                 }
+                Route::Local(to)
+            } else {
+                let link = peer(&reader)?;
+                let is_prompt = config.peers[link].prompt.binary_search(&(writer, reader)).is_ok();
+                let remote = |slot| Route::Remote(Remote { link: link as u32, slot, is_prompt });
+                let slots = &mut shared[link].outgoing;
+                let slot = push(slots, from);
+                if is_gated {
+                    let announcement = End { kind: Kind::Announcement { keeper: port }, ..from };
+                    keeper.add(remote(
+                        *announcements
+                            .entry((link, port))
+                            .or_insert_with(|| push(slots, announcement)),
+                    ));
+                }
+                remote(slot)
             };
-            ports[from.port as usize].routes[from.cell as usize].1 = route;
+            ports[port as usize].routes[cell as usize] = (from, route);
         }
-        for (_, (writer, to)) in incoming.iter().filter(|(id, _)| !outgoing.contains_key(id)) {
-            shared[peer(writer)?].incoming.push(destination(&ports, *to));
+        let mut keeper_of = HashMap::new();
+        for (_, &(writer, to)) in incoming.iter().filter(|(id, _)| !outgoing.contains_key(id)) {
+            let (slots, mut to) = (&mut shared[peer(&writer)?].incoming, destination(&ports, to));
+            let mut announcement = None;
+            if is_gated(writer, ports[to.port as usize].node) {
+                let keeper = *keeper_of.entry(writer).or_insert_with(|| {
+                    let keeper = push(&mut keepers, Gatekeeper::default());
+                    announcement = Some(End { kind: Kind::Announcement { keeper }, ..to });
+                    keeper
+                });
+                to.kind =
+                    Kind::Link { keeper, cell: keepers[keeper as usize].add(Route::Local(to)) };
+            }
+            slots.push(to);
+            slots.extend(announcement);
         }
-        let sample = vec![0; port::SEAL_BYTES + port::MAX_PAYLOAD];
-        let swept = Number { port: 0, cell: 0 };
-        Ok((
-            Self { ports, written: Vec::new(), remote: Vec::new(), swept, first_port: 0, sample },
-            shared,
-        ))
+        let fabric = Self {
+            ports,
+            keepers,
+            clock: |_| crate::clock::since_boot(),
+            now_ns: 0,
+            written: Vec::new(),
+            remote: Vec::new(),
+            swept: Number { port: 0, cell: 0 },
+            first_port: 0,
+            sample: vec![0; port::SEAL_BYTES + port::MAX_PAYLOAD],
+        };
+        Ok((fabric, shared))
     }
 
     pub fn ports(&self) -> usize {
@@ -133,17 +217,21 @@ impl Fabric {
     }
 
     pub fn inspect(&self, port: usize) -> Finding {
-        finding(true, (&self.ports[port], self.sample.len()))
+        let mut keepers = self.keepers.iter().skip(port).step_by(self.ports.len());
+        let keepers = keepers.try_fold(0, |sum, it| finding(true, (sum, &it.routes)))?;
+        finding(true, (&self.ports[port], keepers, self.sample.len()))
     }
 
     pub fn outgoing_cells(&self) -> usize {
         self.ports.iter().map(|port| port.routes.len()).sum()
     }
 
-    /// When each watched node next triggers. One whose last trigger is still to be carried is due.
+    /// When each watched node next triggers. One whose last trigger is still to be carried, or committed, is due.
     pub fn alarms(&self) -> impl Iterator<Item = Option<u64>> {
-        let alarm = |side: &MediumSide| Some(side.alarm()? * u64::from(!side.has_written()));
-        self.ports.iter().filter(|port| port.is_watched).map(move |port| alarm(&port.side))
+        self.ports.iter().zip(&self.keepers).filter(|it| it.0.is_watched).map(|(port, keeper)| {
+            let is_due = port.side.has_written() || keeper.is_expectant();
+            Some(port.side.alarm()? * u64::from(!is_due))
+        })
     }
 
     /// Treats the next `cells` outgoing cells, in rotation, as written.
@@ -167,6 +255,7 @@ impl Fabric {
         for port in (self.first_port..self.ports.len()).chain(0..self.first_port) {
             let end = |cell| Number { port: port as u32, cell: cell as u32 };
             self.ports[port].side.take_written(|cell| written.push(end(cell)));
+            self.keepers[port].note_refresh();
             // A port is looked at just before its cells are copied, so that they do not wait for
             // the whole refresh. That wait would add to every hop of a dense group.
             if written.len() >= CELLS_AT_ONCE {
@@ -175,22 +264,16 @@ impl Fabric {
         }
         self.copy(&mut written, &mut remote);
         self.written = written;
+        // Receipts that have arrived since the last refresh may have left announcements.
+        remote(&self.remote);
+        self.remote.clear();
     }
 
     /// Empties `written`.
     fn copy(&mut self, written: &mut Vec<Number>, remote: &mut impl FnMut(&[Remote])) {
         for cells in written.chunks(2 * CELLS_AT_ONCE) {
             self.warm_copies(cells);
-            for &from in cells {
-                match self.route(from) {
-                    (_, Route::Nowhere) => {}
-                    (_, Route::Remote(to)) => self.remote.push(to),
-                    (place, Route::Local(to)) => {
-                        let length = self.read(End { port: from.port, place }).len();
-                        self.ports[to.port as usize].deliver(to, &self.sample[..length]);
-                    }
-                }
-            }
+            cells.iter().for_each(|&from| self.carry(from));
             remote(&self.remote);
             self.remote.clear();
         }
@@ -198,7 +281,34 @@ impl Fabric {
     }
 
     #[inline(always)]
-    fn route(&self, from: Number) -> (Place, Route) {
+    fn carry(&mut self, cell: Number) {
+        let (from, route) = self.route(cell);
+        if from.kind == Kind::Log {
+            self.keepers[from.port as usize].expect_receipts();
+        }
+        match route {
+            Route::Nowhere => {}
+            Route::Local(to) => {
+                let length = self.read(from).len();
+                self.deliver_sample(to, length, None);
+            }
+            Route::Remote(to) => {
+                self.remote.push(to);
+                if let Kind::Link { keeper, cell } = from.kind {
+                    let awaited = Awaited::by(self.read(from)).flatten();
+                    let keeper = &mut self.keepers[keeper as usize];
+                    if keeper.note(cell, awaited)
+                        && let Route::Remote(announcement) = keeper.routes[cell as usize]
+                    {
+                        self.remote.push(announcement);
+                    }
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn route(&self, from: Number) -> (End, Route) {
         self.ports[from.port as usize].routes[from.cell as usize]
     }
 
@@ -210,7 +320,7 @@ impl Fabric {
             port.side.warm_state(from.cell as usize);
         }
         for &from in cells {
-            let (place, route) = self.route(from);
+            let (End { place, .. }, route) = self.route(from);
             if !matches!(route, Route::Nowhere) {
                 self.ports[from.port as usize].side.warm_read(place);
             }
@@ -232,8 +342,13 @@ impl Fabric {
     #[inline]
     pub fn read(&mut self, from: End) -> &[u8] {
         let port = &self.ports[from.port as usize];
-        let length =
-            if port.cut.outbound { 0 } else { port.side.read(from.place, &mut self.sample) };
+        let length = match from.kind {
+            _ if port.cut.outbound => 0,
+            Kind::Announcement { keeper } => {
+                self.keepers[keeper as usize].gate.announce(&mut self.sample)
+            }
+            _ => port.side.read(from.place, &mut self.sample),
+        };
         &self.sample[..length]
     }
 
@@ -242,10 +357,79 @@ impl Fabric {
         self.read(from).is_empty()
     }
 
+    /// For samples that it holds already.
+    #[inline]
+    pub fn arrival(&self) -> Arrival {
+        Arrival::now(|| (self.clock)(self.now_ns))
+    }
+
     /// Returns false if the sample is too long for the cell.
     #[inline]
-    pub fn deliver(&mut self, to: End, sample: &[u8]) -> bool {
-        self.ports[to.port as usize].deliver(to, sample)
+    pub fn deliver(&mut self, to: End, sample: &[u8], arrival: Arrival) -> bool {
+        let Some(copy) = self.sample.get_mut(..sample.len()) else { return false };
+        copy.copy_from_slice(sample);
+        self.deliver_sample(to, sample.len(), Some(arrival))
+    }
+
+    /// The same for the first `length` bytes of `self.sample`.
+    #[inline]
+    fn deliver_sample(&mut self, to: End, mut length: usize, arrival: Option<Arrival>) -> bool {
+        if self.ports[to.port as usize].cut.inbound || length == 0 {
+            return true;
+        }
+        let (sample, room) = (&self.sample[..length], self.sample.len().min(to.place.capacity()));
+        let (mut has_moved, mut annotator) = (false, None);
+        match to.kind {
+            Kind::Announcement { keeper } => {
+                if self.keepers[keeper as usize].gate.hear_announcement(sample) {
+                    self.release(keeper as usize);
+                }
+                return true;
+            }
+            _ if length > room => return false,
+            Kind::Link { keeper, cell } => {
+                annotator = Awaited::by(sample)
+                    .map(|it| (keeper, self.keepers[keeper as usize].note(cell, it)));
+            }
+            Kind::Log => {
+                has_moved = self.keepers[to.port as usize].hear_recorder(sample);
+                annotator = Some((to.port, false));
+            }
+            Kind::Other => {}
+        }
+        if let Some((keeper, is_released)) = annotator {
+            let arrival = arrival.unwrap_or_else(|| self.arrival());
+            let gate = &self.keepers[keeper as usize].gate;
+            length = gate.annotate((&mut self.sample[..room], length), arrival, is_released);
+        }
+        self.ports[to.port as usize].side.deliver(to.place, &self.sample[..length]);
+        if has_moved {
+            self.release(to.port as usize);
+        }
+        true
+    }
+
+    /// Gives a gate's new proof to the drivers and to the cells that wait for it.
+    fn release(&mut self, keeper: usize) {
+        let Self { ports, keepers, remote, sample, .. } = self;
+        if let Some((side, place)) = ports.get_mut(keeper).and_then(|it| it.lamps.as_mut()) {
+            let length = keepers[keeper].gate.announce(sample);
+            side.deliver(*place, &sample[..length]);
+        }
+        keepers[keeper].release(|gate, route| match route {
+            Route::Nowhere => {}
+            Route::Remote(announcement) => remote.push(announcement),
+            Route::Local(End { port, place, .. }) => {
+                let (Attachment { side, cut, .. }, room) =
+                    (&mut ports[port as usize], sample.len().min(place.capacity()));
+                let length = side.read(place, &mut sample[..room]);
+                if let Some(length) =
+                    gate.release(&mut sample[..room], length).filter(|_| !cut.inbound)
+                {
+                    side.deliver(place, &sample[..length]);
+                }
+            }
+        });
     }
 
     /// Returns true if some node is cut off less than before, and so has cells to catch up on.
@@ -260,11 +444,23 @@ impl Fabric {
     }
 }
 
-impl Attachment {
-    #[inline]
-    fn deliver(&mut self, to: End, sample: &[u8]) -> bool {
-        self.cut.inbound || sample.is_empty() || self.side.deliver(to.place, sample)
+impl Kind {
+    /// Unless it is a link's.
+    fn of(node: NodeId, cell: &port::Cell) -> Self {
+        let is_log =
+            node.controller().is_some() && matches!(cell.peer, Some(NodeId::Recorder { .. }));
+        if is_log { Self::Log } else { Self::Other }
     }
+}
+
+fn is_gated(writer: NodeId, reader: NodeId) -> bool {
+    writer.controller().zip(reader.controller()).is_some_and(|(one, other)| one != other)
+}
+
+/// Returns the new item's position.
+fn push<T>(items: &mut Vec<T>, item: T) -> u32 {
+    items.push(item);
+    items.len() as u32 - 1
 }
 
 fn partners(port: &Attached) -> impl Iterator<Item = NodeId> {

@@ -82,12 +82,13 @@ impl Inbox {
             }
             let slots = some[..count].iter().map(|&(slot, _)| slot);
             fabric.warm_deliveries(slots.filter_map(|it| self.cells.get(it).copied()));
+            let arrival = fabric.arrival();
             for &(slot, sample) in &some[..count] {
                 match self.written_by.get_mut(slot) {
                     Some(last) if *last > number => {}
                     Some(last) => {
                         *last = number;
-                        fits &= fabric.deliver(self.cells[slot], sample);
+                        fits &= fabric.deliver(self.cells[slot], sample, arrival);
                     }
                     None => fits = false,
                 }

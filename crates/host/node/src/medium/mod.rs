@@ -1,5 +1,5 @@
-//! The medium: it copies each written cell of a segment to its reader, and knows nothing of what
-//! cells mean.
+//! The medium: it copies each written cell of a segment to its reader, and reads no payload. It
+//! uses only annexes: for the [gate](protocol::gate), and to note a sample's [arrival](protocol::age::Arrival).
 //!
 //! ```text
 //! ports -- fabric --+-- ports of this segment
@@ -15,6 +15,7 @@ mod config;
 mod courier;
 mod fabric;
 mod frame;
+mod gatekeeper;
 mod gauge;
 mod inbox;
 mod inspection;

@@ -116,6 +116,11 @@ impl Medium {
         self.note_constants(self.refreshed_ns.unwrap_or(0));
     }
 
+    /// Has it date arrivals by the times that it is given, and not by the machine's clock.
+    pub fn use_virtual_time(&mut self) {
+        self.context.fabric.clock = std::time::Duration::from_nanos;
+    }
+
     /// Takes in where a segment, this one included, is now served.
     pub fn locate(&mut self, station: Station) {
         let own = &self.context.identity.station;
@@ -128,6 +133,7 @@ impl Medium {
 
     /// Carries what has been written. Fails, having done nothing, once this host is replaced.
     pub fn refresh(&mut self, now_ns: u64, wire: &mut impl Wire) -> Result<(), Error> {
+        self.context.fabric.now_ns = now_ns;
         self.display.show_summary(self.context.counts, self.replaced_by, self.lateness.percent());
         if now_ns >= self.report_at_ns {
             self.report_at_ns = now_ns + REPORT_NS;
@@ -222,6 +228,7 @@ impl Medium {
 
     /// Applies a datagram's frames at once, keeps those of others for their next hops, or counts why not.
     pub fn receive(&mut self, now_ns: u64, mut datagram: &[u8], wire: &mut impl Wire) {
+        self.context.fabric.now_ns = now_ns;
         self.sleeper.note_arrival(datagram.len());
         if self.cut.inbound || self.replaced_by.is_some() {
             return;

@@ -147,6 +147,7 @@ impl World {
         let endpoint = |segment: usize| Endpoint { host: segment as u32, port: 7_000 };
         let members = |segment: usize| segment * self.per_segment..(segment + 1) * self.per_segment;
         let attached = |node| Attached {
+            lamps: None,
             node: id(node),
             path: self.dir.path().join(format!("{site}-{node}")),
             layout: self.layout(node),

@@ -33,7 +33,7 @@ fn a_trigger_with_a_standby_drivers_and_ages_allocates_nothing() {
         for scan in 0..400 {
             for driver in &mut drivers {
                 driver.scan(cluster.now_ns(), |input| Some((scan / 20 + u64::from(input)) % 2));
-                driver.sample(|stream, saved| {
+                driver.sample(driver.clock(cluster.now_ns()), |stream, saved| {
                     shown[stream as usize] += usize::from(saved.born.is_some())
                 });
             }

@@ -81,16 +81,23 @@ fn a_processor_that_always_gets_one_operation_wrong_saves_no_wrong_value() {
 #[test]
 fn a_leader_that_computes_wrongly_leaves_no_longer_gap_than_one_that_dies() {
     for seed in 0..10 {
-        let [dead, faulty] =
-            [None, Some(Defect { unit: Unit::Add, slip: Slip::Adds(1) })].map(|defect| {
-                let mut hosts = with_two_channels(seed);
-                let [leader, _] = pair(&hosts, 3);
-                let strike = |it: &mut Hosts| match defect {
-                    None => it.cluster.kill(leader),
-                    Some(_) => it.cluster.hardware(leader).defect = defect,
-                };
-                hosts.gap_after(strike).unwrap()
-            });
+        let mut hosts = with_two_channels(seed);
+        let ([leader, _], mut sound_ms) = (pair(&hosts, 3), 0);
+        // The defect shows at the first trigger at which a stage fires. The other leader dies just before that.
+        let faulty = hosts.gap_after(|it| {
+            it.cluster.hardware(leader).defect =
+                Some(Defect { unit: Unit::Add, slip: Slip::Adds(1) });
+            let is_found = |_: &u64| {
+                it.cluster.run_for(MILLISECOND).unwrap();
+                !it.cluster.hardware(leader).found.is_empty()
+            };
+            sound_ms = (0..50).find(is_found).expect("it is found within two triggers");
+        });
+        let dead = with_two_channels(seed).gap_after(|it| {
+            it.cluster.run_for(sound_ms * MILLISECOND).unwrap();
+            it.cluster.kill(leader);
+        });
+        let [dead, faulty] = [dead, faulty].map(Result::unwrap);
         assert!((50..=dead).contains(&faulty), "{faulty} ms against {dead} ms with seed {seed}");
     }
 }

@@ -138,11 +138,12 @@ fn an_instance_that_is_cut_off_is_not_elected_for_being_punctual() {
     line.part(Controller(0), Controller(1));
     line.assert_goes_on();
     let before = line.epochs();
-    for _ in 0..20 {
+    // A longer pause may take two triggers, and the leader is then rightly replaced for its silence.
+    for _ in 0..60 {
         line.cluster.pause(Standby(1), true);
-        line.cluster.run_for(22 * MILLISECOND).unwrap();
+        line.cluster.run_for(13 * MILLISECOND).unwrap();
         line.cluster.wake_all();
-        line.cluster.run_for(SECOND / 2).unwrap();
+        line.cluster.run_for(SECOND / 5).unwrap();
     }
     assert_eq!(line.epochs(), before);
 }

@@ -355,7 +355,7 @@ fn drivers_see_only_saved_values_and_no_age_is_under_the_true_one() {
             if step % 7 == 0 {
                 driver.scan(cluster.now_ns(), |_| Some(now.as_nanos() as u64));
             }
-            driver.sample(|_, saved| shown.extend(lamp.accept(saved, now).then_some(saved)));
+            driver.sample(now, |_, saved| shown.extend(lamp.accept(saved, now).then_some(saved)));
             cluster.run_for(2 * MILLISECOND).unwrap();
         }
         cluster.wake_all();

@@ -120,7 +120,7 @@ impl Station {
         }
         *role = driver.role(pulse, now, MAX_AGE).unwrap_or(*role);
         lamp.follow(pulse.view(*role, 0), 0, now);
-        driver.sample(|_, saved| _ = lamp.accept(saved, now));
+        driver.sample(now, |_, saved| _ = lamp.accept(saved, now));
         let value = lamp.value(now + Duration::from_nanos(SCAN_NS));
         let bits = value.map_or(RED, |saved| saved.bits);
         if lamp.begin_write(Some(bits), now) && *is_wired {

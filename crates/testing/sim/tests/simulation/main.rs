@@ -9,6 +9,7 @@ mod cuts;
 mod eras;
 mod feeders;
 mod field;
+mod gate;
 mod hosts;
 mod known_issues;
 mod lamps;

@@ -267,7 +267,14 @@ fn a_short_stall_of_many_controllers_opens_no_longer_gap_anywhere() {
             (40..46).for_each(|it| cluster.pause(NodeId::Controller(it), is_paused));
             cluster.run_for(time_ms * MILLISECOND).unwrap();
         }
-        let gaps = cluster.saved().outputs.iter().map(|column| column.longest_gap_ns(from_ns));
+        // A trigger that a stream had missed before the stall is not the stall's doing.
+        let earliest_ns = from_ns - 26 * MILLISECOND;
+        let pairs = cluster.saved().outputs.iter().flat_map(|column| column.times_ns.windows(2));
+        let gaps = pairs.map(|times| times[1].saturating_sub(times[0].max(earliest_ns)));
+        let is_moving = |column: &sim::Column| {
+            column.times_ns.last() > Some(&(cluster.now_ns() - 150 * MILLISECOND))
+        };
+        assert!(cluster.saved().outputs.iter().all(is_moving), "{kind}");
         // The paused controllers' own gap also has the wait for their next trigger and commit.
         let gap_ms = gaps.max().unwrap() / MILLISECOND;
         assert!(gap_ms <= 150, "{kind}: {gap_ms}");

@@ -27,12 +27,13 @@ fn running() -> (Cluster, lustre::Model) {
 }
 
 #[test]
-fn an_output_that_stays_on_its_controller_is_saved_with_its_input_and_others_after_it() {
+fn an_output_is_saved_with_its_controllers_input_and_a_neighbours_output_after_it() {
     let (cluster, _) = running();
     let [x, y] = &cluster.saved().inputs[..] else { panic!("there are two inputs") };
-    let [total, shared, _] = &cluster.saved().outputs[..] else { panic!("and three streams") };
+    let [total, shared, far] = &cluster.saved().outputs[..] else { panic!("and three streams") };
     assert_eq!(total.times_ns[..100], x.times_ns[..100]);
-    assert!(shared.times_ns.iter().zip(&y.times_ns).all(|(output, input)| output > input));
+    assert_eq!(shared.times_ns[..100], y.times_ns[..100]);
+    assert!(far.times_ns.iter().zip(&y.times_ns).all(|(output, input)| output > input));
 }
 
 #[test]

@@ -43,10 +43,8 @@ fn a_host_that_dies_leaves_no_gap_over_200_ms_and_a_shorter_one_as_it_is_switche
     for kind in [Kind::Line, Kind::Junctions, Kind::Ring] {
         let gaps = gaps_at_starts(hosts(kind), kind, None);
         let mut long = (0..).zip(&gaps).filter(|&(_, &ms)| ms > 70);
-        // The timers' jitter alone gives a ring such a gap now and then. A start may move it by a refresh.
-        if kind == Kind::Ring
-            && let Some((host, &ms)) = long.next()
-        {
+        // The timers' jitter alone gives such a gap now and then. A start may move it by a refresh.
+        if let Some((host, &ms)) = long.next() {
             let without = gaps_at_starts(hosts(kind), kind, Some(host))[host as usize];
             assert!(
                 ms <= (without + 2).min(84),

@@ -68,7 +68,7 @@ fn a_lamp_on_a_thawed_machine_keeps_no_earlier_reading_for_longer_than_the_limit
                 cluster.run_for(MILLISECOND).unwrap();
                 now = driver.clock(cluster.now_ns() - frozen);
                 lamp.follow(Role::SOLE, 0, now);
-                driver.sample(|_, saved| _ = lamp.accept(saved, now));
+                driver.sample(now, |_, saved| _ = lamp.accept(saved, now));
             }
             lamp.value(now).is_some()
         };

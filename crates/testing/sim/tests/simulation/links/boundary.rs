@@ -156,7 +156,7 @@ impl Boundary {
         let now = driver.clock(now_ms * MILLISECOND);
         if !*is_paused {
             if host / 2 == SOURCE {
-                driver.sample(|output, saved| linker.send(link(output as usize), saved, now));
+                driver.sample(now, |output, saved| linker.send(link(output as usize), saved, now));
             }
             for (_, from, _, cell) in
                 self.under_way.extract_if(.., |it| it.2 == host && it.0 <= now_ms)
@@ -193,7 +193,7 @@ impl Boundary {
         for Host { driver, .. } in &mut self.hosts[2 * READER..] {
             let now = driver.clock(now_ms * MILLISECOND);
             let mut last = None;
-            driver.sample(|_, saved| last = Some(saved).filter(|it| it.bits != 0));
+            driver.sample(now, |_, saved| last = Some(saved).filter(|it| it.bits != 0));
             ages.extend(
                 last.and_then(|it| Some([(now - it.born?).as_millis() as u64, now_ms - it.bits])),
             );

@@ -1,0 +1,72 @@
+//! When a sample reached a controller's machine, as the medium notes in the sample's annex.
+//!
+//! Another node's clock is dated by that moment, and not by the trigger that samples it. Otherwise the wait for the trigger
+//! would count as delay, and would make ages seem up to a tick older on every leg.
+
+use super::Stamp;
+use core::time::Duration;
+use port::bytes::{Put, Take};
+
+/// Two readings of the machine's clock, as the low bits of microseconds. Too late a time only overstates ages. So the later
+/// reading counts, and one that is damaged does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival([u32; 2]);
+
+impl Arrival {
+    pub const BYTES: usize = size_of::<Self>();
+
+    /// For a sample that the caller already holds.
+    #[inline]
+    pub fn now(mut clock: impl FnMut() -> Duration) -> Self {
+        Self([clock(), clock()].map(|time| (time.as_micros() as u32).wrapping_add(1)))
+    }
+
+    #[inline]
+    pub fn put(self, out: &mut impl Put) {
+        self.0.into_iter().for_each(|reading| out.put_array(reading.to_le_bytes()));
+    }
+
+    #[inline]
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self([bytes.array()?, bytes.array()?].map(u32::from_le_bytes)))
+    }
+
+    /// None unless both readings lie between the `last` trigger and `now`.
+    #[inline]
+    pub fn time(self, last: Stamp, now: Duration) -> Option<Duration> {
+        let [one, other] = self.0.map(|reading| {
+            let ago = (now.as_micros() as u32).wrapping_sub(reading);
+            now.checked_sub(Duration::from_micros(ago.into())).filter(|&it| Stamp::at(it) > last)
+        });
+        Some(one?.max(other?)).filter(|_| last != Stamp::UNKNOWN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LAST: Duration = Duration::from_micros((3 << 32) - 9_000);
+    const TICK: Duration = Duration::from_millis(20);
+
+    #[test]
+    fn no_bad_bit_makes_an_arrival_earlier_than_it_was() {
+        let (arrived, mut bytes) = (LAST + TICK * 3 / 4, Vec::new());
+        Arrival::now(|| arrived).put(&mut bytes);
+        let time = |mut bytes: &[u8]| Arrival::take(&mut bytes)?.time(Stamp::at(LAST), LAST + TICK);
+        assert_eq!(time(&bytes), Some(arrived + Duration::from_micros(1)));
+        for bit in 0..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(time(&damaged).is_none_or(|it| it >= arrived), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn an_arrival_that_is_not_between_two_triggers_is_not_believed() {
+        let time = |at, last| Arrival::now(|| at).time(last, LAST + TICK);
+        assert_eq!(time(LAST, Stamp::at(LAST)), None);
+        assert_eq!(time(LAST + 2 * TICK, Stamp::at(LAST)), None);
+        assert_eq!(time(LAST + TICK / 2, Stamp::UNKNOWN), None);
+    }
+}

@@ -1,0 +1,221 @@
+//! Lets a reader use a value as soon as the inputs behind it are committed, and not only after its writer's next trigger.
+//!
+//! A cell ends with *instalments*: the values that are not committed yet, one part for each tip of the writer's log that
+//! is under way. The sealed payload names those tips. When two receipts for one of them reach the writer's machine, the
+//! medium's [`Gate`] hands them on as a [`Proof`]. The reader checks the proof against the names, and so trusts no medium.
+//!
+//! ```text
+//!   | committed values | counts | names of tips | instalment | instalment | ..     annex: the tips' positions
+//! ```
+//!
+//! Instalments only save time. The writer shows each value again once it has seen the commit itself.
+
+use crate::age::Arrival;
+use alloc::vec::Vec;
+use port::annex;
+use port::bytes::{MAX_VARINT, Pen, Put, Take};
+use quorum::{Position, Proof, Receipt, SEATS, Tip, TipName, Writer};
+
+/// The most tips that a cell names. The values of a commit that takes more triggers wait for the writer to see it.
+const NAMED_TIPS: usize = 4;
+/// More than a log has under way at the full rate.
+const KEPT_TIPS: usize = 32;
+/// What a cell keeps free for its annex.
+const ANNEX_BYTES: usize = annex::room(Arrival::BYTES + Proof::USUAL_BYTES);
+/// What a cell without instalments has in their place.
+pub(crate) const COUNTS_BYTES: usize = 1;
+/// What comes before the first instalment, at the most.
+pub(crate) const HEAD_BYTES: usize = COUNTS_BYTES + NAMED_TIPS * size_of::<TipName>();
+/// The longest sample that [`Gate::announce`] makes.
+pub const ANNOUNCEMENT_BYTES: usize =
+    port::SEAL_BYTES + annex::room(Position::BYTES + Proof::BYTES);
+/// The first byte of the annex that a controller gives a link cell.
+const LINK: u8 = 0xa5;
+
+/// The writer's side: where its log ended after each trigger, as far as that is not committed. Recorders store
+/// whole triggers as a rule, so these are the tips that they sign.
+#[derive(Clone, Debug)]
+pub(crate) struct Tips(Vec<Tip>);
+
+impl Tips {
+    pub fn new() -> Self {
+        Self(Vec::with_capacity(KEPT_TIPS))
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Call it after a trigger's last entry.
+    #[inline]
+    pub fn note(&mut self, log: &Writer) {
+        self.0.retain(|tip| tip.position.length > log.committed());
+        let last = self.0.last().map_or(log.committed(), |tip| tip.position.length);
+        if last < log.len() && self.0.len() < KEPT_TIPS {
+            self.0.push(log.tip());
+        }
+    }
+
+    /// Ends a payload with as many instalments as leave it within `room` bytes, and returns the tips that they wait for.
+    /// The first value that is not committed `needs` a log of that length. `put` adds the values that need more than one length
+    /// and no more than another, and says whether any are left. `out` has room for one instalment too many.
+    #[inline(always)]
+    pub fn put_instalments(
+        &self,
+        (out, room): (&mut Pen, usize),
+        needs: Option<u64>,
+        mut put: impl FnMut(&mut Pen, [u64; 2]) -> bool,
+    ) -> Option<Awaited> {
+        let counts_at = out.at;
+        out.put_byte(0);
+        let mut covered = needs? - 1;
+        let first = self.0.iter().position(|tip| tip.position.length > covered)?;
+        let tips = &self.0[first..self.0.len().min(first + NAMED_TIPS)];
+        let (mut end, mut count) = (out.at, 0);
+        tips.iter().for_each(|tip| out.put_array(tip.name));
+        for length in tips.iter().map(|tip| tip.position.length) {
+            let has_more = put(out, [core::mem::replace(&mut covered, length), length]);
+            if out.at + ANNEX_BYTES > room {
+                break;
+            }
+            (end, count) = (out.at, count + 1);
+            out.bytes[counts_at] = (tips.len() as u8) << 4 | count;
+            if !has_more {
+                break;
+            }
+        }
+        out.at = end;
+        (count > 0).then_some(Awaited {
+            first: tips[0].position,
+            last: tips[tips.len() - 1].position.length,
+        })
+    }
+}
+
+/// Shows a link cell's payload, whose instalments wait for `awaited`.
+#[inline(always)]
+pub(crate) fn show(
+    port: &mut impl port::Port,
+    cell: usize,
+    payload: &[u8],
+    awaited: Option<Awaited>,
+) {
+    let mut annex = Pen { bytes: &mut [0; 1 + Position::BYTES + MAX_VARINT], at: 0 };
+    annex.put_byte(LINK);
+    if let Some(Awaited { first, last }) = awaited {
+        first.put(&mut annex);
+        annex.put(last - first.length);
+    }
+    port.show_with_annex(cell, payload, annex.written());
+}
+
+/// The reader's side. Passes the names of the tips, and returns how many of the instalments that follow are committed.
+#[inline(always)]
+pub(crate) fn take_head(bytes: &mut &[u8], proof: Option<&Proof>) -> Option<usize> {
+    let counts = usize::from(bytes.run(COUNTS_BYTES)?[0]);
+    let names = bytes.run((counts >> 4) * size_of::<TipName>())?.as_chunks().0;
+    Some(proof.map_or(0, |it| it.commits(names).min(counts & 0xf)))
+}
+
+/// The tips that a sample names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Awaited {
+    first: Position,
+    /// The length of the last.
+    last: u64,
+}
+
+impl Awaited {
+    /// From a sample as its writer has left it. None if that is no link cell's, and the inner None if it has no instalments.
+    #[inline]
+    pub fn by(sample: &[u8]) -> Option<Option<Self>> {
+        let mut bytes = annex::split(sample).1.strip_prefix(&[LINK])?;
+        if bytes.is_empty() {
+            return Some(None);
+        }
+        let first = Position::take(&mut bytes)?;
+        let last = first.length.checked_add(bytes.number()?)?;
+        bytes.is_empty().then_some(Some(Self { first, last }))
+    }
+}
+
+/// A medium's knowledge of one instance's commits. Whatever is wrong with it can only delay a value.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gate {
+    receipts: [Option<Receipt>; SEATS],
+    open: Option<(Position, Proof)>,
+}
+
+impl Gate {
+    /// On the instance's own segment, takes a sample that a recorder has sent it. Returns whether the gate has moved.
+    #[inline]
+    pub fn hear_recorder(&mut self, sample: &[u8]) -> bool {
+        let Some(receipt) = Receipt::take(annex::split(sample).1) else { return false };
+        self.receipts[receipt.seat()] = Some(receipt);
+        self.move_to(Proof::best(&self.receipts))
+    }
+
+    /// The same on a reader's segment, for what the instance's own gate has [announced](Self::announce).
+    #[inline]
+    pub fn hear_announcement(&mut self, sample: &[u8]) -> bool {
+        self.move_to(take_announcement(annex::split(sample).1))
+    }
+
+    #[inline]
+    fn move_to(&mut self, open: Option<(Position, Proof)>) -> bool {
+        open.is_some_and(|it| self.open.replace(it).is_none_or(|last| last.0 != it.0))
+    }
+
+    /// Whether its proof releases an instalment of a sample. It clears `awaited` if no later proof could release more.
+    #[inline]
+    pub fn releases(&self, awaited: &mut Option<Awaited>) -> bool {
+        let Some(((position, _), Awaited { first, last })) = self.open.as_ref().zip(*awaited)
+        else {
+            return false;
+        };
+        let is_covered = position.covers(first);
+        awaited.take_if(|_| if is_covered { position.length >= last } else { *position > first });
+        is_covered && position.length <= last
+    }
+
+    /// Makes a sample that has only the proof, for the instance's drivers and its readers' media. Returns its length, which
+    /// is 0 if there is no proof.
+    #[inline]
+    pub fn announce(&self, buffer: &mut [u8]) -> usize {
+        let Some((position, proof)) = &self.open else { return 0 };
+        let mut annex = Pen { bytes: &mut [0; Position::BYTES + Proof::BYTES], at: 0 };
+        position.put(&mut annex);
+        proof.put(&mut annex);
+        buffer[..port::SEAL_BYTES].fill(0);
+        annex::replace(buffer, port::SEAL_BYTES, annex.written())
+    }
+
+    /// Gives a sample the annex that its reader takes: its arrival, and the proof if it `is_released`. It has `length` bytes
+    /// of `cell`, which is as long as the cell. Returns the new length.
+    #[inline]
+    pub fn annotate(
+        &self,
+        (cell, length): (&mut [u8], usize),
+        arrival: Arrival,
+        is_released: bool,
+    ) -> usize {
+        let mut annex = Pen { bytes: &mut [0; Arrival::BYTES + Proof::BYTES], at: 0 };
+        arrival.put(&mut annex);
+        if let Some((_, proof)) = self.open.as_ref().filter(|_| is_released) {
+            proof.put(&mut annex);
+        }
+        annex::replace(cell, length, annex.written())
+    }
+
+    /// The same for a sample that has been delivered before, and is released now.
+    #[inline]
+    pub fn release(&self, cell: &mut [u8], length: usize) -> Option<usize> {
+        let arrival = Arrival::take(&mut annex::split(&cell[..length]).1)?;
+        Some(self.annotate((cell, length), arrival, true))
+    }
+}
+
+#[inline]
+pub(crate) fn take_announcement(mut annex: &[u8]) -> Option<(Position, Proof)> {
+    Some((Position::take(&mut annex)?, Proof::take(&mut annex)?))
+}
