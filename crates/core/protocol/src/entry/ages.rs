@@ -8,6 +8,10 @@ use crate::age::{Arrival, Code, Dial, Echo, Leads, Peer, RollCall, Slips, Stamp}
 use core::time::Duration;
 use quorum::{MAX_ENTRY, SEATS};
 
+/// About three days. One restart in 2,000 gives a recorder a clock that seems to have leapt by more, so such a leap needs
+/// a second witness.
+const CREDIBLE_LEAP: Duration = Duration::from_millis(1 << 28);
+
 /// The writer's side.
 #[derive(Clone, Debug)]
 pub(crate) struct LogAges {
@@ -17,6 +21,8 @@ pub(crate) struct LogAges {
     /// The echoes that are not in the log yet.
     untold: [bool; SEATS],
     last_trigger: Stamp,
+    /// The length of the last leap that any recorder has shown.
+    last_leap: Duration,
 }
 
 impl LogAges {
@@ -27,6 +33,7 @@ impl LogAges {
             calls: RollCall::default(),
             untold: [false; SEATS],
             last_trigger: Stamp::UNKNOWN,
+            last_leap: Duration::ZERO,
         }
     }
 
@@ -37,7 +44,8 @@ impl LogAges {
         fresh.for_each(|(recorder, _)| recorder.lead.settle());
     }
 
-    /// Takes each recorder's clock and its sample's annex, at a trigger that began at `now`. Returns the length of a leap.
+    /// Takes each recorder's clock and its sample's annex, at a trigger that began at `now`. Returns the length of a leap,
+    /// which is zero while that is in doubt.
     #[inline]
     pub fn hear(
         &mut self,
@@ -51,7 +59,12 @@ impl LogAges {
             let arrived = annex.and_then(|it| Arrival::take(&mut &it[..])?.time(last, now));
             recorder.hear(code, self.dial, (arrived, now), &clock).then(|| recorder.lead.gain())
         });
-        leaps.max()
+        let credible = |leap: Duration| {
+            let is_repeated =
+                core::mem::replace(&mut self.last_leap, leap).abs_diff(leap) < leap / 100;
+            if leap <= CREDIBLE_LEAP || is_repeated { leap } else { Duration::ZERO }
+        };
+        leaps.map(credible).max()
     }
 
     /// Takes up the echoes that no longer wait. Returns whether a freeze may have gone unseen.

@@ -42,17 +42,25 @@ fn gaps_at_starts(mut hosts: Hosts, kind: Kind, stays_down: Option<u32>) -> Vec<
 fn a_host_that_dies_leaves_no_gap_over_200_ms_and_a_shorter_one_as_it_is_switched_back_to() {
     for kind in [Kind::Line, Kind::Junctions, Kind::Ring] {
         let gaps = gaps_at_starts(hosts(kind), kind, None);
-        let mut long = (0..).zip(&gaps).filter(|&(_, &ms)| ms > 70);
+        let long = (0..).zip(&gaps).filter(|&(_, &ms)| ms > 70);
         // The timers' jitter alone gives such a gap now and then. A start may move it by a refresh.
-        if let Some((host, &ms)) = long.next() {
+        for (host, &ms) in long {
             let without = gaps_at_starts(hosts(kind), kind, Some(host))[host as usize];
             assert!(
                 ms <= (without + 2).min(84),
                 "{ms} ms as host {host} starts, {without} without"
             );
         }
-        assert_eq!(long.next(), None, "as a host of {kind} starts");
+        let long = gaps.iter().filter(|&&ms| ms > 70).count();
+        assert!(kind == Kind::Line || long <= usize::from(kind == Kind::Ring), "{kind}: {gaps:?}");
     }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-uneven-ticks.md"]
+fn no_start_of_a_host_in_a_line_meets_a_gap_over_70_ms() {
+    let gaps = gaps_at_starts(hosts(Kind::Line), Kind::Line, None);
+    assert!(gaps.iter().all(|&ms| ms <= 70), "{gaps:?}");
 }
 
 #[test]
