@@ -88,7 +88,7 @@ impl Channel {
         let Some(Relay { linker, outputs, unclaimed }) = &mut self.relay else { return Ok(due) };
         for (&port, links) in &*outputs {
             let Some(cells) = &mut self.links[port].port else { continue };
-            sample_outputs(shape(self.host.port(port)), cells, now, |place, saved| {
+            sample_outputs(shape(self.host.port(port)), cells, SIDE.now(), |place, saved| {
                 sampled.extend(links.get(&place).map(|&link| (link, saved)));
             });
         }
