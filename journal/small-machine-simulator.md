@@ -49,3 +49,17 @@ The three in bold miss the aim of 20%, and `fan-in` is within it only of its bet
   kept 3 ms and stopped fitting: the threshold was the unstable part, on real machines too.
 - **Independent stalls.** Rented machines also stall *together*: in one batch of 64, most stood still for 25 to 40 ms at the same moment of every other second. We first took that for a timer of ours. But its phase survived restarts of the
   deployment, and differed between batches. The simulator has no such stalls, and is 1 to 2 Hz too kind to such a batch.
+
+## Three sites, with drivers
+
+Real runs on 63 rented one-core machines at three sites gave `line` 48.8 Hz with oldest lamps of about 440 ms, and `junctions` 40.5 Hz and 600 ms. The simulator had no drivers, and one delay for all hosts. It gained both, 30 us for the second channel, an fsync of 2 ms,
+the stall of 25 to 40 ms that all machines have in every other second, and *crowded* machines, which lose a fifth of their time. These are single runs of 6 s, with the planner of those real runs.
+
+| Machines | `line`: Hz, age p99 in ms | `junctions`: Hz, median age, p99 |
+|---|---|---|
+| quiet | 49.5, 439 | |
+| 3% crowded | 48.3, 496; on seed 2, 48.5, 564 | 44.8, 470, 671 |
+| 10% crowded | 46.5, 578 | 40.2, 533, 798 |
+| all crowded | | 22.3, 872, 1,675 |
+
+No one share fits both real runs, which were on machines whose neighbours changed by the minute. The default is 5%. The real lamps also passed 900 ms some hundreds of times in 100 s, which these runs are too short to show.

@@ -8,7 +8,7 @@ use deploy::links::{LinkRow, Links};
 use flatten::Graph;
 use planner::report::Age;
 use planner::{Conditions, Placement, Plan};
-use protocol::field::{MAX_INPUTS, feeder_lease};
+use protocol::field::MAX_INPUTS;
 use reference::{Breach, Substitutes, Witness};
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
@@ -314,12 +314,13 @@ pub fn check_assertions(settings: &FieldSettings, model: &lustre::Model) -> Resu
 
 /// How old an input's reading is when it is latched.
 pub fn reading_ms(settings: &FieldSettings, input: &str, conditions: &Conditions) -> f64 {
-    let &Conditions { medium_ms, jitter_ms, drift_ppm, .. } = conditions;
+    let &Conditions { medium_ms, jitter_ms, .. } = conditions;
     match settings.links.by_input.get(input) {
         Some(link) => link.age_ms as f64,
         // A driver is taken to scan once a tick.
         None if settings.is_field(input) => trace::TICK_MS + jitter_ms,
-        None => feeder_lease(medium_ms, jitter_ms, drift_ppm).as_secs_f64() * 1e3,
+        // A feeder's offer is dated by an echo, which takes a tick more.
+        None => 2.0 * (trace::TICK_MS + medium_ms) + jitter_ms,
     }
 }
 

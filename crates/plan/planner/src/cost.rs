@@ -36,6 +36,8 @@ const CELL_BYTES: f64 = 14.0;
 pub(crate) const ENTRY_CELL_BYTES: f64 = 40.0;
 /// A run's first tick, count, digest and ages.
 const RUN_BYTES: f64 = 12.0;
+/// What a sensor's rows add to that, since they are shown before their commit too.
+const INSTALMENT_BYTES: f64 = 16.0;
 const ACK_BYTES: f64 = 6.0;
 /// An input's or output's record, with its value.
 const RECORD_BYTES: f64 = 3.5;
@@ -51,7 +53,7 @@ const LOGGED_ROW_TIMES: f64 = 1.25;
 /// What each such row adds whatever its size, with its stage's share of the snapshots.
 const LOGGED_STAGE_BYTES: f64 = 22.0;
 /// A host begins to stall at this many times its budget of datagrams.
-const STALLING_BUDGETS: f64 = 1.8;
+const STALLING_BUDGETS: f64 = 2.2;
 const LOG_COPIES: f64 = 3.0;
 /// Beyond this load a queue is as long as it gets, since a cell holds only its latest value.
 const FULL_LOAD: f64 = 0.95;
@@ -282,7 +284,9 @@ fn links(stages: &StageGraph) -> Vec<Link> {
     for (stage, to, Reverse(((values, bytes), is_tight))) in rows {
         let (from, row_bytes) = (stages.stage(stage).controller, f64::from(bytes));
         let rows_us = ROW_US + VALUE_US * f64::from(values);
-        links.push(Link { from, to, framing_bytes: RUN_BYTES, row_bytes, is_tight, rows_us });
+        let framing_bytes =
+            RUN_BYTES + if stages.is_sensor(stage) { INSTALMENT_BYTES } else { 0.0 };
+        links.push(Link { from, to, framing_bytes, row_bytes, is_tight, rows_us });
         links.push(Link {
             from: to,
             to: from,

@@ -10,6 +10,8 @@ pub const DATAGRAM_US: f64 = 120.0;
 const DATAGRAM_SHARE: f64 = 0.36;
 /// The margin for such a machine with one core (journal/slack.md).
 const SMALL_LATENESS_MS: f64 = 2.0;
+/// How long such a machine often stands still (journal/small-machine-simulator.md).
+const SMALL_STALL_MS: f64 = 35.0;
 /// What a disk is taken to write in a second, in MB.
 pub const DISK_MB_S: f64 = 200.0;
 
@@ -52,7 +54,16 @@ impl Host {
 
     /// What a plan must be able to lose at this host, on each hop from it and to it.
     pub fn lateness_ms(&self) -> f64 {
-        SMALL_LATENESS_MS * (self.datagram_us / DATAGRAM_US / self.cores).min(1.0)
+        SMALL_LATENESS_MS * self.smallness()
+    }
+
+    /// A stall that a plan must be able to make up for, again and again.
+    pub fn stall_ms(&self) -> f64 {
+        SMALL_STALL_MS * self.smallness()
+    }
+
+    fn smallness(&self) -> f64 {
+        (self.datagram_us / DATAGRAM_US / self.cores).min(1.0)
     }
 
     /// How many datagrams it may send and receive in a second, together.
@@ -98,7 +109,11 @@ impl Hosts {
     /// The network's delay from one host to another.
     pub fn delay_ms(&self, from: u32, to: u32, conditions: &Conditions) -> f64 {
         let [a, b] = [from, to].map(|host| self.hosts[host as usize].domain);
-        let given = self.delays_ms.get(&(a.min(b), a.max(b))).copied();
-        if from == to { 0.0 } else { given.unwrap_or(conditions.network_ms) }
+        if from == to { 0.0 } else { self.domain_delay_ms(a, b, conditions) }
+    }
+
+    /// The same between two different hosts, in these domains.
+    pub fn domain_delay_ms(&self, a: u32, b: u32, conditions: &Conditions) -> f64 {
+        self.delays_ms.get(&(a.min(b), a.max(b))).copied().unwrap_or(conditions.network_ms)
     }
 }

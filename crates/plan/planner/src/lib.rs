@@ -107,7 +107,7 @@ fn passes(
     let stages = StageGraph::new(&netlist, groups, hosts.into());
     let mut stages = forwarding::forward(&mut netlist, stages);
     let links = Adjacency::from_links(placement.controllers.len(), placement.links(graph));
-    stages.locate(Topology::new(&links, &stages.hosts), &options.conditions);
+    stages.locate(Topology::new(&links, &stages.hosts, &options.conditions), &options.conditions);
     let homes = (stages.hosts.hosts.len() > 1).then(|| stages.clone());
     if options.shadows {
         stages = shadows::add(stages, options);

@@ -61,7 +61,8 @@ pub struct Recipe {
     pub replicas: u32,
     /// The same for a core that joins two hubs, and for every core of an SCC with no such bridge.
     pub at_bridges: u32,
-    /// Where cores have halos: the copies of one core for all hubs, or 0 for a halo round each.
+    /// Where cores have halos: the copies of one core for all hubs, 0 for a halo round each, or
+    /// [`Self::BESIDE_EVERY_CORE`].
     pub of_hubs: u32,
 }
 

@@ -6,6 +6,7 @@
 
 use crate::Options;
 use crate::cycles::{component_of, components};
+use crate::routing::Delay;
 use crate::stages::StageGraph;
 use crate::windows::{Latencies, Tempo};
 use fixedbitset::FixedBitSet;
@@ -54,8 +55,9 @@ pub fn allow(stages: &mut StageGraph, tempos: &[Tempo], ride: u32) {
 /// Each controller's pacing, for the slowest of its regions.
 pub fn pacing(stages: &StageGraph, tempos: &[Tempo], options: &Options) -> Vec<Pacing> {
     let hop = Latencies::new(&options.conditions).hop;
-    let (commit, slowest_commit) = crate::emit::commit_triggers(options);
-    let mut pacing = vec![
+    let of_controller = |log: &Delay| {
+        let log_ms = log.mean_ms().max(options.conditions.network_ms);
+        let (commit, slowest_commit) = crate::emit::commit_triggers(options, log_ms);
         Pacing {
             triggers_per_tick: options.conditions.triggers_per_tick,
             burst: options.bank,
@@ -65,9 +67,10 @@ pub fn pacing(stages: &StageGraph, tempos: &[Tempo], options: &Options) -> Vec<P
             longest_pause: 1,
             lead: options.ride,
             tick_time: 0,
-        };
-        stages.controllers as usize
-    ];
+        }
+    };
+    let mut pacing =
+        Vec::from_iter(stages.log_delays(&options.conditions).iter().map(of_controller));
     for (stage, tempo) in stages.stages.iter().zip(tempos) {
         let triggers = |us: i64| us as f64 / 1e3 / options.conditions.trigger_ms();
         let Pacing { longest_pause, tick_time, .. } = &mut pacing[stage.controller as usize];

@@ -9,12 +9,14 @@
 
 use crate::cost::weight;
 use crate::cycles::{TimedArc, digraph};
+use crate::hosts::Host;
 use crate::netlist::{Netlist, NodeId, NodeKind, value_bytes};
 use crate::routing::{Delay, Routing};
 use crate::topology::Topology;
 use crate::{Conditions, Hosts};
 use petgraph::unionfind::UnionFind;
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub type StageId = u32;
@@ -68,6 +70,10 @@ pub struct Stage {
     pub racers: u32,
     /// A *repeater* computes nothing, and only passes another copy's rows on to further readers.
     pub is_repeater: bool,
+    /// A *concentrator* is a repeater of several bodies. Its `home` is only the first of them.
+    pub is_concentrator: bool,
+    /// Each concentrator that it reads, with each body that it takes from there.
+    pub concentrated: Vec<(StageId, StageId)>,
 }
 
 /// At tick `k` the reader needs row `k - delay` of `from`, which may run `window` rows past that.
@@ -126,6 +132,8 @@ impl StageGraph {
                 ride: 0,
                 racers: 1,
                 is_repeater: false,
+                is_concentrator: false,
+                concentrated: Vec::new(),
             }
         };
         let stages: Vec<Stage> = bodies.par_iter_mut().zip(0..count).map(home_stage).collect();
@@ -231,6 +239,10 @@ impl StageGraph {
         &self.stages[id as usize]
     }
 
+    pub fn host_of(&self, id: StageId) -> &Host {
+        &self.hosts.hosts[self.hosts.of_controller[self.stage(id).controller as usize] as usize]
+    }
+
     pub fn body(&self, id: StageId) -> &Body {
         &self.bodies[self.stage(id).home as usize]
     }
@@ -265,7 +277,19 @@ impl StageGraph {
 
     /// A stage's inputs, split by the body that they come from.
     pub fn races(&self, id: StageId) -> impl Iterator<Item = &[Channel]> {
-        self.stage(id).inputs.chunk_by(|a, b| self.stage(a.from).home == self.stage(b.from).home)
+        self.stage(id).inputs.chunk_by(|a, b| self.original(a.from) == self.original(b.from))
+    }
+
+    /// The first of the stages whose rows are interchangeable with this one's.
+    pub fn original(&self, id: StageId) -> StageId {
+        if self.stage(id).is_concentrator { id } else { self.stage(id).home }
+    }
+
+    /// The bodies whose values a stage takes from one that it reads.
+    pub fn bodies_read(&self, from: StageId, to: StageId) -> impl Iterator<Item = StageId> {
+        let own = self.stage(to).concentrated.iter().filter(move |it| it.0 == from);
+        let Stage { is_concentrator, home, .. } = *self.stage(from);
+        own.map(|it| it.1).chain((!is_concentrator).then_some(home))
     }
 
     /// Every channel, as `(from, to)`.
@@ -309,8 +333,20 @@ impl StageGraph {
             ride: 0,
             racers: 1,
             is_repeater: false,
+            is_concentrator: false,
+            concentrated: Vec::new(),
         });
         self.stages.len() as StageId - 1
+    }
+
+    /// Adds a concentrator beside `members`, which are on one controller.
+    pub fn add_concentrator(&mut self, members: &BTreeSet<StageId>) -> StageId {
+        let first = self.stage(*members.first().expect("it has members"));
+        let id = self.add_shadow(first.home, first.controller);
+        let stage = &mut self.stages[id as usize];
+        (stage.is_repeater, stage.is_concentrator) = (true, true);
+        stage.inputs = members.iter().map(|&it| Channel::new(it, Role::Data, 0)).collect();
+        id
     }
 
     /// Every stage after those that it reads undelayed.

@@ -12,7 +12,7 @@ use sim::{MILLISECOND, SECOND, check};
 use small_machines::{Field, Figures, Hardware, Site, Trial};
 use std::cmp::Reverse;
 use std::fs::read_to_string;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 #[derive(Parser)]
@@ -88,13 +88,12 @@ fn main() -> Result<()> {
     let began = Instant::now();
     let (model, planned) = trial.plan()?;
     print!("{}, planned in {:.1} s: ", args.railway, began.elapsed().as_secs_f64());
-    let (settings, rows) = read_field(&folder, &planned)?;
-    print_plan(&planned, &settings);
+    print_plan(&planned, &Field::settings(&folder, &planned.graph)?);
     if args.seconds == 0 {
         return Ok(());
     }
     let mut site = Site::new(&trial, (model, planned))?;
-    let mut field = Field::new(&mut site, &settings, rows);
+    let mut field = Field::new(&mut site, &folder)?;
     simulate(&mut site, &mut field, &args)?;
     check::equals_reference(&site.cluster, &site.model)?;
     Ok(check::ages_are_never_understated(&site.cluster, &site.planned.graph)?)
@@ -110,24 +109,6 @@ fn options(args: &Args) -> Options {
     };
     let shadow_recipe = args.recipe.as_ref().map(recipe);
     Options { shadows: !args.no_shadows, shadow_recipe, ..Options::default() }
-}
-
-/// The safe values, and the readings at each tick.
-fn read_field(folder: &Path, planned: &Planned) -> Result<(FieldSettings, Vec<Vec<u64>>)> {
-    let inputs = Vec::from_iter(planned.graph.inputs.iter().map(|it| it.column.clone()));
-    let outputs = Vec::from_iter(planned.graph.outputs.iter().map(|it| &it.column));
-    let mut settings = FieldSettings::default();
-    settings.read_safe(
-        (&folder.join("safe.csv"), &|_| false),
-        &Vec::from_iter(&inputs),
-        &outputs,
-    )?;
-    let mut reader = trace::InputReader::open(&folder.join("inputs.csv"), &inputs)?;
-    let mut rows = Vec::new();
-    while let Some(row) = reader.next_row()? {
-        rows.push(row.to_vec());
-    }
-    Ok((settings, rows))
 }
 
 fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSettings) {

@@ -3,10 +3,12 @@
 use crate::Site;
 use anyhow::Result;
 use deploy::FieldSettings;
+use flatten::Graph;
 use port::NodeId;
 use protocol::field::Declared;
 use sim::{Driver, MILLISECOND};
 use std::ops::Range;
+use std::path::Path;
 
 /// A driver samples its output cells at each step, and scans at one step in a tick.
 const STEP_NS: u64 = 2 * MILLISECOND;
@@ -48,9 +50,24 @@ pub struct Field {
 }
 
 impl Field {
-    /// Every input with a safe value gets a driver. Call it before any time has passed.
-    pub fn new(site: &mut Site, settings: &FieldSettings, rows: Vec<Vec<u64>>) -> Self {
+    /// With the safe values in a folder that `lockstep generate` has written.
+    pub fn settings(folder: &Path, graph: &Graph) -> Result<FieldSettings> {
+        let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
+        let outputs = Vec::from_iter(graph.outputs.iter().map(|it| &it.column));
+        let mut settings = FieldSettings::default();
+        settings.read_safe((&folder.join("safe.csv"), &|_| false), &inputs, &outputs)?;
+        Ok(settings)
+    }
+
+    /// Every input with a safe value gets a driver, which reads that folder's inputs. Call it before any time has passed.
+    pub fn new(site: &mut Site, folder: &Path) -> Result<Self> {
         let graph = &site.planned.graph;
+        let (settings, mut rows) = (Self::settings(folder, graph)?, Vec::new());
+        let columns = Vec::from_iter(graph.inputs.iter().map(|it| it.column.clone()));
+        let mut reader = trace::InputReader::open(&folder.join("inputs.csv"), &columns)?;
+        while let Some(row) = reader.next_row()? {
+            rows.push(row.to_vec());
+        }
         let safe = Vec::from_iter(graph.inputs.iter().map(|it| settings.safe_value(&it.column)));
         site.cluster.declare(|input| {
             let safe = safe[input as usize];
@@ -63,12 +80,12 @@ impl Field {
         };
         let outputs = (0..).zip(&graph.outputs);
         let lamps = outputs.filter(|(_, it)| settings.safe_value(&it.column).is_some());
-        Self {
+        Ok(Self {
             lamps: lamps.map(|(output, _)| Lamp { output, values: Vec::new() }).collect(),
             max_age_ns: settings.max_age_ms * MILLISECOND,
             drivers: site.nodes.iter().map(drivers).collect(),
             rows,
-        }
+        })
     }
 
     /// Runs the site with its drivers, and returns the time that has passed.
@@ -83,7 +100,7 @@ impl Field {
                     if (step + 3 * host as u64).is_multiple_of(STEPS_PER_SCAN) {
                         driver.scan(now_ns, |input| Some(row[input as usize]));
                     }
-                    follow(driver, &mut self.lamps, now_ns);
+                    follow(driver, &mut self.lamps, now_ns, self.max_age_ns);
                 }
             }
             site.cluster.run_for(STEP_NS)?;
@@ -91,8 +108,17 @@ impl Field {
         Ok(from_ns..site.cluster.now_ns())
     }
 
-    /// Runs until every lamp has had a value.
+    /// Runs until every lamp has had a value. Some controllers start late, which puts all others as far
+    /// ahead of them as hours of drift would.
     pub fn light(&mut self, site: &mut Site, patience_ns: u64) -> Result<()> {
+        let mut late = site.cluster.nodes();
+        late.retain(|it| matches!(it, NodeId::Controller(n) | NodeId::Standby(n) if n % 23 == 11));
+        late.iter().for_each(|&it| site.cluster.kill(it));
+        self.run(site, 800 * MILLISECOND)?;
+        for instances in late.chunk_by(|a, b| a.is_standby() == b.is_standby()) {
+            instances.iter().for_each(|&it| site.cluster.start(it));
+            self.run(site, 100 * MILLISECOND)?;
+        }
         while let Some(dark) = self.lamps.iter().find(|lamp| lamp.values.is_empty()) {
             anyhow::ensure!(site.cluster.now_ns() < patience_ns, "output {} is dark", dark.output);
             self.run(site, 100 * MILLISECOND)?;
@@ -101,7 +127,7 @@ impl Field {
     }
 }
 
-fn follow(driver: &mut Driver, lamps: &mut [Lamp], now_ns: u64) {
+fn follow(driver: &mut Driver, lamps: &mut [Lamp], now_ns: u64, max_age_ns: u64) {
     let clock = driver.clock(now_ns);
     driver.sample(clock, |output, saved| {
         if let Ok(at) = lamps.binary_search_by_key(&output, |lamp| lamp.output)
@@ -109,6 +135,12 @@ fn follow(driver: &mut Driver, lamps: &mut [Lamp], now_ns: u64) {
             && lamps[at].values.last().is_none_or(|last| last.tick < saved.tick)
         {
             let born_ns = now_ns.saturating_sub(clock.saturating_sub(born).as_nanos() as u64);
+            // A lamp keeps its last value rather than take one that is too old.
+            if now_ns - born_ns >= max_age_ns
+                && lamps[at].values.last().is_some_and(|it| it.born_ns > born_ns)
+            {
+                return;
+            }
             lamps[at].values.push(Shown { tick: saved.tick, at_ns: now_ns, born_ns });
         }
     });

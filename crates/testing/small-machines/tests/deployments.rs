@@ -5,7 +5,7 @@ use planner::{Options, Recipe};
 use railway::{Kind, Railway};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Hardware, Site, Trial};
+use small_machines::{Field, Figures, Hardware, Site, Trial};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -32,6 +32,68 @@ fn site(kind: Kind, hosts: usize, network: Network, shadow_recipe: Option<Recipe
     let mut site = Site::new(&trial, trial.plan().unwrap()).unwrap();
     site.cluster.run_to(50, 10 * SECOND).unwrap();
     site
+}
+
+/// Ten controllers on each rented one-core machine, at three sites that are 10 ms apart in round trip. The
+/// lamps have been lit for three seconds.
+fn three_sites(kind: Kind, hosts_at_each: usize, shadow_recipe: Option<Recipe>) -> (Site, Field) {
+    let railway = Railway::new(kind, 30 * hosts_at_each, 1).unwrap();
+    let mut hosts = String::from("network_ms = 5\nstandby = true\n");
+    for domain in ["a", "b", "c"] {
+        hosts += &format!("[[delay]]\nbetween = ['{domain}', '{domain}']\nms = 1\n");
+        let host = |it| format!("[[host]]\nname = '{domain}{it}'\ndomain = '{domain}'\n");
+        hosts.extend((0..hosts_at_each).map(host));
+    }
+    let trial = Trial {
+        model: &railway.model(),
+        placement: &railway.placement(),
+        hosts: &hosts,
+        options: Options { shadow_recipe, ..Options::default() },
+        hardware: Hardware::RENTED,
+        seed: 1,
+    };
+    let mut site = Site::new(&trial, trial.plan().unwrap()).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    railway.write(folder.path(), 200).unwrap();
+    let mut field = Field::new(&mut site, folder.path()).unwrap();
+    field.light(&mut site, 10 * SECOND).unwrap();
+    field.run(&mut site, 3 * SECOND).unwrap();
+    (site, field)
+}
+
+fn assert_right(site: &Site) {
+    check::equals_reference(&site.cluster, &site.model).unwrap();
+    check::ages_are_never_understated(&site.cluster, &site.planned.graph).unwrap();
+}
+
+#[test]
+fn at_three_sites_values_are_fresh_at_the_full_rate_and_about_as_old_as_planned() {
+    for (kind, most_ms) in [(Kind::Line, 275), (Kind::Junctions, 380), (Kind::Stations, 380)] {
+        let (mut site, mut field) = three_sites(kind, 3, None);
+        let span = field.run(&mut site, 4 * SECOND).unwrap();
+        let (figures, planned) = (Figures::new(&field, &span), &site.planned);
+        assert!(figures.hertz >= 48.5 && figures.age_ms(99) <= most_ms, "{kind}: {figures}");
+        let ages = planned.plan.ages_ms(&planned.options.conditions, |_| trace::TICK_MS);
+        let planned_ms = ages.into_iter().fold(0.0, f64::max);
+        let share = figures.age_ms(99) as f64 / planned_ms;
+        assert!((0.8..1.2).contains(&share), "{kind}: planned {planned_ms} ms; {figures}");
+        assert_right(&site);
+    }
+}
+
+#[test]
+fn hubs_beside_every_core_and_their_concentrators_give_right_values_while_sites_are_cut_off() {
+    let of_hubs = Recipe::BESIDE_EVERY_CORE;
+    let recipe = Recipe { core: 200, with_halo: 800, replicas: 1, at_bridges: 1, of_hubs };
+    let (mut site, mut field) = three_sites(Kind::Junctions, 4, Some(recipe));
+    assert!(site.planned.plan.stages.stages.iter().filter(|it| it.is_concentrator).count() > 2);
+    for domain in [Some(0), None, Some(1), None, Some(2)] {
+        site.cut_off(domain);
+        let span = field.run(&mut site, 1_500 * MILLISECOND).unwrap();
+        let figures = Figures::new(&field, &span);
+        assert!(figures.hertz > 25.0, "without {domain:?}: {figures}");
+    }
+    assert_right(&site);
 }
 
 fn table(site: &Site) -> Table {

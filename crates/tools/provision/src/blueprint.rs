@@ -73,7 +73,7 @@ impl Blueprint {
         }
         Self::draw(
             planned,
-            &Topology::new(&Adjacency::of(programs), &hosts),
+            &Topology::new(&Adjacency::of(programs), &hosts, &planned.options.conditions),
             &Table::default(),
             true,
         )

@@ -6,6 +6,7 @@
 //! ```
 
 use super::ride::Ride;
+use super::surplus::{Queue, Surplus};
 use super::{Engine, Source};
 use crate::health::Wait;
 use crate::lists::Lists;
@@ -50,6 +51,9 @@ pub struct Flow {
     /// The least `due` of its consumers. It is never a guess, and never moves back.
     due: Tick,
     ride: Ride,
+    surplus: Surplus,
+    /// Tokens that a sensor is to go without.
+    forgone: u32,
 }
 
 /// A local stage that reads the buffer.
@@ -77,6 +81,7 @@ impl Reader {
 struct Export {
     mirror: BufferRef,
     ack: Ack,
+    queue: Queue,
     is_raced: bool,
 }
 
@@ -88,6 +93,7 @@ impl Flow {
             let export = |to: &program::Export| Export {
                 mirror: to.mirror,
                 ack: Ack::default(),
+                queue: Queue::default(),
                 is_raced: to.is_raced,
             };
             flows[index].exports = buffer.exports.iter().map(export).collect();
@@ -109,8 +115,12 @@ impl Flow {
     pub fn earn(&mut self, tokens: u32, pacing: &Pacing) {
         self.has_fired = false;
         self.ride.wait(tokens, pacing);
-        self.tokens =
-            self.tokens.saturating_add(tokens).min(pacing.burst * pacing.triggers_per_tick);
+        let forgone = self.forgone.min(tokens);
+        self.forgone -= forgone;
+        self.tokens = self
+            .tokens
+            .saturating_add(tokens - forgone)
+            .min(pacing.burst * pacing.triggers_per_tick);
     }
 
     /// A shadow saves nothing, and its tether holds it to its home's pace.
@@ -165,7 +175,8 @@ impl Engine {
     #[inline]
     pub fn acknowledged(&mut self, buffer: usize, export: usize, ack: Ack) {
         let flow = &mut self.flows[buffer];
-        let Export { ack: known, is_raced, .. } = &mut flow.exports[export];
+        let Export { ack: known, queue, is_raced, .. } = &mut flow.exports[export];
+        queue.note(ack);
         *known = Ack { released: known.released.max(ack.released), ..ack };
         // Another replica's rows prove nothing here: a shadow may read fewer sensors than its home.
         if !*is_raced {
@@ -242,6 +253,25 @@ impl Engine {
         for &buffer in self.makers.iter().rev() {
             let due = self.due(buffer).unwrap_or(Tick::MAX);
             self.flows[buffer].due = self.flows[buffer].due.max(due);
+        }
+    }
+
+    /// Lets a sensor skip a tick's time if its rows have long been [early](super::surplus). One that only
+    /// local stages read needs its lead, with which they make up for a late neighbour.
+    #[inline]
+    pub(super) fn drain_surplus(&mut self, buffer: usize) {
+        let (flow, head) = (&self.flows[buffer], self.rings[buffer].head());
+        if flow.has_fired
+            && !flow.exports.is_empty()
+            && matches!(self.sources[buffer], Source::Sensor(_))
+        {
+            let remote = flow.exports.iter().map(|it| it.queue.spare_rows(it.ack));
+            let local = self.readers[buffer].iter().map(|it| head - self.next_row(it));
+            let spare_rows = remote.chain(local).min().unwrap_or(0);
+            let flow = &mut self.flows[buffer];
+            if flow.surplus.note(spare_rows) {
+                (flow.tokens, flow.forgone) = (0, self.pacing.triggers_per_tick);
+            }
         }
     }
 

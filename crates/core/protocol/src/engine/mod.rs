@@ -20,6 +20,7 @@ mod snapshot;
 mod stage;
 mod start;
 mod stream;
+mod surplus;
 mod trains;
 
 pub use base::Base;
@@ -201,7 +202,9 @@ impl Engine {
         self.commit_time.observe(log.committed(), log.next_index(), &self.pacing);
         let excess = self.commit_time.excess().min(slowest_commit - commit);
         self.stretch = excess.div_ceil(triggers_per_tick).into();
-        for &buffer in &self.makers {
+        for maker in 0..self.makers.len() {
+            let buffer = self.makers[maker];
+            self.drain_surplus(buffer);
             self.flows[buffer].earn(tokens, &self.pacing);
             if let Source::Sensor(sensor) = &mut self.sources[buffer] {
                 sensor.commit(log.committed());

@@ -38,7 +38,7 @@ fn a_bad_link_is_refused_with_its_line_with_or_without_areas() {
         }
         assert_refused(
             &[],
-            &format!("{areas} --max-age-ms 200"),
+            &format!("{areas} --max-age-ms 150"),
             "would fall to its safe value with no fault",
         );
     }

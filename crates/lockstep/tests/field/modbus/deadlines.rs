@@ -79,15 +79,15 @@ fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
     for _ in 0..2 {
         let run = site.spawn(&format!("{RUN} --safe safe.csv --field a --max-age-ms 430"));
         eventually("it runs", || site.pid("run", "hut"));
-        start(250, "near,coil,0,1\nfar,coil,1,1")
+        start(325, "near,coil,0,1\nfar,coil,1,1")
             .expect(2, ":4: `far` misses the lamps' age limit");
-        for (timeout, row, enough) in [(250, "near,coil,0,1", 591), (60, "far,coil,0,1", 441)] {
+        for (timeout, row, enough) in [(325, "near,coil,0,1", 617), (135, "far,coil,0,1", 441)] {
             let told = start(timeout, row);
             await_told(&told, "may fall to its safe value at a slow takeover");
             await_told(&told, &format!("Raise --max-age-ms from 430 to {enough}"));
             site.await_more("run", 20);
         }
-        let sound = start(60, "near,coil,1,1");
+        let sound = start(135, "near,coil,1,1");
         await_words(&device, GREEN, &[1]);
         assert!(!sound.stderr().contains("may fall"));
         site.ok("stop --dir run");

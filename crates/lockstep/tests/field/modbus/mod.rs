@@ -51,7 +51,7 @@ fn hut(model: &str, variables: &str, safe: &str, options: &str) -> (Sandbox, Bac
     (site, run)
 }
 
-/// Both lamps are lit while `a` is false. Their planned ages are 129 and 169 ms.
+/// Both lamps are lit while `a` is false. Their planned ages are 80 and 94 ms.
 fn near_and_far() -> Sandbox {
     let site = Sandbox::new();
     site.write(

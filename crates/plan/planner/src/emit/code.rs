@@ -27,10 +27,12 @@ struct Compiler<'a> {
 pub fn compile(emitter: &Emitter, id: StageId) -> Stage {
     let stage = emitter.stages.stage(id);
     let data = stage.inputs.iter().filter(|channel| channel.role == Role::Data);
+    let by_body =
+        |&it: &Channel| emitter.stages.bodies_read(it.from, id).map(move |body| (body, it));
     let mut compiler = Compiler {
         emitter,
         controller: stage.controller,
-        sources: data.map(|&channel| (emitter.stages.stage(channel.from).home, channel)).collect(),
+        sources: data.flat_map(by_body).collect(),
         registers: Vec::new(),
         known: FxHashMap::default(),
         reads: BTreeMap::new(),

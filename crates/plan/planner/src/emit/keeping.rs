@@ -1,7 +1,6 @@
 //! Room for what is under way: rows in cells, commits on slow disks, and snapshots.
 
-use crate::windows::Latencies;
-use crate::{Options, Windows};
+use crate::{Options, Windows, windows};
 use machine::program::{MAX_EXPORT_WIDTH, Pacing, Program, Source};
 use port::bytes::MAX_VARINT;
 use port::{MAX_CELLS_A_TICK, MAX_PAYLOAD};
@@ -13,10 +12,11 @@ pub const SLOWEST_FSYNC_MS: f64 = 100.0;
 const CARRIED_BYTES: usize = MAX_CELLS_A_TICK * MAX_PAYLOAD;
 
 /// The triggers that a commit is planned to take, and may take at the full rate. An entry
-/// that just misses one group commit waits for that and for its own.
-pub fn commit_triggers(options: &Options) -> (u32, u32) {
+/// that just misses one group commit waits for that and for its own. `log_ms` is the way to the recorders.
+pub fn commit_triggers(options: &Options, log_ms: f64) -> (u32, u32) {
     let triggers = |ms: f64| (ms / options.conditions.trigger_ms()).ceil() as u32;
-    let usual_ms = Latencies::new(&options.conditions).commit as f64 / 1e3;
+    let usual_ms =
+        windows::commit_triggers(log_ms, &options.conditions) * options.conditions.trigger_ms();
     let slowest = triggers(usual_ms + 2.0 * SLOWEST_FSYNC_MS + TICK_MS);
     match options.windows {
         Windows::Sized { .. } => (triggers(usual_ms), slowest),

@@ -47,15 +47,15 @@ struct Emitter<'a> {
 /// A stage's own buffer, or its mirrors on one controller, which the copies of a race share.
 #[derive(PartialEq, Eq, Hash)]
 struct Place {
-    body: StageId,
+    original: StageId,
     controller: u32,
     is_mirror: bool,
 }
 
 impl Place {
     fn new(stages: &StageGraph, stage: StageId, controller: u32) -> Self {
-        let stage = stages.stage(stage);
-        Self { body: stage.home, controller, is_mirror: stage.controller != controller }
+        let is_mirror = stages.stage(stage).controller != controller;
+        Self { original: stages.original(stage), controller, is_mirror }
     }
 }
 

@@ -35,18 +35,29 @@ impl Needs {
         let mut demands: BTreeMap<(StageId, u32), Demand> = BTreeMap::new();
         // A repeater reads all that is read of it, and a tether compares that, so they come last.
         let mut channels = Vec::from_iter(stages.channels());
-        channels.sort_by_key(|&(it, to)| (it.role == Role::Tether, stages.stage(to).is_repeater));
+        channels.sort_by_key(|&(it, to)| {
+            let reader = stages.stage(to);
+            (it.role == Role::Tether, reader.is_repeater, !reader.is_concentrator)
+        });
         for (channel, to) in channels {
-            let (reader, body) = (stages.stage(to), stages.stage(channel.from).home);
+            let (reader, bodies) = (stages.stage(to), || stages.bodies_read(channel.from, to));
             let demand = demands.entry((channel.from, reader.controller)).or_default();
             demand.widest_window = demand.widest_window.max(channel.window);
-            let nodes = match channel.role {
-                Role::Data if !reader.is_repeater => &operands[to as usize][&body],
-                Role::Data | Role::Tether => &rows[to as usize].clone(),
+            let nodes: Vec<NodeId> = match channel.role {
+                Role::Data if reader.is_repeater => {
+                    let is_held = |&node: &NodeId| {
+                        bodies().any(|it| it == stages.body_of_node[node as usize])
+                    };
+                    rows[to as usize].iter().copied().filter(is_held).collect()
+                }
+                Role::Data => {
+                    bodies().flat_map(|it| &operands[to as usize][&it]).copied().collect()
+                }
+                Role::Tether => rows[to as usize].clone(),
                 Role::Throttle => continue,
             };
             assert!(!nodes.is_empty(), "nothing reads a shadow");
-            for &node in nodes {
+            for node in nodes {
                 add(&mut demand.nodes, node);
                 add(&mut rows[channel.from as usize], node);
             }

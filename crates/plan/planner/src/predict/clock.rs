@@ -1,7 +1,7 @@
 //! When a controller's triggers come, and when what it writes at each gets through.
 
+use super::network::Setting;
 use crate::Conditions;
-use crate::cost::Demand;
 use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const HANDLING_MS: f64 = 0.15;
 /// A recorder's wait for its own clock and its fsync: mostly the least, now and then the most.
 const RECORDER_MS: RangeInclusive<f64> = 2.0..=10.0;
+/// Small hosts stand still together, this often.
+const STALL_EVERY_MS: f64 = 1_500.0;
 
 /// One trigger, with times in milliseconds.
 #[derive(Clone, Copy)]
@@ -27,6 +29,7 @@ pub struct Clock<'a> {
     busy_ms: f64,
     /// One way to its recorders.
     log_ms: f64,
+    stall_ms: f64,
     period: f64,
     phase: f64,
     medium_period: f64,
@@ -35,7 +38,8 @@ pub struct Clock<'a> {
 
 impl<'a> Clock<'a> {
     /// A controller that asks too much of some resource gets a slower clock.
-    pub fn new(conditions: &'a Conditions, demand: &Demand, log_ms: f64, seed: u64) -> Self {
+    pub fn new(conditions: &'a Conditions, setting: &Setting, seed: u64) -> Self {
+        let &Setting { demand, log_ms, stall_ms } = setting;
         let seed = xxh3_64(&seed.to_le_bytes());
         let [drift, phase, medium_drift, medium_phase] = draws(seed, u64::MAX);
         let drifted =
@@ -48,6 +52,7 @@ impl<'a> Clock<'a> {
             seed,
             busy_ms: demand.busy_ms,
             log_ms,
+            stall_ms,
             period,
             phase,
             medium_period,
@@ -63,6 +68,8 @@ impl<'a> Clock<'a> {
         let time = loop {
             let [jitter, ..] = draws(self.seed, number as i64 as u64);
             let comes = self.phase + number * self.period + jitter_ms * (2.0 * jitter - 1.0);
+            let stalled = f64::from((comes / STALL_EVERY_MS) as i32) * STALL_EVERY_MS;
+            let comes = later(comes, stalled + self.stall_ms);
             if comes >= time {
                 break comes;
             }
@@ -98,4 +105,9 @@ pub fn draws(seed: u64, index: u64) -> [f64; 4] {
 /// `f64::max` without its care for NaN.
 pub fn later(a: f64, b: f64) -> f64 {
     if a > b { a } else { b }
+}
+
+/// The same for `f64::min`.
+pub fn earlier(a: f64, b: f64) -> f64 {
+    if a < b { a } else { b }
 }

@@ -39,31 +39,34 @@ pub struct Prediction {
     /// For each stage with a stream, the 99th percentile from a change of the furthest sensor with
     /// a same-tick path to it until that tick is saved.
     pub reactions_ms: Vec<Option<f64>>,
+    /// For each stage with a stream, what its age comes to before the next value is saved.
+    pub ages_ms: Vec<f64>,
 }
 
 /// Simulates about `steps` steps of a graph whose windows are set.
 pub fn rates(stages: &StageGraph, options: &Options, steps: usize) -> Prediction {
-    simulate(
-        stages,
-        &Network::new(stages, options, |_, _, _| 0.0),
-        options,
-        steps,
-        ticks_per_lap(stages),
-    )
+    let margin_ms = |from, to, _| lateness_ms(stages, from, to);
+    let network = Network::new(stages, options, margin_ms, |_| trace::TICK_MS);
+    simulate(stages, &network, options, steps, ticks_per_lap(stages))
+}
+
+fn lateness_ms(stages: &StageGraph, from: StageId, to: StageId) -> f64 {
+    stages.host_of(from).lateness_ms() + stages.host_of(to).lateness_ms()
 }
 
 /// A quick prediction with a margin, since a plan that is only just enough would fall short: every
 /// hop wakes late, and one over a network also waits a refresh for a lost datagram to be repeated.
-/// A small machine is later still, and its cycles need the room to make up for its stalls.
 /// It may take one burst of a long, slow cycle for its rate.
-pub(crate) fn trial(stages: &StageGraph, options: &Options, steps: usize) -> Prediction {
+pub fn trial(
+    stages: &StageGraph,
+    options: &Options,
+    steps: usize,
+    reading_ms: impl Fn(u32) -> f64,
+) -> Prediction {
     let margin_ms = |from: StageId, to: StageId, network_ms: f64| {
-        let hosts =
-            [from, to].map(|it| stages.hosts.of_controller[stages.stage(it).controller as usize]);
-        let late_ms = hosts.map(|it| stages.hosts.hosts[it as usize].lateness_ms());
-        LATE_WAKE_MS + network_ms.min(options.conditions.medium_ms) + late_ms[0] + late_ms[1]
+        LATE_WAKE_MS + network_ms.min(options.conditions.medium_ms) + lateness_ms(stages, from, to)
     };
-    simulate(stages, &Network::new(stages, options, margin_ms), options, steps, 1)
+    simulate(stages, &Network::new(stages, options, margin_ms, reading_ms), options, steps, 1)
 }
 
 fn simulate(
@@ -86,13 +89,15 @@ fn simulate(
         regions: zeros.clone(),
         gaps_ms: zeros,
         reactions_ms: vec![None; stages.stages.len()],
+        ages_ms: vec![0.0; stages.stages.len()],
     };
     let run = |seed| network.run(options, ticks, seed);
     let runs: Vec<_> = (0..draws as u64).into_par_iter().map(run).collect();
     for run in runs {
         let mut in_region = vec![(f64::MAX, 0.0f64); regions.count];
         let mut slowest = None::<f64>;
-        for Measured { stage, hertz, gap_ms, reaction_ms } in run {
+        for Measured { stage, hertz, gap_ms, reaction_ms, age_ms } in run {
+            prediction.ages_ms[stage as usize] += age_ms / draws as f64;
             if let Some(ms) = reaction_ms {
                 *prediction.reactions_ms[stage as usize].get_or_insert(0.0) += ms / draws as f64;
             }

@@ -1,12 +1,13 @@
 //! The marked graph laid out for speed, and one run of it.
 
-use super::clock::{Clock, draws, later};
-use crate::Options;
+use super::clock::{Clock, draws, earlier, later};
 use crate::cost::{Demand, Load};
 use crate::cycles::{TimedArc, component_of, components, critical_cycles};
+use crate::hosts::Host;
 use crate::routing::Delay;
 use crate::stages::{Channel, Role, StageGraph, StageId};
 use crate::windows::offsets::{Constraint, soonest};
+use crate::{Conditions, Options};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,6 +19,9 @@ const TASKS_PER_LEVEL: usize = 6;
 /// Standard deviations from the mean to the 99th percentile.
 const P99: f64 = 2.33;
 
+/// What an echo adds to an age, beyond its way through the media and the network.
+const DATING_MS: f64 = 3.0;
+
 /// A stage's latest firings, in a part of one long array.
 #[derive(Clone, Copy, Default)]
 struct Ring {
@@ -26,6 +30,10 @@ struct Ring {
 }
 
 impl Ring {
+    fn shifted(self, slots: u32) -> Self {
+        Self { first: self.first + slots, ..self }
+    }
+
     /// Ticks before 0 wrap round to slots that are still unwritten, and so hold nothing back.
     fn slot(self, tick: u32) -> usize {
         (self.first + (tick & self.mask)) as usize
@@ -45,10 +53,30 @@ struct Wait {
     has_next_replica: bool,
 }
 
+/// A stage whose readings a firer's age covers: one that it reads in the same tick, or through one `pre`.
+#[derive(Clone, Copy)]
+struct Source {
+    stage: StageId,
+    ring: Ring,
+    is_delayed: bool,
+    /// What the echo that dates a row adds to its age. It is 0 only within a controller.
+    dating_ms: f32,
+}
+
+/// What one controller's clock depends on.
+pub struct Setting {
+    pub demand: Demand,
+    /// One way to its recorders.
+    pub log_ms: f64,
+    /// How long its host stands still from time to time.
+    pub stall_ms: f64,
+}
+
 struct Firer {
     stage: StageId,
     controller: u32,
-    is_sensor: bool,
+    /// For a sensor, the age of a reading at its latch.
+    reading_ms: Option<f64>,
     ring: Ring,
     /// Its own among `Network::waits`: on its controller, on others, and in races.
     waits: [Range<usize>; 3],
@@ -66,6 +94,8 @@ pub struct Measured {
     pub gap_ms: f64,
     /// For a stage with a stream and a sensor on a same-tick path to it.
     pub reaction_ms: Option<f64>,
+    /// For a stage with a stream, the most that its latest saved value is said to be old.
+    pub age_ms: f64,
 }
 
 pub struct Network {
@@ -77,36 +107,42 @@ pub struct Network {
     steps: usize,
     waits: Vec<Wait>,
     slots: usize,
-    /// The stages that each firer reads within a tick.
-    sources: Vec<StageId>,
+    sources: Vec<Source>,
     stages: usize,
-    /// For each controller, with the delay to its recorders.
-    demands: Vec<(Demand, f64)>,
+    settings: Vec<Setting>,
 }
 
 impl Network {
     /// `margin_ms` gives what to add to a hop between two stages, with its network delay.
+    /// `reading_ms` gives the age of each input at its latch.
     pub fn new(
         stages: &StageGraph,
         options: &Options,
         margin_ms: impl Fn(StageId, StageId, f64) -> f64,
+        reading_ms: impl Fn(u32) -> f64,
     ) -> Self {
         let conditions = &options.conditions;
         let mut awaited = vec![[const { Vec::new() }; 3]; stages.stages.len()];
         let mut furthest_back = vec![0; stages.stages.len()];
-        let mut wait = |waiter: StageId, other: StageId, back: u32, place: usize, of| {
+        let mut wait = |waiter: StageId, other: StageId, back: u32, place: usize, of, is_ack| {
             let kind = if of > 1 { 2 } else { usize::from(stages.is_hop(waiter, other)) };
             let Delay { network_ms, wait_ms } = stages.delay(other, waiter, conditions);
             let delay_ms =
                 [network_ms + margin_ms(other, waiter, network_ms), wait_ms].map(|ms| ms as f32);
-            awaited[waiter as usize][kind].push((other, back, delay_ms, place < of));
+            awaited[waiter as usize][kind].push((
+                other,
+                back,
+                delay_ms,
+                place < of,
+                is_ack && kind > 0,
+            ));
             furthest_back[other as usize] = back.max(furthest_back[other as usize]);
         };
         for to in stages.ids() {
             for race in stages.races(to) {
                 for (channel, place) in race.iter().zip(1..) {
-                    wait(to, channel.from, channel.delay, place, race.len());
-                    wait(channel.from, to, channel.window - channel.delay, 1, 1);
+                    wait(to, channel.from, channel.delay, place, race.len(), false);
+                    wait(channel.from, to, channel.window - channel.delay, 1, 1, true);
                 }
             }
         }
@@ -135,10 +171,10 @@ impl Network {
             let first = waits.len();
             let ends = awaited[stage as usize].each_ref().map(|own| {
                 waits.extend(own.iter().map(
-                    |&(other, back, [delay_ms, wait_ms], has_next_replica)| Wait {
+                    |&(other, back, [delay_ms, wait_ms], has_next_replica, is_ack)| Wait {
                         delay_ms,
                         wait_ms,
-                        ring: rings[other as usize],
+                        ring: rings[other as usize].shifted(if is_ack { slots } else { 0 }),
                         back,
                         has_next_replica,
                     },
@@ -146,9 +182,18 @@ impl Network {
                 waits.len()
             });
             let first_source = sources.len();
-            let undelayed = |it: &&Channel| it.delay == 0 && it.role == Role::Data;
-            sources
-                .extend(stages.races(stage).map(|it| &it[0]).filter(undelayed).map(|it| it.from));
+            let is_near = |it: &&Channel| it.delay <= 1 && it.role == Role::Data;
+            sources.extend(stages.races(stage).map(|it| &it[0]).filter(is_near).map(|it| {
+                let echo_ms = conditions.medium_ms
+                    + stages.delay(stage, it.from, conditions).network_ms
+                    + DATING_MS;
+                Source {
+                    stage: it.from,
+                    ring: rings[it.from as usize],
+                    is_delayed: it.delay > 0,
+                    dating_ms: if stages.is_hop(it.from, stage) { echo_ms as f32 } else { 0.0 },
+                }
+            }));
             levels.resize_with(level + 1, Vec::new);
             levels[level].push(Firer {
                 depth: depths[stage as usize],
@@ -156,7 +201,7 @@ impl Network {
                 sources: first_source..sources.len(),
                 has_stream: !stages.streams(stage).is_empty(),
                 controller: stages.stage(stage).controller,
-                is_sensor: stages.is_sensor(stage),
+                reading_ms: stages.body(stage).sensor.map(&reading_ms),
                 ring: rings[stage as usize],
                 waits: [first..ends[0], ends[0]..ends[1], ends[1]..ends[2]],
             });
@@ -169,9 +214,7 @@ impl Network {
             slots: slots as usize,
             sources,
             stages: stages.stages.len(),
-            demands: (Load::new(stages, conditions).controllers.into_iter())
-                .zip(stages.log_delays(conditions).iter().map(Delay::mean_ms))
-                .collect(),
+            settings: settings(stages, conditions),
         }
     }
 
@@ -183,16 +226,19 @@ impl Network {
     /// which evens out the bursts of a ring whose delays have bunched up.
     pub fn run(&self, options: &Options, ticks: usize, seed: u64) -> Vec<Measured> {
         let conditions = &options.conditions;
-        let clock = |((demand, log_ms), controller): (&(Demand, f64), u64)| {
-            Clock::new(conditions, demand, *log_ms, seed << 32 | controller)
+        let clock = |(setting, controller): (&Setting, u64)| {
+            Clock::new(conditions, setting, seed << 32 | controller)
         };
-        let clocks: Vec<Clock> = self.demands.iter().zip(0..).map(clock).collect();
+        let clocks: Vec<Clock> = self.settings.iter().zip(0..).map(clock).collect();
         let per_tick = f64::from(conditions.triggers_per_tick);
         let burst = f64::from(options.bank.saturating_sub(1)) * per_tick;
-        // For each firing, its trigger's number and the time when other controllers can see it.
-        let [numbers, times] = [(); 2].map(|()| History::new(self.slots));
-        // For each stage, the time of the earliest change of a sensor that its last tick first shows.
-        let changes = History::new(self.stages);
+        // For each firing, its trigger's number and the time of its oldest reading in the same tick.
+        let [numbers, births] = [(); 2].map(|()| History::new(self.slots));
+        // When other controllers can use its row, and in a second half when they see its acknowledgements.
+        let times = History::new(2 * self.slots);
+        // For each stage, the time of the earliest change of a sensor that its last tick first shows,
+        // that of its oldest reading, and when its own controller's readings in it are committed.
+        let [changes, oldest, commits] = [(); 3].map(|()| History::new(self.stages));
         // A deep path takes thousands of ticks to stretch to its full latency, and looks slow until
         // it has. Starting each stage a trigger late for each hop, with a full token bucket, skips
         // that.
@@ -210,24 +256,46 @@ impl Network {
                 let time =
                     later(end_of_all(remote, &times, tick), end_of_races(races, &times, tick));
                 let clock = &clocks[firer.controller as usize];
-                let mut fired = clock.first_after(later(trigger, tally.earned_at), time);
+                let fired = clock.first_after(later(trigger, tally.earned_at), time);
                 tally.earned_at = later(tally.earned_at, fired.number - burst) + per_tick;
-                let sources = self.sources[firer.sources.clone()].iter();
-                let mut change =
-                    -sources.map(|&it| -changes.get(it as usize)).fold(f64::MIN, later);
-                if firer.is_sensor {
+                let (mut change, mut committed) = (f64::MAX, 0.0);
+                let (mut born, mut eldest) = (fired.time, tally.born_ms);
+                for source in &self.sources[firer.sources.clone()] {
+                    let (stage, dating_ms) = (source.stage as usize, f64::from(source.dating_ms));
+                    let slot = source.ring.slot(tick.wrapping_sub(source.is_delayed.into()));
+                    if source.is_delayed {
+                        eldest = earlier(eldest, births.get(slot) - dating_ms);
+                        continue;
+                    }
+                    born = earlier(born, births.get(slot) - dating_ms);
+                    eldest = earlier(eldest, oldest.get(stage) - dating_ms);
+                    change = earlier(change, changes.get(stage));
+                    if dating_ms == 0.0 {
+                        committed = later(committed, commits.get(stage));
+                    }
+                }
+                if let Some(reading_ms) = firer.reading_ms {
                     let before = std::mem::replace(&mut tally.latched_ms, fired.time);
                     change = before + moment * (fired.time - before) - conditions.medium_ms / 2.0;
-                    fired = clock.first_after(fired.number + 1.0, clock.committed(&fired));
+                    (born, committed) = (fired.time - reading_ms, clock.committed(&fired));
                 }
-                changes.set(firer.stage as usize, change);
+                let stage = firer.stage as usize;
+                if firer.has_stream && sign != 0.0 {
+                    tally.age_ms = later(tally.age_ms, clock.committed(&fired) - oldest.get(stage));
+                }
+                tally.born_ms = born;
+                births.set(firer.ring.slot(tick), born);
+                oldest.set(stage, earlier(eldest, born));
+                commits.set(stage, committed);
+                changes.set(stage, change);
                 if firer.has_stream && sign != 0.0 && change < f64::MAX {
                     let ms = clock.saved(&fired) - change;
                     let [sum, squares, most] = tally.reactions;
                     tally.reactions = [sum + ms, squares + ms * ms, later(most, ms)];
                 }
                 numbers.set(firer.ring.slot(tick), fired.number);
-                times.set(firer.ring.slot(tick), fired.seen);
+                times.set(firer.ring.slot(tick), later(fired.seen, committed));
+                times.set(self.slots + firer.ring.slot(tick), fired.seen);
                 let gap = sign * (fired.time - std::mem::replace(&mut tally.last_ms, fired.time));
                 tally.squared_gaps += gap * gap;
                 tally.elapsed += sign * fired.time;
@@ -250,10 +318,22 @@ impl Network {
                 hertz: 1e3 / period_ms,
                 gap_ms: tally.squared_gaps / (2.0 * half * period_ms),
                 reaction_ms: (most > 0.0).then(|| most.min(mean + P99 * deviation)),
+                age_ms: tally.age_ms,
             }
         };
         self.levels.iter().flatten().zip(tallies.iter().flatten()).map(measure).collect()
     }
+}
+
+fn settings(stages: &StageGraph, conditions: &Conditions) -> Vec<Setting> {
+    let demands = Load::new(stages, conditions).controllers.into_iter();
+    let hosts = stages.hosts.of_controller.iter().map(|&it| &stages.hosts.hosts[it as usize]);
+    let setting = |((demand, log), host): ((Demand, Delay), &Host)| Setting {
+        demand,
+        log_ms: log.mean_ms(),
+        stall_ms: host.stall_ms(),
+    };
+    demands.zip(stages.log_delays(conditions)).zip(hosts).map(setting).collect()
 }
 
 /// A number for each slot of each ring. No firer reads a slot that another of its level writes.
@@ -313,6 +393,9 @@ struct Tally {
     earned_at: f64,
     last_ms: f64,
     latched_ms: f64,
+    /// The time of the oldest reading of its last tick itself.
+    born_ms: f64,
+    age_ms: f64,
     /// The sum of its reaction times, that of their squares, and the longest.
     reactions: [f64; 3],
     squared_gaps: f64,

@@ -36,6 +36,13 @@ pub struct Flow {
     pub has_logs_of: [bool; 2],
 }
 
+impl Flow {
+    /// Whether a delay here counts several times: a value waits for two commits, and a cycle for every lap.
+    pub fn is_urgent(&self) -> bool {
+        self.is_tight || self.has_logs_of.contains(&true)
+    }
+}
+
 /// Controllers, the writer first, whose cells go straight and at once, because a cycle waits for them.
 pub type Prompt = FxHashSet<(u32, u32)>;
 
@@ -99,14 +106,15 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
         let entries: f64 = own.controllers.iter().map(|&it| demands[it as usize].log_bytes).sum();
         let seats = topology.seats[own.zone as usize];
         for seat in seats {
-            let bytes = logs * cost::ENTRY_CELL_BYTES + (shown(number, seat) - 0.5) * entries;
+            let bytes =
+                logs * cost::ENTRY_CELL_BYTES + (shown(number, seat) - 1.0).max(1.0) * entries;
             add(number, seat, bytes, logs * triggers, &|flow, side| flow.has_logs_of[side] = true);
             add(seat, number, logs * STATUS_BYTES, logs.min(RECORDER_STEPS), &|_, _| {});
             for peer in seats {
                 add(
                     seat,
                     peer,
-                    logs * HOLDING_BYTES * RECORDER_STEPS,
+                    logs * HOLDING_BYTES * RECORDER_STEPS / 2.0,
                     logs.min(RECORDER_STEPS),
                     &|_, _| {},
                 );

@@ -30,6 +30,7 @@ pub struct Hop {
     /// By sender, the lower segment first.
     pub lanes: [Lane; 2],
     flows: u32,
+    pub urgent_flows: u32,
     pub period_ms: f64,
 }
 
@@ -39,7 +40,7 @@ pub struct Hops<'a> {
     /// For each segment, the most writes that it can add to a lane.
     most_writes: &'a [f64],
     pub refresh_ms: f64,
-    /// That of a new hop.
+    /// That of a hop with an urgent flow, until periods are chosen. Any other has a tick.
     period_ms: f64,
     pub hops: FxHashMap<[u32; 2], Hop>,
     /// For each segment, the other ends of its hops.
@@ -77,6 +78,10 @@ impl<'a> Hops<'a> {
         }
     }
 
+    fn longest_period_ms(&self, is_urgent: bool) -> f64 {
+        if is_urgent { self.period_ms } else { self.period_ms.max(TICK_MS) }
+    }
+
     /// In how many of a tick's turns there is something to send. A prompt write makes a turn of its own.
     fn turns(&self, [writes, prompt_writes]: [f64; 2], period_ms: f64) -> f64 {
         let refreshes = TICK_MS / self.refresh_ms;
@@ -101,13 +106,17 @@ impl<'a> Hops<'a> {
 
     /// What one end of a flow sends in a tick, with its frames.
     pub fn bytes(&self, flow: &Flow, side: usize) -> f64 {
-        let frames = self.turns([flow.writes[side], flow.prompt_writes[side]], self.period_ms);
+        let period_ms = self.longest_period_ms(flow.is_urgent());
+        let frames = self.turns([flow.writes[side], flow.prompt_writes[side]], period_ms);
         flow.bytes[side] + FRAME_BYTES * frames
     }
 
     /// The datagrams that a flow with no prompt cells would add to a leg of its route.
     pub fn added(&self, flow: &Flow, [from, to]: [u32; 2]) -> f64 {
         let (hop, idle) = (self.hops.get(&ordered(from, to)), Lane::default());
+        let was_urgent = hop.is_some_and(|hop| hop.urgent_flows > 0);
+        let [before_ms, after_ms] =
+            [was_urgent, was_urgent || flow.is_urgent()].map(|it| self.longest_period_ms(it));
         let added = |side: usize| {
             let lane = hop.map_or(&idle, |hop| &hop.lanes[side ^ usize::from(from > to)]);
             let source = flow.ends[side];
@@ -117,8 +126,8 @@ impl<'a> Hops<'a> {
             self.datagrams(
                 [writes, lane.prompt_writes],
                 lane.bytes + self.bytes(flow, side),
-                self.period_ms,
-            ) - self.in_lane(lane, self.period_ms)
+                after_ms,
+            ) - self.in_lane(lane, before_ms)
         };
         added(0) + added(1)
     }
@@ -136,10 +145,12 @@ impl<'a> Hops<'a> {
         let mut hop = self.hops.remove(&ends).unwrap_or_else(|| {
             self.neighbours[from as usize].push(to);
             self.neighbours[to as usize].push(from);
-            Hop { lanes: Default::default(), flows: 0, period_ms: self.period_ms }
+            Hop { lanes: Default::default(), flows: 0, urgent_flows: 0, period_ms: self.period_ms }
         });
         self.charge(ends, -self.on(&hop, hop.period_ms));
         hop.flows = hop.flows.strict_add_signed(sign);
+        hop.urgent_flows = hop.urgent_flows.strict_add_signed(sign * i32::from(flow.is_urgent()));
+        hop.period_ms = self.longest_period_ms(hop.urgent_flows > 0);
         for (side, source) in flow.ends.into_iter().enumerate() {
             let lane = &mut hop.lanes[side ^ usize::from(from > to)];
             lane.prompt_writes += f64::from(sign) * flow.prompt_writes[side];

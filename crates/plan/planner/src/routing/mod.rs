@@ -30,7 +30,9 @@ const CALM_SHARE: f64 = 0.85;
 const QUEUED_SHARE: f64 = 0.25;
 /// Links shed their load after this long. Windows follow the wait, so it must have a bound.
 const LONGEST_QUEUE_MS: f64 = 100.0;
-/// Relays are chosen as if every hop had the first of these periods, or if that is not enough, the second.
+/// Where some host must miss its budget, the load may be this many times the least, for quicker routes.
+const TOLERATED_EXCESS: f64 = 1.3;
+/// Relays are chosen as if every urgent hop had the first of these periods, or if that is not enough, the second.
 const RELAY_PERIODS_MS: [f64; 2] = [10.0, 20.0];
 
 /// What the routes cost. The default is for direct hops whose datagrams cost nothing.
@@ -67,12 +69,7 @@ impl Routing {
         }
         with_routes(stages, conditions, false, |flows, prompt, router, _| {
             let mut routing = Self { traffic: traffic(&router.hops), prompt, ..Self::default() };
-            let queue_ms = |segment: u32| {
-                let host = router.hops.host_of[segment as usize] as usize;
-                let Host { datagram_us, cores, .. } = stages.hosts.hosts[host];
-                let ms = QUEUED_SHARE * router.hops.datagrams[host] * datagram_us / cores / 1e3;
-                ms.min(LONGEST_QUEUE_MS)
-            };
+            let queue_ms = |segment| queue_ms(stages, &router.hops, segment);
             for (flow, relays) in flows.iter().zip(&router.routes) {
                 for side in 0..2 {
                     let turned = |[a, b]: [u32; 2]| if side == 0 { [a, b] } else { [b, a] };
@@ -124,28 +121,37 @@ fn with_routes<T>(
     let host_of = Vec::from_iter(stages.topology.segments.iter().map(|it| it.host));
     let hosts = stages.hosts.hosts.iter();
     let targets = Vec::from_iter(hosts.map(|it| CALM_SHARE * it.datagram_budget() / TICK_HZ));
-    let route = |period_ms| {
+    let route = |period_ms, scale: f64| {
         let hops = Hops::new(&host_of, &writes, conditions.medium_ms, period_ms);
-        Router::run(stages, &flows, hops, &targets)
+        Router::run(stages, conditions, &flows, hops, targets.iter().map(|it| scale * it).collect())
     };
     let most = |router: &Router| {
-        router
-            .hops
-            .datagrams
-            .iter()
-            .zip(&targets)
-            .map(|(it, target)| it / target)
-            .fold(0.0, f64::max)
+        let loads = router.hops.datagrams.iter().zip(&targets);
+        loads.map(|(it, target)| it / target).fold(0.0, f64::max)
     };
-    let mut router = route(RELAY_PERIODS_MS[0]);
+    let (mut router, mut scale) = (route(RELAY_PERIODS_MS[0], 1.0), 1.0);
     if most(&router) > 1.0 {
-        router = std::cmp::min_by(router, route(RELAY_PERIODS_MS[1]), |a, b| {
-            most(a).total_cmp(&most(b))
-        });
+        let slow = route(RELAY_PERIODS_MS[1], 1.0);
+        router = std::cmp::min_by(router, slow, |a, b| most(a).total_cmp(&most(b)));
+    }
+    // Relays that bring no host within its budget would only delay values.
+    if most(&router) * CALM_SHARE > 1.0 {
+        let tolerated = TOLERATED_EXCESS * most(&router);
+        let quick = route(RELAY_PERIODS_MS[0], tolerated);
+        if most(&quick) <= tolerated {
+            (scale, router) = (most(&quick), quick);
+        }
     }
     let seconds = if wants_second_routes { router.second_routes() } else { Vec::new() };
-    periods::choose(&mut router.hops, &targets);
+    periods::choose(&mut router.hops, &targets, scale);
     then(&flows, prompt, &router, seconds)
+}
+
+/// The longest wait behind other datagrams, at a segment's host.
+fn queue_ms(stages: &StageGraph, hops: &Hops, segment: u32) -> f64 {
+    let host = hops.host_of[segment as usize] as usize;
+    let Host { datagram_us, cores, .. } = stages.hosts.hosts[host];
+    (QUEUED_SHARE * hops.datagrams[host] * datagram_us / cores / 1e3).min(LONGEST_QUEUE_MS)
 }
 
 /// Beyond a refresh. A lane with one writer is quiet for most of a tick, so its cells never wait.

@@ -6,24 +6,30 @@
 
 use super::flows::Flow;
 use super::hops::{Hops, Relays, ordered};
+use crate::Conditions;
 use crate::cost::DATAGRAM_BYTES;
 use crate::stages::StageGraph;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A datagram's price grows by a factor of e with each further share of this size of a host's target.
-const PRICE_STEP: f64 = 1.0 / 6.0;
-/// What a relay's delay costs a flow, in datagrams at a host that is just on its target.
-const TIGHT_DELAY_PRICE: f64 = 2.0;
-const DELAY_PRICE: f64 = 0.15;
+pub const PRICE_STEP: f64 = 1.0 / 6.0;
+/// What a millisecond of delay costs a flow, in datagrams at a host that is just on its target.
+const URGENT_MS_PRICE: f64 = 0.3;
+pub const MS_PRICE: f64 = 0.05;
+/// What a relay adds to the network's delay: its refresh, its queues and a further period.
+const RELAY_MS: f64 = 6.0;
+/// A route through two relays is sought among this many of the cheapest at each end.
+const PAIRED_RELAYS: usize = 16;
 const PASSES: usize = 3;
 
 pub struct Router<'a> {
     stages: &'a StageGraph,
+    conditions: &'a Conditions,
     flows: &'a [Flow],
     pub hops: Hops<'a>,
     /// For each host, in datagrams a tick.
-    targets: &'a [f64],
+    targets: Vec<f64>,
     /// For each host, what its hops do not show yet: its own flows that have no route, or the room
     /// that it keeps for a busy host whose standby it is.
     reserved: Vec<f64>,
@@ -32,26 +38,32 @@ pub struct Router<'a> {
     flow_of: FxHashMap<[u32; 2], usize>,
 }
 
+fn ms_price(flow: &Flow) -> f64 {
+    if flow.is_urgent() { URGENT_MS_PRICE } else { MS_PRICE }
+}
+
 impl<'a> Router<'a> {
     /// Relays the flows of those hosts that would miss their targets with direct ones. `hops` is empty.
     pub fn run(
         stages: &'a StageGraph,
+        conditions: &'a Conditions,
         flows: &'a [Flow],
         hops: Hops<'a>,
-        targets: &'a [f64],
+        targets: Vec<f64>,
     ) -> Self {
         let mut router = Self {
             stages,
+            conditions,
             flows,
             hops,
-            targets,
             reserved: vec![0.0; targets.len()],
+            targets: targets.clone(),
             routes: vec![Relays::new(); flows.len()],
             flow_of: flows.iter().map(|flow| flow.ends).zip(0..).collect(),
         };
         flows.iter().for_each(|flow| router.hops.add(flow, &[]));
         let is_busy =
-            Vec::from_iter(router.hops.datagrams.iter().zip(targets).map(|(it, most)| it > most));
+            Vec::from_iter(router.hops.datagrams.iter().zip(&targets).map(|(it, most)| it > most));
         let is_movable = |&at: &usize| {
             let ends = flows[at].ends;
             !flows[at].must_be_direct
@@ -115,7 +127,8 @@ impl<'a> Router<'a> {
 
     fn cost(&self, flow: &Flow, leg: [u32; 2]) -> f64 {
         let price = |segment| libm::exp(((self.load(segment) - 1.0) / PRICE_STEP).min(100.0));
-        self.hops.added(flow, leg) * (price(leg[0]) + price(leg[1]))
+        let network_ms = self.stages.network_between(leg[0], leg[1], self.conditions);
+        self.hops.added(flow, leg) * (price(leg[0]) + price(leg[1])) + ms_price(flow) * network_ms
     }
 
     /// The hosts that the same logs need for their other recorders. With one of those as its relay, a
@@ -136,7 +149,7 @@ impl<'a> Router<'a> {
     /// The cheapest route through one or two relays on hosts that `is_allowed`, with its cost.
     fn cheapest(&self, flow: &Flow, is_allowed: impl Fn(usize) -> bool) -> Option<(f64, Relays)> {
         let [a, b] = flow.ends;
-        let delay = if flow.is_tight { TIGHT_DELAY_PRICE } else { DELAY_PRICE };
+        let delay = ms_price(flow) * RELAY_MS;
         let may_relay = |&it: &u32| {
             let host = self.host(it);
             host != self.host(a) && host != self.host(b) && is_allowed(host)
@@ -166,6 +179,11 @@ impl<'a> Router<'a> {
         firsts.iter().for_each(|&(it, cost)| offer(cost, [it, b], &[it]));
         lasts.iter().for_each(|&(it, cost)| offer(cost, [a, it], &[it]));
         idlest.into_iter().for_each(|it| offer(self.cost(flow, [a, it]) + delay, [it, b], &[it]));
+        let [firsts, lasts] = [firsts, lasts].map(|mut relays| {
+            relays.sort_by(|a, b| a.1.total_cmp(&b.1));
+            relays.truncate(PAIRED_RELAYS);
+            relays
+        });
         for &(first, to_first) in &firsts {
             for &(last, from_last) in lasts.iter().filter(|it| may_follow(first, it.0)) {
                 offer(to_first + from_last, [first, last], &[first, last]);

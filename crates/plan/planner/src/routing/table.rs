@@ -18,6 +18,8 @@ pub struct Table {
     routes: BTreeMap<[u32; 2], [Relays; 2]>,
     pub hops: BTreeMap<[u32; 2], HopPlan>,
     pub prompt: Prompt,
+    /// For each segment, the longest wait at its host, for the processor and behind other datagrams.
+    queues_ms: Vec<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,6 +41,11 @@ impl Table {
     pub fn new(stages: &StageGraph, conditions: &Conditions) -> Self {
         with_routes(stages, conditions, true, |flows, prompt, router, seconds| {
             let (hops, mut table) = (&router.hops, Self { prompt, ..Self::default() });
+            let queue_ms = |(segment, &host): (u32, &u32)| {
+                super::queue_ms(stages, hops, segment)
+                    + stages.hosts.hosts[host as usize].lateness_ms()
+            };
+            table.queues_ms = (0..).zip(hops.host_of).map(queue_ms).collect();
             let has_room = |segment: u32| {
                 let host = hops.host_of[segment as usize] as usize;
                 2.0 * trace::TICK_HZ * hops.datagrams[host]
@@ -116,10 +123,13 @@ impl Table {
         self.hops.get(&ordered(a, b)).copied().or(is_direct.then(HopPlan::default))
     }
 
-    /// The longest that a cell waits for periods and relays on its first route, beyond one refresh.
+    /// The longest that a cell waits for periods, relays and queues on its first route, beyond one refresh.
     pub fn wait_ms(&self, from: u32, to: u32, refresh_ms: f64) -> f64 {
         let relays = self.routes(from, to).map_or(Vec::new(), |[first, _]| first);
         let periods = legs([from, to], &relays).filter_map(|[a, b]| self.hop(a, b));
-        periods.map(|hop| hop.period_ms.max(refresh_ms)).sum::<f64>() - refresh_ms
+        let queues =
+            legs([from, to], &relays).flatten().filter_map(|it| self.queues_ms.get(it as usize));
+        periods.map(|hop| hop.period_ms.max(refresh_ms)).chain(queues.copied()).sum::<f64>()
+            - refresh_ms
     }
 }

@@ -14,9 +14,12 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 const TIE: u64 = 1 << 20;
 /// A hop within a tick costs more than one that a delay pays for.
-const SAME_TICK_TIES: u64 = 4;
+const SAME_TICK_TIES: u64 = 16;
 /// A copy on its home's host sends no datagrams for its tether and its sensors.
 const SAME_HOST_TIES: u64 = 2;
+
+/// A weaker tie, such as that of a small junction, is not worth the datagrams of a further host.
+const WEAK_TIE: u64 = TIE * 3 / 10;
 
 /// By controller and neighbour.
 pub type Ties = FxHashMap<u32, BTreeMap<u32, u64>>;
@@ -32,6 +35,7 @@ pub fn gather(copies: &mut Copies, scc: &[StageId], ties: &Ties, recipe: Recipe,
     }
     let mut hosts: Vec<u32> = free.keys().rev().copied().collect();
     hosts.sort_by_key(|&host| layout.budget(host));
+    let mut holders = Vec::new();
     while let Some(host) = hosts.pop() {
         if !free.contains_key(&host) {
             continue;
@@ -62,10 +66,11 @@ pub fn gather(copies: &mut Copies, scc: &[StageId], ties: &Ties, recipe: Recipe,
             |&it: &u32| it == host || copies.new_work(it, &core) <= copies.room(it, recipe.core);
         let mut fittest = owners.clone();
         if layout.homes.hosts.hosts.len() > 1 {
-            fittest.sort_by_key(|&it| copies.burden(it));
+            fittest.sort_by_cached_key(|&it| (copies.burden(it), layout.distance_us(it, &owners)));
         }
         let host = fittest.into_iter().find(has_room).expect("the first owner has");
         assert!(copies.try_hold(host, &core, recipe.core));
+        holders.push(host);
         core.iter().for_each(|&stage| copies.core_of[stage as usize] = host);
         halo.iter().for_each(|&stage| _ = copies.try_hold(host, &[stage], recipe.with_halo));
         if recipe.replicas == 1 && recipe.with_halo < 100 {
@@ -77,10 +82,14 @@ pub fn gather(copies: &mut Copies, scc: &[StageId], ties: &Ties, recipe: Recipe,
             |&next: &u32| hosts.last().is_none_or(|&it| layout.budget(it) <= layout.budget(next));
         hosts.extend(left_out.filter(is_next));
     }
-    hubs::share_core(copies, scc, &hubs, recipe.of_hubs);
+    match recipe.of_hubs {
+        Recipe::BESIDE_EVERY_CORE => hubs::copy_to_cores(copies, &hubs, &holders),
+        replicas => hubs::share_core(copies, scc, &hubs, replicas),
+    }
 }
 
-/// The owners of the free parts that fit in `percent` of the host's budget, and the first that does not.
+/// The owners of the free parts that fit in `percent` of the host's budget, and the first that is left out.
+/// A core stops short where few ties leave it, as at the end of a station or of a host.
 fn grow(
     copies: &Copies,
     host: u32,
@@ -90,16 +99,19 @@ fn grow(
 ) -> (Vec<u32>, Option<u32>) {
     let (mut owners, mut left_out, mut room) = (Vec::new(), None, copies.room(host, percent));
     let (mut pull, mut seen) = (FxHashMap::<u32, u64>::default(), FxHashSet::default());
-    let mut frontier = BinaryHeap::from([(0, Reverse(host))]);
+    let mut frontier = BinaryHeap::from([(u64::MAX, Reverse(host))]);
+    // The ties from the owners to other free parts, and the best place to stop so far.
+    let (mut cut, mut stop) = (0, (f64::INFINITY, 0));
     // Over a network, few cores matter more than whole ones. So one that is hemmed in takes parts from the next hosts.
     let hosts = &copies.layout.homes.hosts;
     let mut further = Vec::from_iter(free.keys().copied().filter(|_| hosts.hosts.len() > 1));
     let after =
         |it: u32| hosts.of_controller[it as usize].wrapping_sub(hosts.of_controller[host as usize]);
     further.sort_by_key(|&it| Reverse(after(it)));
-    while let Some(owner) =
-        frontier.pop().map(|it| it.1.0).or_else(|| further.pop().filter(|_| left_out.is_none()))
-    {
+    loop {
+        let is_hemmed_in = frontier.peek().is_none_or(|it| it.0 < WEAK_TIE);
+        let next = further.pop_if(|_| is_hemmed_in && left_out.is_none());
+        let Some(owner) = next.or_else(|| frontier.pop().map(|it| it.1.0)) else { break };
         if !seen.insert(owner) {
             continue;
         }
@@ -109,12 +121,19 @@ fn grow(
         };
         room = left;
         owners.push(owner);
+        let inner = pull.get(&owner).copied().unwrap_or(0);
         for (&other, tie) in ties[&owner].iter().filter(|(other, _)| free.contains_key(other)) {
             let pull = pull.entry(other).or_default();
-            *pull += tie;
+            (*pull, cut) = (*pull + tie, cut + tie);
             frontier.push((*pull, Reverse(other)));
         }
+        cut -= 2 * inner;
+        let price = (cut + TIE) as f64 / (owners.len() as f64).sqrt();
+        if price < stop.0 {
+            stop = (price, owners.len());
+        }
     }
+    let left_out = owners.drain(stop.1..).next().or(left_out);
     (owners, left_out)
 }
 

@@ -6,10 +6,41 @@
 
 use super::halos;
 use super::layout::Copies;
-use crate::stages::StageId;
+use crate::stages::{StageGraph, StageId};
+use crate::topology::Adjacency;
+use rustc_hash::FxHashSet;
+
+/// A controller with fewer neighbours is cheap to copy, however few those have.
+const HUB_LINKS: usize = 12;
+/// But it is a small hub if, apart from hubs, its neighbours are on this many hosts and theirs are not.
+const HUB_HOSTS: usize = 5;
 
 /// A hub, and its stages in an SCC.
 pub type Hub = (u32, Vec<StageId>);
+
+/// For each controller: its neighbours if it is a hub, and else 0.
+pub fn ranks(links: &Adjacency, homes: &StageGraph) -> Vec<usize> {
+    let controllers = 0..homes.controllers;
+    let is_large = Vec::from_iter(
+        controllers.clone().map(|it| links.links(it) >= HUB_LINKS && links.is_hub(it)),
+    );
+    let plain =
+        |of: u32| links.of_controller(of).iter().map(|&it| it as usize).filter(|&it| !is_large[it]);
+    let hosts =
+        |of: u32| FxHashSet::from_iter(plain(of).map(|it| homes.hosts.of_controller[it])).len();
+    let hosts = Vec::from_iter(controllers.clone().map(hosts));
+    let rank = |it: u32| {
+        let own = hosts[it as usize];
+        let is_small = own >= HUB_HOSTS
+            && 2 * plain(it).filter(|&other| own > hosts[other] + 1).count() > plain(it).count();
+        if is_large[it as usize] || is_small && is_large.contains(&true) {
+            links.links(it)
+        } else {
+            0
+        }
+    };
+    controllers.map(rank).collect()
+}
 
 pub fn give_halos(copies: &mut Copies, hubs: &[Hub], enough: u32) {
     for (hub, core) in hubs {
@@ -33,5 +64,16 @@ pub fn share_core(copies: &mut Copies, scc: &[StageId], hubs: &[Hub], replicas: 
         copies.core_of[stage as usize] = first;
         copies.added_replicas[stage as usize] = others.to_vec();
         copies.is_shared_hub[stage as usize] = true;
+    }
+}
+
+/// Puts a copy of all hubs beside each core. A cycle through a hub then has one hop where it had two.
+pub fn copy_to_cores(copies: &mut Copies, hubs: &[Hub], holders: &[u32]) {
+    for (number, (_, stages)) in hubs.iter().enumerate() {
+        let holders = holders.iter().filter(|&&it| copies.try_hold(it, stages, u32::MAX));
+        let holders = Vec::from_iter(holders);
+        if let Some(&&holder) = holders.iter().cycle().nth(number) {
+            stages.iter().for_each(|&stage| copies.core_of[stage as usize] = holder);
+        }
     }
 }

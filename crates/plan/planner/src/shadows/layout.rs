@@ -1,12 +1,12 @@
 //! Which controller holds a copy of which stage.
 
 use super::cores::Ties;
-use super::{Choice, centres, cores, halos, paths, replicas, wiring};
-use crate::Options;
+use super::{Choice, centres, concentrators, cores, halos, hubs, paths, replicas, wiring};
 use crate::cost;
 use crate::cycles::{component_of, components};
 use crate::stages::{Channel, Regions, StageGraph, StageId};
 use crate::topology::{Adjacency, Topology};
+use crate::{Conditions, Options};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
@@ -14,18 +14,17 @@ use std::collections::BTreeMap;
 
 /// The operations that count as 100% in a recipe.
 const USUAL_BUDGET: u64 = 5_000;
-/// A controller with fewer neighbours is cheap to copy, however few those have.
-const HUB_LINKS: usize = 12;
 
 /// What every trial starts from: the homes, their SCCs and the budgets.
 pub struct Layout<'a> {
     pub homes: &'a StageGraph,
+    conditions: Conditions,
     pub regions: Regions,
     /// The copies that every trial has.
     pub claims: Vec<centres::Claim>,
     /// The strongly connected components that span controllers.
     pub sccs: Vec<Vec<StageId>>,
-    scc_of: Vec<usize>,
+    pub scc_of: Vec<usize>,
     /// For each of `sccs`.
     ties: Vec<Ties>,
     enough_delays: Vec<u32>,
@@ -40,8 +39,8 @@ pub struct Layout<'a> {
     limits: Vec<u64>,
     /// For each controller: its neighbours if it is a hub, and else 0.
     pub ranks: Vec<usize>,
-    /// For each controller, whether its host is busy without a core, and the one that stands by for it.
-    is_burdened: Vec<[bool; 2]>,
+    /// For each controller, how busy its host is without a core, and the one that stands by for it.
+    burdens: Vec<[u8; 2]>,
 }
 
 /// The copies of one trial.
@@ -56,8 +55,8 @@ pub struct Copies<'a> {
     /// `(controller, stage)`.
     held: FxHashSet<(u32, StageId)>,
     spent: Vec<u64>,
-    /// The same for each host.
-    spent_on_host: Vec<u64>,
+    /// The same for each host, and for those that it stands by for.
+    spent_on_host: Vec<[u64; 2]>,
 }
 
 impl<'a> Layout<'a> {
@@ -79,10 +78,8 @@ impl<'a> Layout<'a> {
         let at_least = |least: u64| demands.iter().map(|own| least.max(own.operations())).collect();
         let (budgets, limits) = (at_least(budget.min(USUAL_BUDGET)), at_least(budget));
         let links = Adjacency::from_links(demands.len(), links.iter().map(|it| (it.from, it.to)));
-        let rank =
-            |it| Some(links.links(it)).filter(|&count| count >= HUB_LINKS && links.is_hub(it));
-        let ranks = Vec::from_iter((0..homes.controllers).map(|it| rank(it).unwrap_or(0)));
-        let is_burdened = burdened(homes, &ranks);
+        let ranks = hubs::ranks(&links, homes);
+        let burdens = burdens(homes, &ranks);
 
         let order = homes.same_tick_order();
         let most = crate::windows::hops_within(f64::from(options.reaction_ms), &options.conditions);
@@ -99,6 +96,7 @@ impl<'a> Layout<'a> {
         let (regions, ties) = (homes.regions(), Vec::new());
         let layout = Self {
             homes,
+            conditions: options.conditions,
             regions,
             claims: centres::claims(homes, &options.conditions),
             sccs,
@@ -111,7 +109,7 @@ impl<'a> Layout<'a> {
             budgets,
             limits,
             ranks,
-            is_burdened,
+            burdens,
         };
         let ties = layout.sccs.par_iter().map(|scc| cores::ties(&layout, scc)).collect();
         Self { ties, ..layout }
@@ -124,6 +122,22 @@ impl<'a> Layout<'a> {
     /// The work that a controller may take on within `percent` of its budget.
     pub fn allowance(&self, controller: u32, percent: u32) -> u64 {
         (self.budget(controller) * u64::from(percent) / 100).min(self.limits[controller as usize])
+    }
+
+    /// The sum of the network's delays from a controller to some others.
+    pub fn distance_us(&self, from: u32, others: &[u32]) -> u64 {
+        let hosts = &self.homes.hosts;
+        let host = |controller: u32| hosts.of_controller[controller as usize];
+        let delays =
+            others.iter().map(|&it| hosts.delay_ms(host(from), host(it), &self.conditions));
+        (1e3 * delays.sum::<f64>()) as u64
+    }
+
+    /// A controller's host, and its standby's or else its own again.
+    fn hosts_of(&self, controller: u32) -> [usize; 2] {
+        let Topology { segments, segment_of, standbys, .. } = &*self.homes.topology;
+        let own = segment_of[controller as usize];
+        [own, standbys[own as usize].unwrap_or(own)].map(|it| segments[it as usize].host as usize)
     }
 
     pub fn home_of(&self, stage: StageId) -> u32 {
@@ -149,7 +163,7 @@ impl<'a> Layout<'a> {
             is_shared_hub: vec![false; self.homes.stages.len()],
             held: FxHashSet::default(),
             spent: vec![0; self.budgets.len()],
-            spent_on_host: vec![0; self.homes.hosts.hosts.len()],
+            spent_on_host: vec![[0; 2]; self.homes.hosts.hosts.len()],
         };
         centres::hold(&mut copies, &self.claims);
         let choice = |stage: StageId| choices[self.regions.of_stage[stage as usize]];
@@ -162,7 +176,11 @@ impl<'a> Layout<'a> {
             }
         }
         paths::gather(&mut copies, |it| if has_recipe[it as usize] { 0 } else { choice(it).paths });
-        wiring::stages(&copies)
+        let mut stages = wiring::stages(&copies);
+        if self.homes.hosts.hosts.len() > 1 {
+            concentrators::add(&mut stages, self);
+        }
+        stages
     }
 }
 
@@ -212,7 +230,8 @@ impl Copies<'_> {
         let hosts = &self.layout.homes.hosts;
         let host = hosts.of_controller[controller as usize] as usize;
         let size = Reverse(hosts.hosts[host].datagram_budget() as u64);
-        (size, self.spent_on_host[host], self.layout.is_burdened[controller as usize])
+        let [own, standby] = self.layout.hosts_of(controller).map(|it| self.spent_on_host[it]);
+        (size, own[0], self.layout.burdens[controller as usize], own[1] + standby[0])
     }
 
     /// Gives a controller all of `stages`, if it has room for them.
@@ -221,8 +240,10 @@ impl Copies<'_> {
         let fits = work <= self.room(controller, percent);
         if fits {
             self.spent[controller as usize] += work;
-            self.spent_on_host
-                [self.layout.homes.hosts.of_controller[controller as usize] as usize] += work;
+            let [own, standby] = self.layout.hosts_of(controller);
+            self.spent_on_host[own][0] += work;
+            // A small core matters less to a standby's host than its distance does to its readers.
+            self.spent_on_host[standby][1] += if 2 * work > USUAL_BUDGET { work } else { 0 };
             self.held.extend(stages.iter().map(|&stage| (controller, stage)));
         }
         fits
@@ -235,19 +256,17 @@ impl Copies<'_> {
     }
 }
 
-/// For each controller, whether its segment or its standby's has a recorder or a hub, or stands by for one.
-fn burdened(homes: &StageGraph, ranks: &[usize]) -> Vec<[bool; 2]> {
+/// For each controller, its segment's burden and its standby's: 1 for a recorder, and 2 for a hub or its standby.
+fn burdens(homes: &StageGraph, ranks: &[usize]) -> Vec<[u8; 2]> {
     let Topology { segments, seats, segment_of, standbys } = &*homes.topology;
-    let mut is_busy = vec![false; segments.len()];
-    seats.as_flattened().iter().for_each(|&it| is_busy[it as usize] = true);
+    let mut burdens = vec![0; segments.len()];
+    seats.as_flattened().iter().for_each(|&it| burdens[it as usize] = 1);
     for (&segment, _) in segment_of.iter().zip(ranks).filter(|it| *it.1 > 0) {
-        standbys[segment as usize]
-            .into_iter()
-            .chain([segment])
-            .for_each(|it| is_busy[it as usize] = true);
+        let both = standbys[segment as usize].into_iter().chain([segment]);
+        both.for_each(|it| burdens[it as usize] = 2);
     }
-    let is_burdened = |&own: &u32| {
-        [Some(own), standbys[own as usize]].map(|it| it.is_some_and(|it| is_busy[it as usize]))
+    let of_pair = |&own: &u32| {
+        [Some(own), standbys[own as usize]].map(|it| it.map_or(0, |it| burdens[it as usize]))
     };
-    segment_of.iter().map(is_burdened).collect()
+    segment_of.iter().map(of_pair).collect()
 }

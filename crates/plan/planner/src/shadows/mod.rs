@@ -11,6 +11,7 @@
 //! another.
 
 mod centres;
+mod concentrators;
 mod cores;
 mod halos;
 mod hubs;
@@ -27,6 +28,8 @@ use crate::{Options, Recipe};
 use layout::Layout;
 
 impl Recipe {
+    /// In place of a number of copies of the hubs.
+    pub const BESIDE_EVERY_CORE: u32 = u32::MAX;
     /// One core for a whole SCC, which no cycle then leaves.
     const WHOLE: Self = Self::new(u32::MAX, 0, 1);
 
@@ -52,8 +55,10 @@ pub const RECIPES: [&[Recipe]; 3] = [
         Recipe::race(2, 2),
         Recipe::new(100, 0, 2),
         Recipe::new(20, 100, 1),
+        Recipe::new(35, 100, 1),
         Recipe::new(50, 200, 1),
         Recipe::star(75, 3),
+        Recipe::star(150, Recipe::BESIDE_EVERY_CORE),
     ],
     &[
         Recipe::new(25, 100, 1),
@@ -72,13 +77,21 @@ pub const RECIPES: [&[Recipe]; 3] = [
         Recipe::star(100, 3),
         Recipe::star(150, 3),
         Recipe::star(100, 5),
+        Recipe::star(60, Recipe::BESIDE_EVERY_CORE),
+        Recipe::star(110, Recipe::BESIDE_EVERY_CORE),
+        Recipe::star(200, Recipe::BESIDE_EVERY_CORE),
+        Recipe::star(270, Recipe::BESIDE_EVERY_CORE),
     ],
     &[
         Recipe::new(100, 0, 8),
         Recipe::race(3, 3),
         Recipe::race(2, 5),
         Recipe::race(4, 8),
+        Recipe::new(300, 900, 1),
         Recipe::new(400, 1_200, 1),
+        Recipe::new(550, 1_600, 1),
+        Recipe::new(800, 1_600, 1),
+        Recipe::new(1_200, 2_400, 1),
         Recipe::star(200, 5),
         Recipe::star(150, 8),
         Recipe::WHOLE,

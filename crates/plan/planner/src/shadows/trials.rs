@@ -1,4 +1,4 @@
-//! Chooses each region's shadows: those with the least penalty, for lost rate, for a late reaction
+//! Chooses each region's shadows: those with the least penalty, for lost rate, for old values, for a late reaction
 //! and for CPU time. Having none is always a candidate, on the same hosts.
 
 use super::layout::Layout;
@@ -12,8 +12,16 @@ use trace::TICK_HZ;
 /// Losing this share of the rate is as bad as using the model's own CPU time once more. A trial is
 /// short, and cannot tell a smaller loss from none.
 const RATE_PER_CPU: f64 = 0.01;
+/// So is making a region's oldest value this much older.
+const AGE_MS_PER_CPU: f64 = 50.0;
+/// No plan has younger values than this. One with older than half a lamp's usual limit is worth more trials,
+/// if small hosts may be the cause.
+const LEAST_AGE_MS: f64 = 50.0;
+const OLD_MS: f64 = 250.0;
+/// No further round begins once the candidates so far have had this many channels, counted without shadows.
+const TRIED_CHANNELS: usize = 1_000_000;
 /// What it costs, in that CPU time, if some host has e times its budget of datagrams.
-const OVERLOAD_PRICE: f64 = 10.0;
+const OVERLOAD_PRICE: f64 = 20.0;
 const STEPS_PER_TRIAL: usize = 8_000_000;
 /// Planning time follows the channels of the candidates. Up to this many are quick to try. Larger
 /// ones wait for the smaller, which may rule them out.
@@ -32,12 +40,13 @@ struct Outcome {
     /// Each is in multiples of the region's CPU time without shadows.
     slowness: f64,
     lateness: f64,
+    staleness: f64,
     cpu: f64,
 }
 
 impl Outcome {
     fn beats(&self, other: &Self) -> bool {
-        let penalty = |it: &Self| it.slowness + it.lateness + it.cpu;
+        let penalty = |it: &Self| it.slowness + it.lateness + it.staleness + it.cpu;
         self.choice != other.choice && penalty(self) < penalty(other)
     }
 }
@@ -73,6 +82,8 @@ pub fn choose(layout: &Layout, options: &Options) -> Vec<Choice> {
     let mut best =
         trials.candidate(&none).and_then(|it| trials.run(it, None)).expect("nothing is better yet");
 
+    let has_small_hosts = layout.homes.hosts.hosts.iter().any(|it| it.lateness_ms() > 0.5);
+    let mut tried = 0;
     for (round, recipes) in RECIPES.into_iter().enumerate() {
         let vary = |change: &dyn Fn(usize, &Outcome) -> Option<Choice>| {
             let varied =
@@ -81,7 +92,9 @@ pub fn choose(layout: &Layout, options: &Options) -> Vec<Choice> {
         };
         let is_first = round == 0;
         let wants = |region: usize, best: &Outcome| {
-            best.slowness > 0.0 || is_first && has_path[region] && best.lateness > 1.0
+            best.slowness > 0.0
+                || has_small_hosts && best.staleness > OLD_MS / AGE_MS_PER_CPU
+                || is_first && has_path[region] && best.lateness > 1.0
         };
         let with_recipe = |recipe, reach| {
             vary(&|region, best| {
@@ -114,6 +127,10 @@ pub fn choose(layout: &Layout, options: &Options) -> Vec<Choice> {
         }
         choices.retain(|choices| choices.iter().zip(&best).any(|(new, best)| *new != best.choice));
         trials.improve(&mut best, &choices);
+        tried += choices.len() * layout.homes.channels().count();
+        if tried > TRIED_CHANNELS {
+            break;
+        }
     }
     best.iter().map(|outcome| outcome.choice).collect()
 }
@@ -154,7 +171,8 @@ impl Trials<'_> {
             choice,
             slowness: 0.0,
             lateness: 0.0,
-            cpu: us / plain_us + OVERLOAD_PRICE * libm::log(excess.max(1.0)),
+            staleness: LEAST_AGE_MS / AGE_MS_PER_CPU,
+            cpu: us / plain_us + overload(excess),
         };
         let outcomes = choices.iter().zip(cpu).map(outcome).collect();
         Some(Candidate { channels, stages, outcomes })
@@ -175,22 +193,29 @@ impl Trials<'_> {
             outcomes[region].slowness = slowness(1e6 / tempo.quick_period as f64);
         }
         has_hope(&outcomes)?;
-        let prediction = predict::trial(&stages, options, STEPS_PER_TRIAL);
+        let prediction = predict::trial(&stages, options, STEPS_PER_TRIAL, |_| trace::TICK_MS);
         for (outcome, hertz) in outcomes.iter_mut().zip(prediction.regions) {
             outcome.slowness = outcome.slowness.max(slowness(hertz));
         }
-        for (&region, ms) in layout.regions.of_stage.iter().zip(prediction.reactions_ms) {
-            let times_the_goal = ms.unwrap_or(0.0) / f64::from(options.reaction_ms);
-            let late = match has_path[region] {
-                true => lateness(times_the_goal),
-                // Relays and periods are all that could delay it much.
-                false if stages.hosts.hosts.len() > 1 => times_the_goal.min(4.0),
-                false => 0.0,
-            };
-            outcomes[region].lateness = outcomes[region].lateness.max(late);
+        let is_networked = stages.hosts.hosts.len() > 1;
+        let times = prediction.reactions_ms.into_iter().zip(prediction.ages_ms);
+        for (&region, (reaction_ms, age_ms)) in layout.regions.of_stage.iter().zip(times) {
+            let outcome = &mut outcomes[region];
+            let reaction_ms = reaction_ms.filter(|_| has_path[region]).unwrap_or(0.0);
+            outcome.lateness =
+                outcome.lateness.max(lateness(reaction_ms / f64::from(options.reaction_ms)));
+            // On one machine, ages follow the reaction.
+            let age_ms = if is_networked { age_ms } else { 0.0 };
+            outcome.staleness = outcome.staleness.max(age_ms / AGE_MS_PER_CPU);
         }
         Some(outcomes)
     }
+}
+
+/// A host has room for a little more than its budget, and stalls at over twice that.
+fn overload(budgets: f64) -> f64 {
+    let excess = libm::log(budgets.max(1.0));
+    OVERLOAD_PRICE * excess * (0.1 + 0.9 * excess)
 }
 
 fn slowness(hertz: f64) -> f64 {

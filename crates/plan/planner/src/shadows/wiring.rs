@@ -27,6 +27,8 @@ pub fn stages(copies: &Copies) -> StageGraph {
             let (body, is_hub) = (channel.from, copies.is_shared_hub[channel.from as usize]);
             let patron = patrons[controller as usize];
             let near = [controller].into_iter().chain(patron).find(|&it| copies.holds(it, body));
+            let near =
+                near.or((home != reader && is_detour(copies, body, home)).then_some(controller));
             let repeater =
                 patron.filter(|&it| is_hub && near.is_none() && patrons[it as usize].is_none());
             let replicas = copies.replicas(body).count();
@@ -57,6 +59,19 @@ pub fn stages(copies: &Copies) -> StageGraph {
         reader += 1;
     }
     stages
+}
+
+/// Whether a stage only takes sensors of other hosts to `reader`, which is beside it and on a cycle. The
+/// shadows of that reader get their own copies, or else those sensors would need two hops to reach them. A hub
+/// has too many sensors for that.
+fn is_detour(copies: &Copies, stage: StageId, reader: StageId) -> bool {
+    let (layout, homes) = (copies.layout, copies.layout.homes);
+    let sources = || homes.body(stage).copy.inputs.iter().map(|it| it.from);
+    !homes.is_hop(stage, reader)
+        && layout.ranks[layout.home_of(reader) as usize] == 0
+        && layout.cyclic_inputs(reader).next().is_some()
+        && sources().all(|it| homes.is_sensor(it))
+        && sources().any(|it| !homes.hosts.are_together(layout.home_of(it), layout.home_of(stage)))
 }
 
 /// How many replicas of a stage each controller listens to. One that no cycle waits for takes one.

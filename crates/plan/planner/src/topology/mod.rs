@@ -1,37 +1,26 @@
 //! Segments, zones and feeders.
 //!
-//! A segment lies on one host and has its own feeder. A zone is a run of whole segments. Its
+//! A segment lies on one host and has its own feeder. A zone is a set of whole segments. Its
 //! recorders sit on three different segments, its own or the nearest, and in as many different domains
 //! and on as many different hosts as there are. So a lost medium costs any zone one recorder at most, and a lost medium or feeder
 //! stops only its own segment's controllers.
 
 mod adjacency;
 mod standbys;
+mod zones;
 
 pub use adjacency::Adjacency;
 
+use crate::Conditions;
 use crate::hosts::{Hosts, Standby};
-use std::collections::BTreeSet;
+use zones::Zoning;
 
 /// A zone's recorders.
 pub const SEATS: usize = 3;
 /// The most controllers. Media cost by the pair that share cells, so few large segments are cheap.
 const SEGMENT_SIZE: usize = 220;
-const ZONE_SIZE: usize = 240;
-/// On one machine all zones fail together, and each costs its three recorders' fsyncs. This many
-/// keep a recorder's threads under half a core each (journal/one-zone-a-machine.md).
-const LONE_ZONE_SIZE: usize = 3 * SEGMENT_SIZE;
 /// The share of a host's datagrams that the logs of its recorder may take.
 const ZONE_SHARE: f64 = 0.6;
-/// A segment exchanges a datagram each way with a recorder for each of its controllers, in up to this
-/// many turns a tick.
-const TURNS: usize = 3;
-/// Larger zones save little, and load one host more (journal/small-hosts.md).
-const MOST_TURNS: usize = 64;
-/// Hosts whose controllers differ by fewer are taken to be equally busy.
-const FEW_CONTROLLERS: usize = 10;
-/// Hosts are spread over this many zones even if fewer would do, as long as each has its own three.
-const FEW_ZONES: usize = 5;
 
 #[derive(Clone, Debug)]
 pub struct Segment {
@@ -61,25 +50,34 @@ struct Allotment {
     standby: Standby,
     /// Sent and received in a tick, by its recorder.
     datagrams: f64,
+    /// Whether it has a hub, or is named as the standby of a host that has one.
+    has_hub: bool,
 }
 
-fn allot(hosts: &Hosts) -> Vec<Allotment> {
+fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
     let mut allotments = Vec::from_iter(hosts.hosts.iter().map(|host| Allotment {
         controllers: Vec::new(),
         recorders: host.disk_mb_s > 0.0,
         domain: host.domain,
         standby: host.standby,
         datagrams: ZONE_SHARE * host.datagram_budget() / trace::TICK_HZ,
+        has_hub: false,
     }));
     for (&host, controller) in hosts.of_controller.iter().zip(0..) {
         allotments[host as usize].controllers.push(controller);
+        if neighbours.is_hub(controller) {
+            allotments[host as usize].has_hub = true;
+            if let Standby::On(other) = hosts.hosts[host as usize].standby {
+                allotments[other as usize].has_hub = true;
+            }
+        }
     }
     allotments
 }
 
 impl Topology {
-    pub fn new(neighbours: &Adjacency, all: &Hosts) -> Self {
-        let hosts = &spare_hubs(neighbours, &allot(all));
+    pub fn new(neighbours: &Adjacency, all: &Hosts, conditions: &Conditions) -> Self {
+        let hosts = &allot(all, neighbours);
         let mut segments = Vec::new();
         for ((host, allotment), count) in (0..).zip(hosts).zip(segment_counts(hosts)) {
             let groups = neighbours.split(&allotment.controllers, count);
@@ -91,37 +89,18 @@ impl Topology {
         }
 
         let mut segment_of = vec![0; all.of_controller.len()];
-        let zones = form_zones(&mut segments, hosts);
+        let zoning = Zoning::new(hosts, all, conditions);
+        let zones = zoning.form(&mut segments);
         for (segment, number) in segments.iter().zip(0..) {
             segment.controllers.iter().for_each(|&it| segment_of[it as usize] = number);
         }
-        let seats = seat_recorders(&segments, hosts, zones, all);
+        let seats = zoning.seat(&segments, &zones);
         let standbys = standbys::place(&segments, &seats, hosts, neighbours);
         Self { segments, seats, segment_of, standbys }
     }
 
     pub fn zone_of(&self, controller: u32) -> u32 {
         self.segments[self.segment_of[controller as usize] as usize].zone
-    }
-}
-
-/// Keeps recorders off the hosts of hubs, which are the busiest, if those are few.
-fn spare_hubs(neighbours: &Adjacency, hosts: &[Allotment]) -> Vec<Allotment> {
-    let spare = |host: &Allotment| Allotment {
-        recorders: host.recorders && !host.controllers.iter().any(|&it| neighbours.is_hub(it)),
-        ..host.clone()
-    };
-    let spared = Vec::from_iter(hosts.iter().map(spare));
-    let keepers = |hosts: &[Allotment]| hosts.iter().filter(|host| host.recorders).count();
-    let enough = SEATS.max((3 * keepers(hosts)).div_ceil(4));
-    let domains = |hosts: &[Allotment]| {
-        let keepers = hosts.iter().filter(|host| host.recorders);
-        BTreeSet::from_iter(keepers.map(|host| host.domain)).len().min(SEATS)
-    };
-    if keepers(&spared) >= enough && domains(&spared) == domains(hosts) {
-        spared
-    } else {
-        hosts.to_vec()
     }
 }
 
@@ -135,95 +114,18 @@ fn segment_counts(hosts: &[Allotment]) -> Vec<usize> {
     counts
 }
 
-/// Returns how many zones there are. One ends when it is full. It also ends when it has its share
-/// of the hosts and a domain for each recorder, and enough hosts are left for another.
-fn form_zones(segments: &mut [Segment], hosts: &[Allotment]) -> u32 {
-    #[derive(Default)]
-    struct Open {
-        controllers: usize,
-        turns: usize,
-        hosts: usize,
-        domains: BTreeSet<u32>,
-    }
-    let most = if hosts.len() == 1 { LONE_ZONE_SIZE } else { ZONE_SIZE };
-    let keepers = hosts.iter().filter(|host| host.recorders);
-    let datagrams = keepers.map(|host| host.datagrams).fold(f64::INFINITY, f64::min);
-    let most_turns = (datagrams.round() as usize / 2).clamp(TURNS * SEATS, MOST_TURNS);
-    let mut keepers_left = hosts.iter().filter(|host| host.recorders).count();
-    let (mut zone, mut open, mut last_host) = (0, Open::default(), None);
-    for segment in segments {
-        let (added, host) = (segment.controllers.len(), &hosts[segment.host as usize]);
-        let is_new = last_host.replace(segment.host) != Some(segment.host);
-        let is_full = open.controllers + added > most || open.turns + added.min(TURNS) > most_turns;
-        let is_seated = is_new
-            && open.hosts >= hosts.len() / FEW_ZONES
-            && open.domains.len().min(keepers_left) >= SEATS;
-        if is_full || is_seated && open.controllers > 0 && added > 0 {
-            (zone, open) = (zone + 1, Open::default());
-        }
-        open.controllers += added;
-        open.turns += added.min(TURNS);
-        open.hosts += usize::from(is_new);
-        if is_new && host.recorders {
-            open.domains.insert(host.domain);
-            keepers_left -= 1;
-        }
-        segment.zone = zone;
-    }
-    zone + 1
-}
-
-/// A recorder stays on its host if that may still hold it, since one that moves must copy all history.
-fn seat_recorders(
-    segments: &[Segment],
-    hosts: &[Allotment],
-    zones: u32,
-    all: &Hosts,
-) -> Vec<[u32; SEATS]> {
-    let mut load = vec![0; hosts.len()];
-    let seat_zone = |zone: u32| {
-        let mut chosen: Vec<usize> = Vec::new();
-        let kept = all.seats.get(zone as usize).map_or([None; SEATS], |seats| {
-            seats.map(|it| it.filter(|&host| all.hosts[host as usize].disk_mb_s > 0.0))
-        });
-        std::array::from_fn(|seat| {
-            let open = segments.iter().enumerate().filter(|(number, segment)| {
-                let is_keeper =
-                    hosts[segment.host as usize].recorders || kept[seat] == Some(segment.host);
-                is_keeper && !chosen.contains(number)
-            });
-            let best = open.min_by_key(|(_, segment)| {
-                let host = &hosts[segment.host as usize];
-                let later = kept[seat + 1..].iter().flatten().copied();
-                let taken = || chosen.iter().map(|&it| segments[it].host).chain(later.clone());
-                let shares_domain = chosen
-                    .iter()
-                    .any(|&it| hosts[segments[it].host as usize].domain == host.domain);
-                (
-                    kept[seat] != Some(segment.host) || shares_domain,
-                    taken().filter(|&it| hosts[it as usize].domain == host.domain).count(),
-                    taken().filter(|&it| it == segment.host).count(),
-                    segment.zone != zone,
-                    load[segment.host as usize],
-                    segment.zone.abs_diff(zone),
-                    host.controllers.len() / FEW_CONTROLLERS,
-                )
-            });
-            let (number, segment) = best.expect("there are three segments for recorders");
-            load[segment.host as usize] += 1;
-            chosen.push(number);
-            number as u32
-        })
-    };
-    (0..zones).map(seat_zone).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::adjacency::HUB_LINKS;
     use super::*;
     use crate::hosts::Host;
     use proptest::prelude::*;
+    use std::collections::BTreeSet;
+    use zones::{LONE_ZONE_SIZE, ZONE_SIZE};
+
+    pub(super) fn topology(neighbours: &Adjacency, hosts: &Hosts) -> Topology {
+        Topology::new(neighbours, hosts, &Conditions::default())
+    }
 
     /// Hosts of one core, each a domain of its own.
     pub(super) fn holding(groups: &[Vec<u32>]) -> Hosts {
@@ -258,7 +160,7 @@ mod tests {
         let line: Vec<_> = (1..640).map(|place| (at(place - 1), at(place))).collect();
         let junction = (1..100).map(|spoke| (at(0), at(spoke * 6)));
         let neighbours = Adjacency::from_links(640, line.iter().copied().chain(junction));
-        let topology = Topology::new(&neighbours, &sized(&[(640, true)]));
+        let topology = topology(&neighbours, &sized(&[(640, true)]));
         let segment = |controller: u32| topology.segment_of[controller as usize];
         let cuts = line.iter().filter(|&&(from, to)| segment(from) != segment(to)).count();
         assert!(cuts <= 2 * topology.segments.len(), "{cuts} cuts");
@@ -283,8 +185,10 @@ mod tests {
     #[test]
     fn a_few_hubs_share_one_host_which_holds_no_recorder() {
         let (neighbours, hosts) = junctions(16, 80);
-        assert!(allot(&hosts)[..15].iter().all(|host| hub_links(&neighbours, host) == 0));
-        let mut seats = Topology::new(&neighbours, &hosts).seats;
+        assert!(
+            allot(&hosts, &neighbours)[..15].iter().all(|host| hub_links(&neighbours, host) == 0)
+        );
+        let mut seats = topology(&neighbours, &hosts).seats;
         seats.iter_mut().for_each(|zone| zone.sort_unstable());
         assert_eq!(seats, [[0, 1, 2], [3, 4, 5], [6, 7, 8], [9, 10, 11], [12, 13, 14]]);
     }
@@ -293,7 +197,11 @@ mod tests {
     fn the_busiest_host_does_not_grow_with_the_number_of_hubs() {
         for hosts in [16, 64, 250] {
             let (neighbours, hosts) = junctions(hosts, 40);
-            let most = allot(&hosts).iter().map(|host| hub_links(&neighbours, host)).max().unwrap();
+            let most = allot(&hosts, &neighbours)
+                .iter()
+                .map(|host| hub_links(&neighbours, host))
+                .max()
+                .unwrap();
             assert!(most < HUB_LINKS + 120, "{most} links on one of {} hosts", hosts.hosts.len());
         }
     }
@@ -312,10 +220,37 @@ mod tests {
     #[test]
     fn a_zone_has_no_more_hosts_than_a_small_machine_can_hear() {
         let line = Adjacency::from_links(640, (1..640).map(|to| (to - 1, to)));
-        for (hosts, zones) in [(16, 5), (64, 11), (320, 36), (640, 36)] {
+        for (hosts, zones) in [(16, 5), (64, 21), (320, 36), (640, 36)] {
             let hosts = sized(&vec![(640 / hosts, true); hosts as usize]);
-            let seats = Topology::new(&line, &hosts).seats;
+            let seats = topology(&line, &hosts).seats;
             assert_eq!(BTreeSet::from_iter(seats.as_flattened()).len(), zones * SEATS);
+        }
+    }
+
+    /// Ten controllers on each host, and as many hosts in each domain, in the order of a deployment file.
+    fn sites(domains: u32, each: u32, delay_ms: fn(u32, u32) -> f64) -> Topology {
+        let mut hosts = sized(&vec![(10, true); (domains * each) as usize]);
+        (0..).zip(&mut hosts.hosts).for_each(|(number, host)| host.domain = number / each);
+        let pairs = (0..domains).flat_map(|b| (0..=b).map(move |a| (a, b)));
+        hosts.delays_ms = pairs.map(|(a, b)| ((a, b), delay_ms(a, b))).collect();
+        topology(&Adjacency::from_links(hosts.of_controller.len(), std::iter::empty()), &hosts)
+    }
+
+    #[test]
+    fn at_three_sites_each_small_host_exchanges_logs_with_only_two_others() {
+        let topology = sites(3, 21, |a, b| if a == b { 1.0 } else { 5.0 });
+        for (number, segment) in (0..).zip(&topology.segments) {
+            assert!(topology.seats[segment.zone as usize].contains(&number), "{number}");
+        }
+        assert_eq!(topology.seats.len(), 21);
+    }
+
+    #[test]
+    fn no_log_crosses_an_ocean_that_has_three_domains_on_each_side() {
+        let topology = sites(6, 4, |a, b| if a % 2 == b % 2 { 2.0 } else { 40.0 });
+        let side = |segment: u32| topology.segments[segment as usize].host / 4 % 2;
+        for (number, segment) in (0..).zip(&topology.segments) {
+            assert_eq!(topology.seats[segment.zone as usize].map(side), [side(number); SEATS]);
         }
     }
 
@@ -323,7 +258,7 @@ mod tests {
     fn recorders_stay_where_they_are_unless_their_host_has_gone() {
         let line = Adjacency::from_links(60, (1..60).map(|to| (to - 1, to)));
         let seats = vec![[Some(4), None, Some(0)], [Some(3), Some(1), Some(5)]];
-        let topology = Topology::new(&line, &Hosts { seats, ..sized(&[(10, true); 6]) });
+        let topology = topology(&line, &Hosts { seats, ..sized(&[(10, true); 6]) });
         assert_eq!(topology.seats, [[4, 1, 0], [3, 1, 5]]);
     }
 
@@ -345,12 +280,12 @@ mod tests {
         ) {
             let mut all = sized(&[vec![(first, true)], rest].concat());
             all.hosts.iter_mut().zip(domains).for_each(|(host, domain)| host.domain = domain);
-            let hosts = allot(&all);
+            let hosts = allot(&all, &Adjacency::from_links(all.of_controller.len(), std::iter::empty()));
             let keepers = hosts.iter().filter(|host| host.recorders);
             let domains = BTreeSet::from_iter(keepers.map(|host| host.domain)).len();
             let total: usize = hosts.iter().map(|host| host.controllers.len()).sum();
             let line = (1..total as u32).map(|to| (to - 1, to));
-            let topology = Topology::new(&Adjacency::from_links(total, line), &all);
+            let topology = topology(&Adjacency::from_links(total, line), &all);
 
             let keepers = hosts.iter().filter(|host| host.recorders).count();
             for (seats, zone) in topology.seats.iter().zip(0..) {

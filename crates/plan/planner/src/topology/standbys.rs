@@ -62,17 +62,17 @@ pub(super) fn place(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::topology::Topology;
-    use crate::topology::tests::holding;
+    use crate::topology::tests::{holding, topology};
 
-    /// Hosts of ten controllers in a line. Returns the host that stands by for each segment.
+    /// Hosts of two cores, with ten controllers in a line. Returns the host that stands by for each segment.
     fn hosts_of_standbys(hosts: &[(u32, Standby)]) -> Vec<Option<u32>> {
         let count = 10 * hosts.len() as u32;
         let mut all =
             holding(&Vec::from_iter((0..count).step_by(10).map(|it| (it..it + 10).collect())));
         all.hosts.iter_mut().zip(hosts).for_each(|(host, it)| (host.domain, host.standby) = *it);
+        all.hosts.iter_mut().for_each(|host| host.cores = 2.0);
         let line = Adjacency::from_links(count as usize, (1..count).map(|to| (to - 1, to)));
-        let topology = Topology::new(&line, &all);
+        let topology = topology(&line, &all);
         let host = |segment: u32| topology.segments[segment as usize].host;
         topology.standbys.iter().map(|segment| segment.map(host)).collect()
     }

@@ -12,12 +12,17 @@ use crate::routing::Delay;
 use crate::stages::{Channel, Role, StageGraph, StageId};
 use crate::{Conditions, Options, Windows};
 use offsets::Constraint;
+use rustc_hash::FxHashSet;
 pub use throttles::prompt_stages;
 use trace::TICK_MS;
 
 const TICK_US: i64 = (TICK_MS * 1000.0) as i64;
 /// What the log adds to a sensor's two trips through the medium, nearly always.
 const USUAL_RECORDER_MS: f64 = 4.0;
+/// A controller with more readers shows a row only at the trigger that has seen its commit.
+const MOST_GATED_READERS: usize = 32;
+/// The share of a stall that a window covers if its rows can grow old in it (journal/just-in-time.md).
+const AGEING_STALL_SHARE: f64 = 0.6;
 /// How much more a row of lead matters between a sensor and its own controller's output.
 const PROMPT_WEIGHT: i64 = 64;
 
@@ -28,7 +33,7 @@ pub struct Latencies {
     pub hop: i64,
     /// The same on average, which is what sets the rate of a long cycle.
     pub mean_hop: i64,
-    /// From latching a sensor to the trigger that sees the row committed.
+    /// From latching a sensor until what is made of the row may leave its controller.
     pub commit: i64,
 }
 
@@ -43,17 +48,24 @@ impl Latencies {
         let mean_hop_ms = (trigger_ms + medium_ms) / 2.0 + delay.mean_ms();
         let network_ms = delay.network_ms + delay.wait_ms;
         let hop_ms = trigger_ms.max(trigger_ms / 2.0 + medium_ms + network_ms + jitter_ms / 2.0);
-        let round_trip_ms = 2.0 * (medium_ms + network_ms + jitter_ms) + USUAL_RECORDER_MS;
-        let commit_ms = (round_trip_ms / trigger_ms).ceil() * trigger_ms;
+        let commit_ms = medium_ms + 2.0 * delay.mean_ms() + USUAL_RECORDER_MS;
         let [hop, mean_hop, commit] = [hop_ms, mean_hop_ms, commit_ms].map(|ms| (ms * 1e3) as i64);
         Self { hop, mean_hop, commit }
     }
 }
 
+/// The triggers after which a controller has nearly always seen a commit, if its recorders are so far away.
+pub fn commit_triggers(log_ms: f64, conditions: &Conditions) -> f64 {
+    let round_trip_ms = 2.0 * (conditions.medium_ms + log_ms + conditions.jitter_ms);
+    ((round_trip_ms + USUAL_RECORDER_MS) / conditions.trigger_ms()).ceil()
+}
+
 /// The most hops that a same-tick path can have and be sure to react within `ms`. Apart from them,
 /// a change waits a tick to be latched and a commit to be used, and its output a commit to be saved.
 pub fn hops_within(ms: f64, conditions: &Conditions) -> u32 {
-    let Latencies { hop, commit, .. } = Latencies::new(conditions);
+    let hop = Latencies::new(conditions).hop;
+    let commit =
+        (1e3 * conditions.trigger_ms() * commit_triggers(conditions.network_ms, conditions)) as i64;
     (((ms * 1e3) as i64 - TICK_US - 2 * commit) / hop).max(2) as u32
 }
 
@@ -152,7 +164,8 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
                 Windows::Sized { spare, .. } => spare,
                 Windows::Uniform(_) => 0,
             };
-            let margin = hop + i64::from(spare) * TICK_US;
+            let stall = if spare > 0 { stall_margin(stages, channel, to) } else { 0 };
+            let margin = hop + i64::from(spare) * TICK_US + stall;
             if channel.role == Role::Tether {
                 channel.delay = ticks(margin - slow_lag.min(quick_lag)) as u32;
             }
@@ -166,6 +179,20 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
         share_widest_windows(stages, to);
     }
     tempos
+}
+
+/// What a window adds, so that its two ends can make up for the stalls of small hosts.
+fn stall_margin(stages: &StageGraph, channel: &Channel, to: StageId) -> i64 {
+    let from = channel.from;
+    // A home follows its core at once, so room between the two makes no value older.
+    let share = if channel.role == Role::Tether || stages.is_shadow(from) && !stages.is_shadow(to) {
+        1.0
+    } else if stages.is_sensor(from) || stages.is_hop(from, to) {
+        AGEING_STALL_SHARE
+    } else {
+        0.0
+    };
+    (1e3 * share * stages.host_of(from).stall_ms().max(stages.host_of(to).stall_ms())) as i64
 }
 
 /// The replicas of a race fill one mirror, so they have one window.
@@ -186,8 +213,14 @@ fn solve_offsets(
     prompt: &[bool],
 ) -> Vec<i64> {
     let logs = stages.log_delays(conditions);
-    let commit =
-        |id| Latencies::over(logs[stages.stage(id).controller as usize], conditions).commit;
+    let readers = reading_controllers(stages);
+    let commit = |id| {
+        let controller = stages.stage(id).controller as usize;
+        let ungated_ms =
+            if readers[controller] > MOST_GATED_READERS { conditions.trigger_ms() } else { 0.0 };
+        let commit = Latencies::over(logs[controller], conditions).commit;
+        (commit as u64).next_multiple_of(((1e3 * ungated_ms) as u64).max(1)) as i64
+    };
     let constraint = |from: StageId, to: StageId, delay: u32| {
         let hop = hop(between(stages, from, to, conditions));
         let commit = if stages.is_sensor(from) { commit(from) } else { 0 };
@@ -196,7 +229,37 @@ fn solve_offsets(
         Constraint { from, to, gap, weight: if is_prompt { PROMPT_WEIGHT } else { 1 } }
     };
     let binding = stages.channels().filter(|(channel, _)| channel.role != Role::Tether);
-    let constraints: Vec<Constraint> =
-        binding.map(|(channel, to)| constraint(channel.from, to, channel.delay)).collect();
-    offsets::solve(&stages.same_tick_order(), &constraints)
+    let constraints = binding.map(|(channel, to)| constraint(channel.from, to, channel.delay));
+    let together = scanned_together(stages).into_iter().flat_map(|(a, b)| [(a, b), (b, a)]);
+    let together = together.map(|(from, to)| Constraint { from, to, gap: 0, weight: 1 });
+    offsets::solve(&stages.same_tick_order(), &Vec::from_iter(constraints.chain(together)))
+}
+
+/// For each controller, how many others read its rows.
+fn reading_controllers(stages: &StageGraph) -> Vec<usize> {
+    let ends = stages.pairs().map(|(from, to)| [from, to].map(|it| stages.stage(it).controller));
+    let mut readers = vec![0; stages.controllers as usize];
+    FxHashSet::from_iter(ends.filter(|[a, b]| a != b))
+        .into_iter()
+        .for_each(|[from, _]| readers[from as usize] += 1);
+    readers
+}
+
+/// Pairs of sensors that need one offset. A controller latches a driver's scan whole, so a sensor with a narrow
+/// window would hold back another that is needed early. That matters where other controllers read both, and
+/// another host one of them.
+fn scanned_together(stages: &StageGraph) -> Vec<(StageId, StageId)> {
+    let controller = |id| stages.stage(id).controller;
+    let travels = |&(from, to): &(StageId, StageId)| {
+        stages.is_sensor(from) && !stages.hosts.are_together(controller(from), controller(to))
+    };
+    let regions = stages.regions().of_stage;
+    let scan = |(sensor, _): (StageId, _)| ((controller(sensor), regions[sensor as usize]), sensor);
+    let scans = FxHashSet::from_iter(stages.pairs().filter(travels).map(|it| scan(it).0));
+    let exported =
+        stages.pairs().filter(|&(from, to)| stages.is_sensor(from) && stages.is_hop(from, to));
+    let mut sensors = Vec::from_iter(exported.map(scan).filter(|it| scans.contains(&it.0)));
+    sensors.sort_unstable();
+    sensors.dedup();
+    sensors.windows(2).filter(|it| it[0].0 == it[1].0).map(|it| (it[0].1, it[1].1)).collect()
 }

@@ -46,7 +46,7 @@ fn in_calm_running_every_age_is_known_and_near_the_plans() {
         for stream in &cluster.saved().outputs {
             assert!(stream.ages[stream.ages.len() - 250..].iter().all(|it| it.age_ms.is_some()));
         }
-        let planned = plan.ages_ms(&Options::default().conditions, |_| 100.0);
+        let planned = plan.ages_ms(&Options::default().conditions, |_| 47.0);
         for (oldest, planned) in oldest_ms(&cluster, from_ns).into_iter().zip(planned) {
             let share = oldest as f64 / planned;
             assert!((0.4..1.4).contains(&share), "{kind}: {oldest} ms, planned {planned}");

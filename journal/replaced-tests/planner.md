@@ -1,0 +1,9 @@
+# Tests changed with the planner's zones and ages
+
+| Test | What differs |
+|---|---|
+| `a_zone_has_no_more_hosts_than_a_small_machine_can_hear` | 64 hosts of ten controllers make 21 zones, where they made 11. |
+| `every_host_stands_by_for_one_other_of_its_zone_unless_both_have_its_recorders` | Its hosts have two cores, so that a zone still has six of them. The assertions are the same. |
+| `in_calm_running_every_age_is_known_and_near_the_plans` | It gives a feeder's reading the 47 ms that `plan` now uses, in place of the lease of 100. The limits are the same. |
+| `each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume` | The planned ages are 80 and 94 ms, where they were 129 and 169. The devices' time-outs are 75 ms longer, so that each case is on the same side of the limit. |
+| `a_bad_link_is_refused_with_its_line_with_or_without_areas` | The limit that must be refused is 150 ms, where it was 200, since the planned age is now 173. |
