@@ -28,6 +28,11 @@ impl Limit {
         Self { from: tick, to: tick, ms_per_tick: 0 }
     }
 
+    /// Whether it stops the controllers, and does not only slow them.
+    pub fn has_end(self) -> bool {
+        self.to < u64::MAX
+    }
+
     pub fn after(&self, time: Duration) -> u64 {
         let ticks = (time.as_millis() as u64).checked_div(self.ms_per_tick).unwrap_or(0);
         self.from.saturating_add(ticks).min(self.to)
@@ -43,11 +48,9 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// It goes on from an `earlier` one of the same limit.
-    pub fn new(limit: Limit, length: Duration, earlier: Option<Self>) -> Self {
-        let now_ns = now_ns();
-        let since_ns = earlier.filter(|it| it.limit == limit).map_or(now_ns, |it| it.since_ns);
-        Self { limit, since_ns, until_ns: now_ns + length.as_nanos() as u64 }
+    /// The limit rises from `since` on. Both times are those of [`now_ns`].
+    pub fn new(limit: Limit, since: Duration, until: Duration) -> Self {
+        Self { limit, since_ns: since.as_nanos() as u64, until_ns: until.as_nanos() as u64 }
     }
 
     /// None once it has run out.

@@ -2,11 +2,10 @@ use crate::arguments::tell_if_outdated;
 use crate::exit::refuse;
 use crate::notice;
 use deploy::faults::Fault;
-use deploy::{Disk, HostBundle};
+use deploy::{DirLock, HostBundle, names};
 use std::net::IpAddr;
 use std::path::PathBuf;
-use supervisor::neighbours::{NeighbourHosts, Overruled, tell_of};
-use supervisor::{End, Policy, Relief, Successor, Supervisor};
+use supervisor::{End, Launch, Policy, Sequel};
 
 /// The supervisor's connection each way, and as many again for its clients and its files.
 const FILES_PER_NEIGHBOUR: usize = 4;
@@ -30,32 +29,52 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut next = Some((open(&args)?, None, Relief::default()));
-    while let Some(plan) = next {
-        next = run_plan(&args, plan)?;
+    let outcome = supervise(&args);
+    notice::flush();
+    outcome
+}
+
+fn supervise(args: &Args) -> anyhow::Result<()> {
+    let mut launch = Launch::new(open(args)?);
+    let _lock = DirLock::take(&launch.bundle.data).map_err(|error| match error {
+        // Its holder may be about to end, so a service manager is to try again.
+        deploy::Error::InUse(_) => anyhow::anyhow!("{error}"),
+        error => error.into(),
+    })?;
+    loop {
+        launch = match run_plan(args, launch) {
+            Ok(Sequel::Exit) => return Ok(()),
+            Ok(Sequel::Next(launch)) => *launch,
+            Ok(Sequel::Reopen) => Launch::new(open(args)?),
+            Err(error) if error.is::<Fault>() => {
+                tracing::warn!("{error:#}; reading the plan again");
+                Launch::new(open(args)?)
+            }
+            Err(error) => return Err(error),
+        };
     }
-    Ok(())
 }
 
 fn open(args: &Args) -> anyhow::Result<HostBundle> {
     let data = args.data.clone().unwrap_or_else(|| args.bundle.join("data"));
     let mut bundle = HostBundle::open(&args.bundle, &data)?;
+    if let Some(dir) = [&bundle.dir, &data].into_iter().find(|it| it.join(names::MANIFEST).exists())
+    {
+        refuse!("{} holds a local run or a client bundle, not a host's files", dir.display());
+    }
     bundle.check_report_cells()?;
     bundle.listen = args.listen.unwrap_or(bundle.listen);
     if let Some(cause) = &bundle.discarded {
         tracing::warn!("the last change's plan will be fetched again, as {cause}");
     }
     // What is wrong with these files is reported where they are needed.
-    let model = deploy::read(&bundle.client_dir().join(deploy::names::MODEL));
+    let model = deploy::read(&bundle.client_dir().join(names::MODEL));
     model.iter().for_each(tell_if_outdated);
     Ok(bundle)
 }
 
-/// One that has come by a change says whether `change` has announced it.
-type Plan = (HostBundle, Option<bool>, Relief);
-
-/// Returns any plan that is to run next.
-fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result<Option<Plan>> {
+fn run_plan(args: &Args, launch: Launch) -> anyhow::Result<Sequel> {
+    let bundle = &launch.bundle;
     let (needed, allowed) = (FILES_PER_NEIGHBOUR * bundle.neighbours().len(), net::open_files());
     if needed > allowed {
         refuse!("this host's neighbours need {needed} open files, and the limit is {allowed}");
@@ -65,52 +84,18 @@ fn run_plan(args: &Args, (bundle, is_announced, relief): Plan) -> anyhow::Result
     let threads = threads.min(std::thread::available_parallelism()?.into());
     // A later plan keeps the first one's.
     let _ = rayon::ThreadPoolBuilder::new().num_threads(threads).build_global();
-    let disk = Disk::open(&bundle).map_err(|error| match error {
-        // Its holder may be about to end, so a service manager is to try again.
-        deploy::Error::InUse(_) => anyhow::anyhow!("{error}"),
-        error => error.into(),
-    })?;
-    let is_put_back = disk.is_put_back();
-    let neighbours = NeighbourHosts::new(disk, &bundle);
     let net::Host { name, generation, .. } = bundle.host();
     tracing::info!(
         "host {name}, generation {generation}: starting {}, on {}",
         bundle.census(),
         bundle.socket(0)
     );
-
-    let runtime = net::runtime()?;
-    let outcome = runtime.block_on(async {
-        let policy = Policy { restart: !args.no_restart, fail_fast: false };
-        let mut supervisor = Supervisor::new((bundle, is_put_back), (policy, relief), |host| {
-            neighbours.routes(host)
-        })?;
-        let host = supervisor.host();
-        let end = match supervisor.during(neighbours.keep_in_touch(&host, is_announced)).await {
-            Err(error) if error.is::<Overruled>() => {
-                drop(supervisor);
-                tell_of(&neighbours.disk().give_up_plan(&host.bundle)?);
-                return Ok(Some((open(args)?, None, Relief::default())));
-            }
-            Err(error) if error.is::<Fault>() => {
-                drop(supervisor);
-                tracing::warn!("{error:#}; reading the plan again");
-                return Ok(Some((open(args)?, None, Relief::default())));
-            }
-            end => end?,
-        };
-        if end == End::Plan {
-            let (Successor { bundle, is_announced }, relief) = supervisor.into_successor()?;
-            return Ok(Some((bundle, Some(is_announced), relief)));
-        } else if end == End::Run {
+    let policy = Policy { restart: !args.no_restart, fail_fast: false };
+    supervisor::run(launch, policy, async |supervisor| {
+        let end = supervisor.during(std::future::pending()).await?;
+        if end == End::Run {
             supervisor.halt().await;
-            supervisor.finish().await;
         }
-        Ok(None)
-    });
-    neighbours.disk().save();
-    // A name look-up that hangs must not hold up the end.
-    runtime.shutdown_background();
-    notice::flush();
-    outcome
+        Ok(end)
+    })
 }

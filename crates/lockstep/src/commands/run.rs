@@ -10,10 +10,9 @@ use flatten::Graph;
 use planner::Conditions;
 use provision::{Origin, RunDir, RunOptions};
 use std::io::{self, Write};
-use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::PathBuf;
 use std::time::Duration;
-use supervisor::{End, Policy, Relief, Successor, Supervisor};
+use supervisor::{End, Launch, Policy, Sequel, Supervisor};
 
 /// How many stopped streams are listed.
 const LISTED: usize = 20;
@@ -67,65 +66,59 @@ fn supervise(args: &Args) -> Result<Summary> {
     let stored = Cluster::read(&args.dir).and_then(|cluster| cluster.model()).ok();
     let model = args.launch.load(stored.as_ref())?;
     let mut dir = RunDir::lock(&args.dir)?;
-    let (mut bundle, mut console) = (open(args, &mut dir, model)?, None);
-    let mut is_resumed = stored.is_some();
-    let mut relief = Relief::default();
-    loop {
-        match run_plan(args, (bundle, relief), std::mem::take(&mut is_resumed), &mut console)? {
-            Break(summary) => {
-                if let Some(console) = console {
-                    console.dismiss(|| drop(dir));
-                }
-                return Ok(summary);
-            }
-            Continue(next) => (Successor { bundle, .. }, relief) = next,
+    let mut launch = Launch::new(open(args, &mut dir, model)?);
+    let (mut is_resumed, mut console, mut summary) = (stored.is_some(), None::<Attached>, None);
+    let policy = Policy { restart: !args.no_restart, fail_fast: true };
+    let mut work = async |supervisor: &mut Supervisor| {
+        if console.is_none() {
+            console = args.console.attach(&args.dir)?;
         }
-        if !dir.make_room(&mut bundle)? {
-            relief.replace(Relief::default());
+        follow_plan(args, supervisor, std::mem::take(&mut is_resumed), &mut summary).await
+    };
+    while let Sequel::Next(next) = supervisor::run(launch, policy, &mut work)? {
+        launch = *next;
+        if !dir.make_room(&mut launch.bundle)? {
+            launch.start_afresh();
         }
-        tracing::info!("the plan has been changed: starting {}", bundle.census());
+        tracing::info!("the plan has been changed: starting {}", launch.bundle.census());
     }
+    if let Some(console) = console {
+        console.dismiss(|| drop(dir));
+    }
+    Ok(summary.expect("with no neighbour to overrule it, only its end leaves a run with no plan"))
 }
 
-/// Until the run ends, or another plan is to take over.
-fn run_plan(
+/// Shows the streams' progress until another plan is to take over, or until the run ends with a `summary`.
+async fn follow_plan(
     args: &Args,
-    (bundle, relief): (HostBundle, Relief),
+    supervisor: &mut Supervisor,
     is_resumed: bool,
-    console: &mut Option<Attached>,
-) -> Result<ControlFlow<Summary, (Successor, Relief)>> {
-    supervisor::neighbours::tell_of(&deploy::abandoned::sift_run(&bundle)?);
-    net::runtime()?.block_on(async {
-        let policy = Policy { restart: !args.no_restart, fail_fast: true };
-        let mut supervisor = Supervisor::new((bundle, false), (policy, relief), |_| axum::Router::new())?;
-        if console.is_none() {
-            *console = args.console.attach(&args.dir)?;
+    summary: &mut Option<Summary>,
+) -> Result<End> {
+    let cluster = Cluster::read(&args.dir)?;
+    let mut tracker = Tracker::new(&cluster)?;
+    let follow = async {
+        tracker.follow().await;
+        if is_resumed && cluster.settings.tick_limit.is_none() && !tracker.has_moved() {
+            tracing::warn!(
+                "every stream had ended, so the run waits for a `change` that mends one, or for `stop`"
+            );
+            std::future::pending().await
         }
-        supervisor.host().release(|_| true);
-        let cluster = Cluster::read(&args.dir)?;
-        let mut tracker = Tracker::new(&cluster)?;
-        let follow = async {
-            let limit = args.time_limit.unwrap_or(Duration::MAX);
-            let follow = async {
-                tracker.follow().await;
-                if is_resumed && cluster.settings.tick_limit.is_none() && !tracker.has_moved() {
-                    tracing::warn!("every stream had ended, so the run waits for a `change` that mends one, or for `stop`");
-                    std::future::pending().await
-                }
-            };
-            let _ = tokio::time::timeout(limit, follow).await;
-            Ok(())
-        };
-        if supervisor.during(follow).await? == End::Plan {
-            drop(tracker);
-            supervisor::discard(cluster);
-            return Ok(Continue(supervisor.into_successor()?));
-        }
-        supervisor.halt().await;
-        tracker.look(false).await;
-        supervisor.finish().await;
-        Ok(Break(tracker.summary()))
-    })
+    };
+    let limited = async {
+        let _ = tokio::time::timeout(args.time_limit.unwrap_or(Duration::MAX), follow).await;
+        Ok(())
+    };
+    if let end @ End::Plan(_) = supervisor.during(limited).await? {
+        drop(tracker);
+        supervisor::discard(cluster);
+        return Ok(end);
+    }
+    supervisor.halt().await;
+    tracker.look(false).await;
+    *summary = Some(tracker.summary());
+    Ok(End::Run)
 }
 
 /// Creates the run, or takes up the one that is there.

@@ -4,7 +4,7 @@ use crate::change::*;
 use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, PATIENCE, await_hold, eventually, signal};
 use deploy::api::Action;
-use deploy::change::Step;
+use deploy::change::{Ballot, Step};
 use rustix::process::Signal;
 use std::fs;
 
@@ -74,8 +74,10 @@ fn a_change_that_gives_up_leaves_the_waiting_nodes_of_another() {
     let bundle = deploy::HostBundle::open(&it.path("h1"), &it.path("nothing")).unwrap();
     let path =
         format!("{}/{}", deploy::api::CHANGE, bundle.network.credentials.member.unwrap().token);
-    let (client, step) =
-        (cluster.client().unwrap(), postcard::to_stdvec(&Step::Release(7)).unwrap());
+    let (client, step) = (
+        cluster.client().unwrap(),
+        postcard::to_stdvec(&Step::Release(Ballot { plan: 7, round: (0, 1) })).unwrap(),
+    );
     let before = waiting(it.hosts[0].as_ref().unwrap());
     let release = client.post(deploy::api::supervisor(0), &path, step, PATIENCE);
     net::runtime().unwrap().block_on(release).unwrap();

@@ -203,12 +203,12 @@ pub struct Hello {
     pub moves: Moves,
     /// Drawn when the sender first found its data directory empty. None if it has no recorder.
     pub disk: Option<u64>,
-    pub standpoint: Standpoint,
+    pub view: View,
 }
 
 /// Which history a host has, as it tells one neighbour.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Standpoint {
+pub struct View {
     /// The neighbour may not know it, if a change has added it.
     pub name: String,
     /// The last that it knows of.
@@ -234,7 +234,7 @@ pub struct Welcome {
     pub moves: Moves,
     /// Whether the receiver has never known the sender by another disk.
     pub first_disk: bool,
-    pub standpoint: Standpoint,
+    pub view: View,
     /// The zones that the receiver knows to have committed something.
     #[serde(default)]
     pub begun: BTreeSet<u32>,

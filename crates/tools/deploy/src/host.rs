@@ -60,7 +60,7 @@ pub struct HostBundle {
     /// Why the plan that a change had brought is not used. The host fetches it again, as after a wipe.
     pub discarded: Option<Error>,
     /// By which that plan came, if a file that says so is sound. The host may have nobody to ask.
-    pub(crate) to_fetch: Option<crate::change::Succession>,
+    pub to_fetch: Option<crate::change::Succession>,
     /// Whether an earlier release wrote its files, and so made no inventory.
     pub(crate) is_unlisted: bool,
     /// Whether a change has brought it, and so may have yet to bring its opening.

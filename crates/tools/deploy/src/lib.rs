@@ -5,13 +5,12 @@
 //! a Share for each host --> HostBundle --> Config    (what a node loads)
 //! ```
 
-pub mod abandoned;
 pub mod api;
 pub mod areas;
 mod birth;
 pub mod change;
 mod cluster;
-mod disk;
+pub mod disk;
 mod error;
 pub mod events;
 pub mod faults;
@@ -44,7 +43,7 @@ mod witness;
 
 pub use birth::Birth;
 pub use cluster::{Cluster, Form};
-pub use disk::{Disk, DiskStanding, replaced};
+pub use disk::DiskStanding;
 pub use error::{At, Error};
 pub use field::FieldSettings;
 pub use handover::Handover;

@@ -38,9 +38,9 @@ pub const FAULTS: &str = "faults.json";
 pub const ORIGIN: &str = "origin.bin";
 /// There from a run's first file until its last.
 pub const CREATING: &str = "creating";
-/// In a host's data directory: what it knows of its own disk and its neighbours'.
+/// In a run's or a host's data directory: what it knows of its own disk and its neighbours'.
 pub const DISK: &str = "disk.json";
-/// In a run's directory, in its place: its last starts.
+/// What a run of an earlier release has in its place.
 pub const STARTS: &str = "starts.json";
 /// In a host bundle that has had its first start.
 pub const STARTED: &str = "started";

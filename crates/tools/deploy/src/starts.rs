@@ -39,16 +39,16 @@ impl Starts {
         noted.last().is_some_and(|it| self.lack(it))
     }
 
-    pub(crate) fn add(&mut self) {
+    pub fn add(&mut self, drawn: u32) {
         let count = self.last().map_or(0, |last| last.count() + 1).min(u32::MAX.into());
-        self.0.insert(Start(count << u32::BITS | u64::from(rand::random::<u32>())));
+        self.0.insert(Start(count << u32::BITS | u64::from(drawn)));
         self.0.retain(|it| count < it.count() + REMEMBERED);
     }
 
     /// For a host that was wiped or put back, and goes on in the history that has had these starts.
-    pub(crate) fn take_back(&mut self, lost: &Self) {
+    pub fn take_back(&mut self, lost: &Self, drawn: u32) {
         self.0.extend(&lost.0);
-        self.add();
+        self.add(drawn);
     }
 }
 
@@ -57,7 +57,7 @@ mod tests {
     use super::*;
 
     fn after(mut starts: Starts, more: usize) -> Starts {
-        (0..more).for_each(|_| starts.add());
+        (0..more).for_each(|_| starts.add(rand::random()));
         starts
     }
 
@@ -73,12 +73,12 @@ mod tests {
     #[test]
     fn a_wiped_host_that_has_rejoined_lacks_no_start_of_its_lost_disk() {
         let all = Vec::from_iter((0..100).scan(Starts::default(), |starts, _| {
-            starts.add();
+            starts.add(rand::random());
             Some(starts.clone())
         }));
         for (count, lost) in all.iter().enumerate() {
             let mut wiped = after(Starts::default(), 1);
-            wiped.take_back(lost);
+            wiped.take_back(lost, rand::random());
             assert!(all[..=count].iter().all(|noted| !wiped.are_behind(noted)));
             assert!(lost.are_behind(&wiped));
         }
@@ -88,7 +88,7 @@ mod tests {
     fn it_still_lacks_a_start_of_another_history() {
         let backup = after(Starts::default(), 3);
         let mut wiped = after(Starts::default(), 1);
-        wiped.take_back(&after(backup.clone(), 5));
+        wiped.take_back(&after(backup.clone(), 5), rand::random());
         assert!(wiped.are_behind(&after(backup, 1)));
     }
 }

@@ -1,7 +1,7 @@
 //! The directories that a deployment's machines get: `hosts/NAME` for each host, `client` and `reader`.
 //!
 //! No bundle holds a recorder's disk or a claim to be the first start, so a bundle may be copied to
-//! a blank machine any number of times. [`deploy::Disk`] decides what such a start counts as.
+//! a blank machine any number of times. `control::Host` decides what such a start counts as.
 
 use crate::blueprint::Blueprint;
 use crate::deployment::{check_address, with_plain_address};

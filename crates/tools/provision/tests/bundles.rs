@@ -1,6 +1,6 @@
 //! What is in a host's bundle.
 
-use deploy::{Config, Disk, FieldSettings, HostBundle, ModelText};
+use deploy::{Config, FieldSettings, HostBundle, ModelText};
 use planner::{Options, Placement};
 use provision::{Deployment, Planned, RunOptions, bundles};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -162,12 +162,11 @@ fn change_each_file(is_unlisted: bool) {
         _ if path.ends_with("atlas.bin") => deploy::read::<deploy::PlanInfo>(path).is_ok(),
         _ if path.ends_with("manifest.bin") => deploy::read::<deploy::Manifest>(path).is_ok(),
         _ if path.ends_with("disk.json") => {
-            // A damaged record gives way to that of a lost disk.
-            let disk = Disk::open(&HostBundle::open(&host, &host).unwrap());
-            disk.is_ok_and(|it| it.standing() == deploy::DiskStanding::Unknown)
+            HostBundle::open(&host, &host).unwrap().read_record().is_ok_and(|it| it.is_some())
         }
         _ => HostBundle::open(&host, &host).is_ok_and(|it| net::Client::new(&it.network).is_ok()),
     };
+    HostBundle::open(&host, &host).unwrap().write_record(&Default::default()).unwrap();
     assert!(loads(Path::new("disk.json")));
     let of_host =
         ["share.bin", "network.json", "settings.json", "disk.json"].map(|it| host.join(it));

@@ -60,14 +60,14 @@ impl Reports {
 }
 
 /// None unless the host has a checker.
-pub fn checking(host: &Host) -> Option<Checking> {
+pub(crate) fn checking(host: &Host) -> Option<Checking> {
     let (checking, through) = &*host.checker.lock();
     host.bundle.share.first_zone_seat()?;
     Some(Checking { idle: through.elapsed(), ..checking.clone() })
 }
 
 /// The process ends when this is dropped, which closes its stdin.
-pub async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
+pub(crate) async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
     loop {
         tokio::time::sleep(PAUSE).await;
         let config =

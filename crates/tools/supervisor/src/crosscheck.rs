@@ -53,7 +53,7 @@ fn framed(message: &[u8]) -> Vec<u8> {
     [&(message.len() as u32).to_le_bytes(), message].concat()
 }
 
-pub fn routes(host: Arc<Host>) -> Router {
+pub(crate) fn routes(host: Arc<Host>) -> Router {
     let idle = Arc::new(Mutex::new(BTreeMap::new()));
     let handle = move |Segment(token): Segment<String>, body: Body| async move {
         authorize(&host, &token)?;

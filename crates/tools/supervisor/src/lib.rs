@@ -3,40 +3,42 @@
 //! No model value passes through it. It must live on the main thread's runtime, because a node dies
 //! with the *thread* that started it, and that is what leaves nothing behind after a SIGKILL.
 
-mod accord;
 mod addressing;
 mod change;
 pub mod checker;
 pub mod crosscheck;
 mod doubts;
+mod driver;
 mod events;
 mod faults;
 mod former;
+mod greetings;
 mod instruments;
 mod linker;
 pub mod memory;
-pub mod neighbours;
-mod partners;
 mod processes;
 pub mod quarters;
 mod relief;
 mod routes;
 mod sources;
 pub mod spawn;
+mod storage;
 mod watchdog;
 mod witness;
 
-pub use change::Successor;
+use control::host::Origin;
 use deploy::events::Fact;
 use deploy::share::Member;
 use deploy::{HostBundle, Role, api};
+use driver::Driver;
 use events::EventLog;
 use instruments::Instruments;
 use memory::Memory;
 pub use processes::Policy;
 use processes::Processes;
 use quarters::{Catalogue, Quarters};
-pub use relief::Relief;
+use relief::Relief;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -69,23 +71,70 @@ pub enum End {
     /// This host's share, on Ctrl-C or SIGTERM. Any other hosts go on.
     Host,
     /// Its plan. Its nodes have ended, and the next plan's files are in place.
-    Plan,
+    Plan(Origin),
+    /// Its plan, which is from a change that was undone.
+    Overruled,
 }
 
-/// How sure a host is that its plan is of the history that the railway goes on in.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Footing {
-    /// Its neighbours may be about to say.
-    Asking,
-    /// Its data is a copy, for which they have yet to vouch.
-    PutBack,
-    Disputed,
-    Firm,
+/// A plan that a host is about to run.
+pub struct Launch {
+    pub bundle: HostBundle,
+    origin: Origin,
+    relief: Relief,
+}
+
+impl Launch {
+    /// For the plan that the host has found on its disk.
+    pub fn new(bundle: HostBundle) -> Self {
+        Self { bundle, origin: Origin::Boot, relief: Relief::default() }
+    }
+
+    /// Ends the nodes that were started ahead, since the bundle has been altered.
+    pub fn start_afresh(&mut self) {
+        self.relief.replace(Relief::default());
+    }
+}
+
+/// What comes after a plan.
+pub enum Sequel {
+    Exit,
+    Next(Box<Launch>),
+    /// The host has given up its plan, and is to read its files again.
+    Reopen,
+}
+
+/// Supervises one plan for as long as `work` does, which calls [`Supervisor::during`]. The caller has locked the
+/// host's data.
+pub fn run(
+    launch: Launch,
+    policy: Policy,
+    work: impl AsyncFnOnce(&mut Supervisor) -> anyhow::Result<End>,
+) -> anyhow::Result<Sequel> {
+    let runtime = net::runtime()?;
+    let sequel = runtime.block_on(async {
+        let mut supervisor = Supervisor::new(launch, policy)?;
+        let (end, host) = (work(&mut supervisor).await, supervisor.host.clone());
+        host.machine().save(&mut host.files());
+        match end? {
+            End::Plan(origin) => return Ok(Sequel::Next(supervisor.into_successor(origin).into())),
+            End::Overruled => {
+                drop(supervisor);
+                host.machine().give_up_plan(&mut host.files())?;
+                return Ok(Sequel::Reopen);
+            }
+            End::Run => supervisor.finish().await,
+            End::Host => {}
+        }
+        Ok(Sequel::Exit)
+    });
+    // A name look-up that hangs must not hold up the end.
+    runtime.shutdown_background();
+    sequel
 }
 
 /// What the supervisor's tasks and routes share.
-pub struct Host {
-    pub bundle: HostBundle,
+struct Host {
+    bundle: HostBundle,
     processes: Mutex<Processes>,
     instruments: Mutex<Instruments>,
     /// None once the supervisor has ended.
@@ -95,9 +144,9 @@ pub struct Host {
     /// Some node has become due to start.
     due: Notify,
     stop: Notify,
-    changed: Notify,
-    prospect: change::Prospect,
-    footing: watch::Sender<Footing>,
+    driver: Driver,
+    /// Whether the next plan's supervisor is about to take over.
+    is_succeeded: AtomicBool,
     events: &'static EventLog,
     faults: faults::Faults,
     unreached: addressing::Unreached,
@@ -143,7 +192,7 @@ impl Host {
         if let Err(cause) = joined {
             tracing::warn!("drivers cannot join until this is mended: {cause}");
         }
-        node::hold::write(path, self.prospect.hold())?;
+        node::hold::write(path, self.machine().hold().map(driver::lease))?;
         self.faults.mark(path)?;
         let Quarters { mut memory, instruments, catalogue } = quarters;
         *self.catalogue() = catalogue;
@@ -159,19 +208,15 @@ impl Host {
     }
 
     /// Lets the chosen nodes start, unless they already may.
-    pub fn release(&self, chosen: impl Fn(&api::NodeStatus) -> bool) {
+    fn release(&self, chosen: impl Fn(&api::NodeStatus) -> bool) {
         self.processes().release(chosen);
         self.due.notify_one();
     }
 }
 
 impl Supervisor {
-    /// No node starts before [`Host::release`]. `more_routes` are served beside the usual ones.
-    pub fn new(
-        (bundle, is_put_back): (HostBundle, bool),
-        (policy, mut relief): (Policy, Relief),
-        more_routes: impl FnOnce(&Arc<Host>) -> axum::Router,
-    ) -> anyhow::Result<Self> {
+    fn new(Launch { bundle, origin, mut relief }: Launch, policy: Policy) -> anyhow::Result<Self> {
+        let driver = Driver::start(&bundle, origin)?;
         let interrupts = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         let deaths = signal(SignalKind::child())?;
         let server = net::Server::bind(
@@ -182,12 +227,7 @@ impl Supervisor {
         let (found, faults) = tokio::sync::mpsc::unbounded_channel();
         let host = Arc::new(Host {
             faults: faults::Faults::read(&bundle),
-            events: EventLog::of(&bundle, is_put_back)?,
-            footing: watch::Sender::new(if bundle.is_local() {
-                Footing::Firm
-            } else {
-                Footing::Asking
-            }),
+            events: EventLog::of(&bundle, driver.is_put_back())?,
             bundle,
             processes: Processes::new(policy, relief, found).into(),
             instruments: Mutex::default(),
@@ -195,8 +235,8 @@ impl Supervisor {
             catalogue: Mutex::default(),
             due: Notify::new(),
             stop: Notify::new(),
-            changed: Notify::new(),
-            prospect: Default::default(),
+            driver,
+            is_succeeded: AtomicBool::new(false),
             unreached: Default::default(),
             checker: checker::Reports::new(),
             ended: watch::Sender::new(0),
@@ -212,13 +252,12 @@ impl Supervisor {
             .merge(sources::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))
-            .merge(more_routes(&host));
+            .merge(greetings::routes(host.clone()));
         let (data, is_local) = (host.bundle.data.clone(), host.bundle.is_local());
         let tidy = move || (node::idle::enter(), deploy::litter::tidy(&data, is_local));
         std::thread::Builder::new().name("tidy".into()).spawn(tidy)?;
         let mut tasks = JoinSet::new();
         tasks.spawn(async { Ok(server.serve(routes).await?) });
-        tasks.spawn(change::keep_up(host.clone()));
         seat.map(|seat| tasks.spawn(checker::keep_running(host.clone(), seat)));
         tasks.spawn(keep_running(host.clone(), deaths));
         tasks.spawn(events::keep_observing(host.clone()));
@@ -230,11 +269,9 @@ impl Supervisor {
         tasks.spawn(faults::keep_judging(host.clone(), faults));
         tasks.spawn(watchdog::keep_watching(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;
+        host.release(|node| node.role != Role::Recorder);
+        host.step(control::host::Event::Timer);
         Ok(Self { host, tasks, interrupts, _witness_writer })
-    }
-
-    pub fn host(&self) -> Arc<Host> {
-        self.host.clone()
     }
 
     /// Supervises until `work` ends, the run fails, or someone asks for its end.
@@ -250,7 +287,11 @@ impl Supervisor {
             Some(failure) = self.tasks.join_next() => {
                 failure?.map(|()| End::Run).inspect_err(|error| faults::own_up(&self.host, error))
             }
-            () = self.host.changed.notified() => Ok(End::Plan),
+            end = self.host.await_end() => match end? {
+                control::host::End::Switched(origin) => Ok(End::Plan(origin)),
+                control::host::End::Overruled if !self.host.bundle.runs_its_bundle() => Ok(End::Overruled),
+                end => Err(driver::explain(&self.host.bundle, end).into()),
+            },
             () = interrupted(&mut self.interrupts) => {
                 self.host.events.stop();
                 part(&self.host, PARTING).await;
@@ -259,14 +300,12 @@ impl Supervisor {
         }
     }
 
-    /// After [`End::Plan`], for the next supervisor.
-    pub fn into_successor(self) -> anyhow::Result<(Successor, Relief)> {
-        let successor = self.host.prospect.take_successor();
-        let successor =
-            successor.ok_or_else(|| anyhow::anyhow!("cannot switch to the new plan"))?;
+    fn into_successor(self, origin: Origin) -> Launch {
+        let bundle = driver::lock(&self.host.driver.staging.bundle).take();
         let mut relief = std::mem::take(&mut self.host.processes().relief);
         relief.keep(self.host.clone());
-        Ok((successor, relief))
+        self.host.is_succeeded.store(true, Relaxed);
+        Launch { bundle: bundle.expect("only a staged plan is switched to"), origin, relief }
     }
 
     /// Ends the controllers, so that what is saved no longer changes.
@@ -278,7 +317,7 @@ impl Supervisor {
     }
 
     /// Gives connected clients the time to read the last values, passes on the last events, and ends the other nodes.
-    pub async fn finish(mut self) {
+    async fn finish(mut self) {
         self.host.ended.send_replace(1);
         let (host, bundle) = (&self.host, &self.host.bundle);
         let clients = tokio::time::timeout(api::LINGER, host.ended.closed());
@@ -298,7 +337,7 @@ impl Supervisor {
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        if self.host.prospect.has_ended() {
+        if self.host.is_succeeded.load(Relaxed) {
             self.host.events.note(Fact::Replanned);
         } else {
             self.host.events.stop();
@@ -306,7 +345,8 @@ impl Drop for Supervisor {
         }
         self.host.processes().end_all();
         self.host.processes().relief = Relief::default();
-        if let Some(memory) = self.host.memory().take().filter(|_| !self.host.prospect.has_ended())
+        if let Some(memory) =
+            self.host.memory().take().filter(|_| !self.host.is_succeeded.load(Relaxed))
         {
             self.host.bundle.note_stop(memory.path());
         }

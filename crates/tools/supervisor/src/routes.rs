@@ -66,10 +66,10 @@ async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
 async fn stop(host: Shared) -> Json<api::Farewell> {
     host.events.note(Fact::Command(Command::plain(Command::STOP)));
     host.stop.notify_one();
-    let (directory, mut hosts) = (&host.bundle.network.directory, host.prospect.hosts());
+    let (directory, mut hosts) = (&host.bundle.network.directory, host.machine().staged_hosts());
     deploy::moves::merge(&mut hosts, directory.all());
     let mut retired = directory.retired.clone();
-    if let Some(succession) = host.succession() {
+    if let Some(succession) = host.machine().succession().cloned() {
         // No host has one with nothing to run in its directory.
         deploy::moves::merge(&mut hosts, succession.hosts(host.bundle.shelves()));
         retired = succession.retired;

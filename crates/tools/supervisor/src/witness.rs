@@ -19,7 +19,7 @@ impl WitnessWriter {
             let (mut witness, mut failing) = (host.bundle.witness.clone(), false);
             loop {
                 let is_last = ended.recv_timeout(PERIOD) != Err(RecvTimeoutError::Timeout);
-                if is_last && host.prospect.has_ended() {
+                if is_last && host.is_succeeded.load(std::sync::atomic::Ordering::Relaxed) {
                     return;
                 }
                 // A full disk must not end the host, and the next note tries again.

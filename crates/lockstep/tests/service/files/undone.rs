@@ -200,6 +200,24 @@ fn a_third_that_was_replaced_after_a_stop_never_makes_saved_ticks_anew() {
     assert_waits_if_put_back_beside_h1(it);
 }
 
+/// An empty store of h3 would count as whole, and with that of h1 it would make the later ticks anew.
+#[test]
+fn a_host_that_had_missed_the_change_is_a_lost_disk_when_it_is_put_back() {
+    let mut it = backed_up(deployment());
+    cut_power(&mut it, [3]);
+    change(&it);
+    it.start(3);
+    it.await_health();
+    await_notes(&it);
+    cut_power(&mut it, 1..=4);
+    put_back(&it, "before", &["data-h3"]);
+    [1, 3].into_iter().for_each(|host| it.start(host));
+    let has_followed = || it.path("data-h3/opening.bin").exists();
+    let waits = || it.hosts[2].as_ref().unwrap().stderr().contains("host h2 does not run");
+    eventually("it waits, or follows", || (waits() || has_followed()).then_some(()));
+    assert!(!has_followed());
+}
+
 fn assert_waits_if_put_back_beside_h1(mut it: Deployment) {
     put_back(&it, "before", &["data-h2", "data-h3", "data-h4"]);
     (1..=4).for_each(|host| it.start(host));

@@ -5,13 +5,13 @@ use crate::error::{At, Error};
 use crate::fingerprints::Fingerprints;
 use crate::past::Past;
 use crate::share::Share;
-use crate::{DirLock, HostBundle, abandoned, api, handover, inventory, names, stored};
+use crate::{DirLock, HostBundle, api, handover, inventory, names, stored};
 use net::{Directory, Network};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Component, Path};
 use std::time::Duration;
 use volumes::Shelf;
 
@@ -160,19 +160,6 @@ impl HostBundle {
         }
         self.fingerprints.opening = super::crosscheck::digest(&written);
         inventory::tie(&next)
-    }
-
-    /// The succession that one of its recorders has seen decided, or that of a plan whose files it has discarded.
-    pub fn decided(&self) -> Option<Succession> {
-        let nodes = self.share.members.iter().map(|member| &member.node);
-        let disks =
-            nodes.filter(|it| it.role == crate::Role::Recorder).map(|it| self.disk_of(&it.name));
-        let successor = |disk: PathBuf| {
-            recorder::successor(&disk).filter(|_| !abandoned::is_foreign(self, &disk))
-        };
-        let mut all = disks.filter_map(|disk| Succession::of(&successor(disk)?));
-        all.find(|it| it.turn == self.turn() + 1 && it.is_news(&self.network, self.turn()))
-            .or_else(|| self.to_fetch.clone())
     }
 }
 

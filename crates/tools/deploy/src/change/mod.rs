@@ -27,19 +27,37 @@ use volumes::{Name, Shelf, Sources, Volume};
 
 /// A hold that is not renewed for this long ends.
 pub const LEASE: Duration = Duration::from_secs(5);
-/// The status for a [`Step::Decide`] that has certainly failed.
-pub const NOT_DECIDED: u16 = 412;
-/// The status for a step of a change whose place another has taken.
-pub const DISPLACED: u16 = 423;
-/// The status for a [`Step::Stage`] whose plan would break the deadlines of a gateway on that host.
-pub const UNFIT: u16 = 422;
 /// The largest [`Step`]. One has the files of all hosts, with any input file.
 pub const MAX_STEP_BYTES: usize = 2 << 30;
 
-/// A host takes part in one change at a time, which steps name by the plan that is to come `next`.
+/// Says which change a step is of, and puts that change's steps in order.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The plan that is to come.
+    pub plan: u64,
+    /// The attempt, and how often that attempt has altered its hold.
+    pub round: (u32, u32),
+}
+
+/// Why a host has not taken a step.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("another change has taken this one's place")]
+    Displaced,
+    /// A [`Step::Decide`] has certainly failed.
+    #[error("{0}")]
+    NotDecided(String),
+    /// The plan of a [`Step::Stage`] would break the deadlines of a gateway on the host.
+    #[error("{0}")]
+    Unfit(String),
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// What a coordinator asks of a host, which takes part in one change at a time.
 ///
-/// Postcard. The answer, in JSON, is the identity of the last plan that the host knows to be decided.
-#[derive(Serialize, Deserialize)]
+/// Postcard. The answer, in JSON, is a `Result` of the last plan that the host knows to be decided, or a [`Refusal`].
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Step {
     Ask,
     /// Fail unless this recorder's disk takes a write.
@@ -57,7 +75,7 @@ pub enum Step {
     /// waits while another change holds, and fails if more plans than `turn` have come before the host's.
     Stage {
         turn: usize,
-        next: u64,
+        ballot: Ballot,
         files: Files,
         /// Of that plan, for a `stop` that comes meanwhile: all for a keeper, and otherwise the keepers.
         hosts: BTreeMap<u32, Host>,
@@ -67,19 +85,19 @@ pub enum Step {
         newly_seated: BTreeSet<u32>,
     },
     /// Instead of that, for a host that is left out: give its events to these, while they still let it.
-    Bequeath {
+    HandOver {
         turn: usize,
-        next: u64,
-        heirs: BTreeMap<u32, Host>,
+        ballot: Ballot,
+        keepers: BTreeMap<u32, Host>,
     },
     /// Keeps the nodes that were started ahead. No controller of `plan` is to pass any `limit`, for a [`LEASE`].
     Hold {
         plan: u64,
-        next: u64,
+        ballot: Ballot,
         limit: Option<Limit>,
     },
     /// Ends this plan's hold, and its nodes that were started ahead.
-    Release(u64),
+    Release(Ballot),
     /// Have the recorder at this port connect to all others, for the next step.
     Connect(u16),
     /// Have the recorder at this port open the era, if each zone is still in the one that is given here, and the logs
@@ -94,6 +112,16 @@ pub enum Step {
     Switch(Box<Arrival>),
     /// The same for a host that is left out.
     Retire(Succession),
+}
+
+impl Step {
+    pub fn succession(&self) -> Option<&Succession> {
+        match self {
+            Self::Decide { succession, .. } | Self::Retire(succession) => Some(succession),
+            Self::Switch(arrival) => Some(&arrival.succession),
+            _ => None,
+        }
+    }
 }
 
 /// One plan's taking over from another. Only `change` can make one, and hosts pass it on.
@@ -123,7 +151,7 @@ pub struct Takeover {
 }
 
 /// What a host that has a plan's [`Files`] still needs at the switch.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Arrival {
     pub succession: Succession,
     pub opening: Opening,
@@ -197,6 +225,11 @@ impl Succession {
         self.turn > turn
             && (credentials.certificate.is_none()
                 || credentials.is_signed(&self.statement(), &self.signature))
+    }
+
+    /// Whether it claims to come after so many plans, and is not of this network's deployment.
+    pub fn is_forged(&self, network: &Network, turn: usize) -> bool {
+        self.turn > turn && !self.is_news(network, turn)
     }
 
     /// As the recorders store it.

@@ -33,6 +33,8 @@ pub(super) struct Order {
 pub(super) enum Question {
     /// Make the plan unless that has been done, and replay to the present. It names the machine of `change`.
     Prepare(Box<Order>, Option<String>),
+    /// Replay to the present again, and as far as any regions have run on, just before the hold.
+    KeepUp,
     /// Work out the state at this tick, or else wherever the columns come to rest.
     End(Option<u64>),
 }
@@ -145,7 +147,8 @@ impl<'a> Crosscheck<'a> {
         hosts: &Hosts,
         work: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let reply = hosts.crosscheck(self.candidates[0], &self.request(Some(self.prepare.clone())));
+        let reply =
+            hosts.crosscheck(self.candidates[0], &self.request(Some(encode(&Question::KeepUp))));
         let result = work()?;
         self.compare_plans(hosts.await_reply(reply, None, || ())).map(|()| result)
     }

@@ -62,9 +62,11 @@ impl<'a> Crosschecker<'a> {
         let Work { change, planned, blueprint, hash, ahead } =
             self.work.as_mut().ok_or("it has been restarted")?;
         let handover = match question {
-            Question::Prepare(..) => {
+            Question::Prepare(..) | Question::KeepUp => {
                 change.keep_up(&silent)?;
-                *ahead = change.run_ahead(&silent)?;
+                if let Question::KeepUp = question {
+                    *ahead = change.run_ahead(&silent)?;
+                }
                 return Ok(Finding::Plan(*hash));
             }
             Question::End(Some(tick)) => change.end_evenly(planned, tick, |_, _| Ok(Vec::new()))?.1,

@@ -3,6 +3,7 @@
 //! If a stream stands still, no one tick can be reached. A new plan of the same model then takes over
 //! wherever each column has ended.
 
+mod attempt;
 mod crosscheck;
 mod crosschecker;
 mod hosts;
@@ -20,16 +21,14 @@ use crate::{Error, Resumption, Tell, WrongValue};
 use carry::{Carry, Migration};
 use client::replay::Replay;
 use client::timeline::{Timeline, Track};
-use crosscheck::{Crosscheck, Order, SecondResult};
-use deploy::change::{Limit, Takeover, pack};
+use crosscheck::Order;
 use deploy::past::{Edition, FirstState, Past};
-use deploy::{At, Cluster, Handover, ModelText, stored};
+use deploy::{At, Cluster, Handover, ModelText};
 use flatten::Begins;
 use hosts::Hosts;
 use properties::Judge;
 use provision::{NextPlan, Planned, Recipe};
 use quorum::Epoch;
-use recorder::api::Seal;
 use reference::{Checkpoint, Verdict};
 use sources::Sources;
 use standstill::{await_movement, find_idle};
@@ -47,7 +46,6 @@ const STANDSTILL: Duration = Duration::from_secs(2);
 const SETTLING: Duration = Duration::from_millis(100);
 /// Fewer ticks are replayed in a moment.
 const LONG_LEAD: u64 = 250;
-const ATTEMPTS: u32 = 5;
 /// Between two looks at the eras, while the streams come to their last tick.
 const ERA_POLL: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_millis(5);
@@ -87,34 +85,6 @@ pub enum Course {
 
 /// By zone, the volumes that end the old plan's chains; and where the new plan begins.
 type Closed = (Vec<Volume>, Handover);
-
-/// All that the hosts need of a plan that has reached its last tick.
-pub(crate) struct Ending {
-    /// The first that any stream lacks.
-    pub tick: u64,
-    pub tally: u64,
-    pub floor: u64,
-    pub rests: Vec<Volume>,
-    pub takeover: Takeover,
-    pub turn: usize,
-    pub second: SecondResult,
-}
-
-/// Whether it may come of a slow moment, of a log that has moved after all, or of the era that opens then.
-fn may_pass(error: &Error) -> bool {
-    use Error::{Client, LateTrain, NotEnded, Overrun, Reopened, Unfounded, Unwatched};
-    matches!(
-        error,
-        Overrun(_)
-            | Error::NoCrosscheck { .. }
-            | Reopened(_)
-            | NotEnded { .. }
-            | Unfounded { .. }
-            | Unwatched { .. }
-            | LateTrain(_)
-            | Client(client::Error::Unavailable { .. })
-    ) || is_gone(error)
-}
 
 fn is_gone(error: &Error) -> bool {
     matches!(error, Error::Client(client::Error::Pruned { .. } | client::Error::Dropped { .. }))
@@ -278,135 +248,7 @@ impl<'a> Change<'a> {
         let (recipe, migration) = (Recipe::new(planned, rows, next), self.migration.clone());
         let order =
             Order { recipe, migration, begins: self.begins(), idle: self.idle.clone(), standstill };
-        let mut crosscheck = Crosscheck::new(self.timeline.cluster, next, order);
-        self.attempt(planned, next, &mut crosscheck, tell).inspect_err(|_| {
-            Hosts::new(self.timeline.cluster, next).iter().for_each(|it| crosscheck.dismiss(it))
-        })
-    }
-
-    /// Tries again after any failure that may pass.
-    fn attempt(
-        &mut self,
-        planned: &Planned,
-        next: &NextPlan,
-        crosscheck: &mut Crosscheck,
-        tell: Tell,
-    ) -> Result<u64, Error> {
-        let (mut attempts, cluster) = (ATTEMPTS, self.timeline.cluster);
-        // The next plan has the settings of the start that it was made for.
-        let is_same_start = || {
-            let mut now = cluster.clone();
-            now.reread_settings();
-            now.settings == cluster.settings
-        };
-        let carried = match &self.course {
-            Course::Even(carry) => carry.inputs().collect(),
-            Course::Uneven { .. } => vec![None; planned.graph.inputs.len()],
-        };
-        let mut sources = Sources::new(cluster, next, &carried);
-        loop {
-            attempts -= 1;
-            let mut hosts = Hosts::new(cluster, next)?;
-            let ending = self.prepare(planned, next, crosscheck, &mut hosts, &mut sources, tell);
-            // A still later start opens another era, in which the recorders refuse the ending.
-            let is_restarted = ending.as_ref().err().is_none_or(may_pass) && !is_same_start();
-            let ending = if is_restarted { Err(Error::Restarted) } else { ending };
-            let ending = ending.map_err(|it| hosts.give_up(it));
-            match ending.and_then(|it| {
-                hosts.decide(it, self.eras.clone(), |hosts| sources.confirm(hosts), tell)
-            }) {
-                Err(Error::Abandoned(cause))
-                    if attempts > 0 && may_pass(&cause) && is_same_start() =>
-                {
-                    if is_gone(&cause) {
-                        // It then begins at a later checkpoint.
-                        self.eras.clear();
-                    }
-                    tell(&format!("trying again, since {cause}"), 0, 0)
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    fn prepare(
-        &mut self,
-        planned: &Planned,
-        next: &NextPlan,
-        crosscheck: &mut Crosscheck,
-        hosts: &mut Hosts,
-        sources: &mut Sources,
-        tell: Tell,
-    ) -> Result<Ending, Error> {
-        hosts.meet(tell)?;
-        if let Course::Even(_) = self.course {
-            // No stream is held for a change that one which stands still would not let end.
-            await_movement(&mut self.timeline, &mut self.ends, PATIENCE)?;
-        }
-        crosscheck.prepare(hosts, tell)?;
-        let parcels = [pack(&next.hosts, Vec::new()), pack(&next.client, Vec::new())];
-        let sealed = self.timeline.archive.seal(0.., &Seal::Plain)?;
-        self.timeline.release_base();
-        hosts.gather((&sealed, self.timeline.base()?), &parcels)?;
-        sources.begin(hosts);
-        hosts.stage(tell)?;
-        sources.meet(hosts);
-        self.keep_up(tell)?;
-        let mut ahead = None;
-        let limit = match self.course {
-            Course::Even(_) => {
-                let pace = self.converge(hosts, tell)?;
-                let Self { judge, timeline, old, .. } = self;
-                crosscheck.keep_up_during(hosts, || {
-                    judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
-                })?;
-                // That may have taken long, and a new driver may have begun meanwhile.
-                sources.hear(hosts)?;
-                // A silent recorder may delay this by seconds, so no stream is held for it.
-                self.timeline.archive.seal(0.., &Seal::Plain)?;
-                self.catch_up()?;
-                self.last_limit(pace)
-            }
-            Course::Uneven { .. } => {
-                ahead = crosscheck.keep_up_during(hosts, || self.run_ahead(tell))?;
-                self.timeline.archive.seal(0.., &Seal::Plain)?;
-                Limit::at(self.ends.most())
-            }
-        };
-        let (tick, old_limit) = (limit.to, self.timeline.cluster.settings.tick_limit);
-        if let Some(limit) = next.tick_limit.filter(|&it| it < tick && Some(it) != old_limit) {
-            return Err(Error::TooShort { limit, tick });
-        }
-        let is_even = matches!(self.course, Course::Even(_));
-        hosts.hold(if is_even { limit } else { Limit::at(self.ends.least()) });
-        let end = || {
-            let (rests, mut handover) =
-                sources.hear_during(hosts.listener(), || match is_even {
-                    true => self.end_evenly(planned, tick, |timeline, ends| {
-                        timeline.archive.rests(|it| ends.are_in(it))
-                    }),
-                    false => self.end_unevenly(planned, ahead),
-                })?;
-            self.carry_trains(planned, hosts, sources, &mut handover)?;
-            Ok((rests, handover))
-        };
-        let ((rests, handover), second) =
-            crosscheck.end_during(hosts, is_even.then_some(tick), end)?;
-        // The recorders would refuse the ending in either case.
-        if let Some(zone) = second.eras.iter().zip(&self.eras).position(|(its, own)| its != own) {
-            return Err(Error::Reopened(zone));
-        } else if second.tally != self.ends.tally() {
-            return Err(Error::Overrun(tick));
-        }
-        let second = crosscheck.result(second.digests);
-        let opening = handover.opening_for(next.manifest.zones.len());
-        let openings = next.shares.iter().map(|it| (it.host, opening.for_share(it))).collect();
-        let [hosts, client] = parcels.map(|it| it.name());
-        let takeover = Takeover { hosts, client, openings, past: stored::encode(&handover.past) };
-        let tick = handover.past.chapters.last().and_then(|it| it.end_of_streams());
-        let (tick, tally) = (tick.unwrap_or(self.ends.least()), self.ends.tally());
-        let (floor, turn) = (handover.past.floor(), handover.past.chapters.len());
-        Ok(Ending { tick, tally, floor, rests, takeover, turn, second })
+        attempt::make(self, (planned, next), order, tell)
     }
 
     /// Gives each input's start its ledger, once the old plan has saved all that it will.

@@ -41,11 +41,7 @@ impl Change<'_> {
     }
 
     /// Returns once no region is far ahead, with any pace that is still set.
-    pub(super) fn converge(
-        &mut self,
-        hosts: &mut Hosts,
-        tell: Tell,
-    ) -> Result<Option<Pace>, Error> {
+    pub(super) fn converge(&mut self, hosts: &Hosts, tell: Tell) -> Result<Option<Pace>, Error> {
         if self.lead() <= SHORT_LEAD || self.ends.most() >= self.last_tick() {
             return Ok(None);
         }
@@ -55,7 +51,6 @@ impl Change<'_> {
             std::thread::sleep(WINDOW);
             await_movement(&mut self.timeline, &mut self.ends, PATIENCE)?;
             self.keep_up(tell)?;
-            hosts.check()?;
             let (lead, least, most) = (self.lead(), self.ends.least(), self.ends.most());
             if lead + SHORT_LEAD < gained.0 {
                 gained = (lead, Instant::now());
@@ -69,7 +64,7 @@ impl Change<'_> {
             let from = pace.map_or(most + UNSAVED_TICKS, |it| it.now().max(most));
             let limit = Limit { from, to: u64::MAX, ms_per_tick };
             tell("slowing some streams, since the last is at", least, from);
-            hosts.hold(limit);
+            hosts.pace(limit)?;
             pace = Some(Pace(limit, Instant::now()));
         }
     }

@@ -1,0 +1,275 @@
+//! Does the tasks that a change's coordinator gives, and tries again after any failure that may pass.
+
+use super::crosscheck::{Crosscheck, Order, SecondResult};
+use super::hosts::Hosts;
+use super::sources::Sources;
+use super::standstill::await_movement;
+use super::{Change, Course, PATIENCE, is_gone};
+use crate::sweep::Sweep;
+use crate::{Error, Tell};
+use control::coordinator::{Ending, Event, Outcome, Task, Volumes};
+use deploy::change::{Arrival, Limit, Succession, Takeover, pack};
+use deploy::past::Base;
+use deploy::stored;
+use provision::{NextPlan, Planned};
+use recorder::api::Seal;
+use std::collections::BTreeMap;
+use volumes::{Name, Volume};
+
+const ATTEMPTS: u32 = 5;
+
+struct Attempts<'a, 'b> {
+    change: &'b mut Change<'a>,
+    planned: &'b Planned,
+    next: &'b NextPlan,
+    crosscheck: Crosscheck<'b>,
+    sources: Sources,
+    /// The files of all hosts, and those of a client.
+    parcels: [Volume; 2],
+    /// Where the old plan is to end, and once it has closed, the first tick that any stream lacks.
+    tick: u64,
+    ahead: Option<Sweep>,
+    closed: Option<Closed>,
+    tell: Tell<'b>,
+}
+
+struct Closed {
+    succession: Succession,
+    takeover: Takeover,
+    second: SecondResult,
+}
+
+impl Closed {
+    fn arrival(&self, host: u32) -> Arrival {
+        Arrival {
+            succession: self.succession.clone(),
+            opening: self.takeover.openings[&host].clone(),
+            digest: self.second.digests.openings[&host],
+            past: self.succession.keepers.contains_key(&host).then(|| self.takeover.past.clone()),
+        }
+    }
+}
+
+/// Whether it may come of a slow moment, of a log that has moved after all, or of the era that opens then.
+fn may_pass(error: &Error) -> bool {
+    use Error::{Client, LateTrain, NotEnded, Overrun, Reopened, Unfounded, Unwatched};
+    matches!(
+        error,
+        Overrun(_)
+            | Error::NoCrosscheck { .. }
+            | Reopened(_)
+            | NotEnded { .. }
+            | Unfounded { .. }
+            | Unwatched { .. }
+            | LateTrain(_)
+            | Client(client::Error::Unavailable { .. })
+    ) || is_gone(error)
+}
+
+/// Returns the new plan's first tick.
+pub fn make(
+    change: &mut Change,
+    (planned, next): (&Planned, &NextPlan),
+    order: Order,
+    tell: Tell,
+) -> Result<u64, Error> {
+    let cluster = change.timeline.cluster;
+    let carried = match &change.course {
+        Course::Even(carry) => carry.inputs().collect(),
+        Course::Uneven { .. } => vec![None; planned.graph.inputs.len()],
+    };
+    let mut attempts = Attempts {
+        change,
+        planned,
+        next,
+        crosscheck: Crosscheck::new(cluster, next, order),
+        sources: Sources::new(cluster, next, &carried),
+        parcels: [pack(&next.hosts, Vec::new()), pack(&next.client, Vec::new())],
+        tick: 0,
+        ahead: None,
+        closed: None,
+        tell,
+    };
+    attempts
+        .repeat()
+        .inspect_err(|_| Hosts::new(next).iter().for_each(|it| attempts.crosscheck.dismiss(it)))
+}
+
+impl Attempts<'_, '_> {
+    fn repeat(&mut self) -> Result<u64, Error> {
+        for number in 0..ATTEMPTS - 1 {
+            match self.attempt(number) {
+                Err(Error::Abandoned(cause)) if may_pass(&cause) && self.is_same_start() => {
+                    if is_gone(&cause) {
+                        // It then begins at a later checkpoint.
+                        self.change.eras.clear();
+                    }
+                    (self.tell)(&format!("trying again, since {cause}"), 0, 0)
+                }
+                outcome => return outcome,
+            }
+        }
+        self.attempt(ATTEMPTS - 1)
+    }
+
+    /// The next plan has the settings of the start that it was made for.
+    fn is_same_start(&self) -> bool {
+        let mut now = self.change.timeline.cluster.clone();
+        now.reread_settings();
+        now.settings == self.change.timeline.cluster.settings
+    }
+
+    fn attempt(&mut self, number: u32) -> Result<u64, Error> {
+        let (cluster, next, tell, mut failure) =
+            (self.change.timeline.cluster, self.next, self.tell, None);
+        let work = |hosts: &Hosts, task| {
+            self.work(hosts, task).map_err(|it| failure = Some(it)).unwrap_or(Event::TaskFailed)
+        };
+        let cause = match Hosts::new(next)?.coordinate((cluster, number), work, tell) {
+            Outcome::Made => {
+                self.publish();
+                return Ok(self.tick);
+            }
+            Outcome::Undecided(cause) => return Err(Error::Undecided { tick: self.tick, cause }),
+            Outcome::Displaced => return Err(Error::Displaced),
+            Outcome::TaskFailed => failure.expect("a task has failed"),
+            Outcome::Rejected(cause) => Error::NotEnded { tick: self.tick, cause },
+            Outcome::Unfit(host, cause) => {
+                Error::Unfit { name: next.sites[&host].name.clone(), cause }
+            }
+            Outcome::Needs { what, host, cause } => {
+                Error::Host { what, name: next.sites[&host].name.clone(), cause }
+            }
+        };
+        Err(Error::Abandoned(cause.into()))
+    }
+
+    fn work(&mut self, hosts: &Hosts, task: Task) -> Result<Event, Error> {
+        let outcome = match task {
+            Task::Prepare => self.prepare(hosts).map(Event::Prepared),
+            Task::Count => {
+                self.sources.begin(hosts);
+                Ok(Event::Counted(self.next.hosts.clone()))
+            }
+            Task::CatchUp => self.catch_up(hosts).map(Event::CaughtUp),
+            Task::Close => self.close(hosts),
+            Task::Confirm => return self.sources.confirm(hosts).map(|()| Event::Confirmed),
+        };
+        // A still later start opens another era, in which the recorders refuse the ending.
+        let must_look = outcome.as_ref().map_or_else(may_pass, |_| task == Task::Close);
+        if must_look && !self.is_same_start() { Err(Error::Restarted) } else { outcome }
+    }
+
+    /// Gives the plan's files, and for each old zone a volume that links to all its history.
+    fn prepare(&mut self, hosts: &Hosts) -> Result<Volumes, Error> {
+        let Change { timeline, ends, course, .. } = self.change;
+        if let Course::Even(_) = course {
+            // No stream is held for a change that a stream which stands still would not let end.
+            await_movement(timeline, ends, PATIENCE)?;
+        }
+        self.crosscheck.prepare(hosts, self.tell)?;
+        let sealed = timeline.archive.seal(0.., &Seal::Plain)?;
+        timeline.release_base();
+        let (base, mut heads) = (timeline.base()?, BTreeMap::<u32, Vec<Name>>::new());
+        let chapters = timeline.cluster.past.chapters.iter().map(|chapter| &chapter.heads);
+        for (zone, &head) in chapters.chain([&sealed]).flat_map(|heads| (0..).zip(heads)) {
+            heads.entry(zone).or_default().push(head);
+        }
+        base.inspect(|base| heads.entry(base.zone).or_default().push(base.name));
+        let roots = heads.into_iter().map(|(zone, heads)| (zone, pack(&(), heads).bytes().into()));
+        let parcels = self.parcels.iter().map(|it| (0, it.bytes().into()));
+        Ok(Volumes { all: roots.chain(parcels).collect(), floor: Base::floor(base) })
+    }
+
+    fn catch_up(&mut self, hosts: &Hosts) -> Result<Limit, Error> {
+        let Self { change, crosscheck, sources, tell, .. } = self;
+        sources.meet(hosts);
+        change.keep_up(*tell)?;
+        let (tick, limit) = if let Course::Even(_) = change.course {
+            let pace = change.converge(hosts, *tell)?;
+            let Change { judge, timeline, old, .. } = change;
+            crosscheck.keep_up_during(hosts, || {
+                judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
+            })?;
+            // That may have taken long, and a new driver may have begun meanwhile.
+            sources.hear(hosts)?;
+            // A silent recorder may delay this by seconds, so no stream is held for it.
+            change.timeline.archive.seal(0.., &Seal::Plain)?;
+            change.catch_up()?;
+            let limit = change.last_limit(pace);
+            (limit.to, limit)
+        } else {
+            self.ahead = crosscheck.keep_up_during(hosts, || change.run_ahead(*tell))?;
+            change.timeline.archive.seal(0.., &Seal::Plain)?;
+            (change.ends.most(), Limit::at(change.ends.least()))
+        };
+        let old_limit = change.timeline.cluster.settings.tick_limit;
+        if let Some(limit) = self.next.tick_limit.filter(|&it| it < tick && Some(it) != old_limit) {
+            return Err(Error::TooShort { limit, tick });
+        }
+        self.tick = tick;
+        Ok(limit)
+    }
+
+    fn close(&mut self, hosts: &Hosts) -> Result<Event, Error> {
+        let (planned, next, tick, ahead) = (self.planned, self.next, self.tick, self.ahead.take());
+        let Self { change, crosscheck, sources, .. } = self;
+        let is_even = matches!(change.course, Course::Even(_));
+        let end = || {
+            let (rests, mut handover) =
+                sources.hear_during(hosts.listener(), || match is_even {
+                    true => change.end_evenly(planned, tick, |timeline, ends| {
+                        timeline.archive.rests(|it| ends.are_in(it))
+                    }),
+                    false => change.end_unevenly(planned, ahead),
+                })?;
+            change.carry_trains(planned, hosts, sources, &mut handover)?;
+            Ok((rests, handover))
+        };
+        let ((rests, handover), second) =
+            crosscheck.end_during(hosts, is_even.then_some(tick), end)?;
+        // The recorders would refuse the ending in either case.
+        let (eras, tally) = (change.eras.clone(), change.ends.tally());
+        if let Some(zone) = second.eras.iter().zip(&eras).position(|(its, own)| its != own) {
+            return Err(Error::Reopened(zone));
+        } else if second.tally != tally {
+            return Err(Error::Overrun(tick));
+        }
+        let (past, opening) = (&handover.past, handover.opening_for(next.manifest.zones.len()));
+        let openings = next.shares.iter().map(|it| {
+            let was_absent = hosts.down.contains_key(&it.host);
+            (it.host, deploy::Opening { was_absent, ..opening.for_share(it) })
+        });
+        let [files, client] = self.parcels.each_ref().map(Volume::name);
+        let takeover = Takeover {
+            hosts: files,
+            client,
+            openings: openings.collect(),
+            past: stored::encode(past),
+        };
+        let (volume, second) =
+            (pack(&takeover, vec![files, client]), crosscheck.result(second.digests));
+        second.compare(&volume)?;
+        let succession = next.succession(past.chapters.len(), volume.name())?;
+
+        self.tick =
+            past.chapters.last().and_then(|it| it.end_of_streams()).unwrap_or(change.ends.least());
+        let closed =
+            self.closed.insert(Closed { succession: succession.clone(), takeover, second });
+        let arrivals = next.hosts.keys().map(|&host| (host, closed.arrival(host))).collect();
+        let all =
+            (0..).zip(&rests).chain([(0, &volume)]).map(|(zone, it)| (zone, it.bytes().into()));
+        let volumes = Volumes { all: all.collect(), floor: past.floor() };
+        Ok(Event::Closed(volumes, Ending { succession, eras, tally, arrivals }.into()))
+    }
+
+    fn publish(&self) {
+        let closed = self.closed.as_ref().expect("the old plan has closed");
+        let past = (closed.succession.turn, &closed.takeover.past[..]);
+        if let Err(error) = self.next.publish(past, |host| closed.arrival(host)) {
+            let warning =
+                "warning: the bundles keep the old plan, and hosts will fetch the new one";
+            (self.tell)(&format!("{warning}: {error}"), 0, 0);
+        }
+    }
+}
