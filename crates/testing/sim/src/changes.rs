@@ -1,24 +1,24 @@
-//! Changes to a new plan of the same model and placement, as `change` and the hosts make them.
+//! Changes to a new plan of the same model and placement.
 //!
-//! Each node has a host of its own, which follows a plan once it has heard that it was decided on. The
-//! holds, the last era, the stores that are made ahead and the starts at a tick are the real code.
+//! The [coordinator and the hosts](control_plane) are the real ones, as are the holds, the last era and the starts at a
+//! tick. This file stands in for the coordinator's reading of the logs.
 
-use crate::boot::{Boot, Machine};
-use crate::{Cluster, Disk, Driver, MILLISECOND, SECOND, Saved};
+mod control_plane;
+
+use crate::{Cluster, Disk, Driver, MILLISECOND, Saved};
+use control_plane::ControlPlane;
 use machine::Value;
 use machine::program::{Program, Source};
 use port::NodeId;
 use protocol::field::Ledger;
 use protocol::{Committed, Start};
-use quorum::{Claim, Ending, Epoch, Store};
+use quorum::{Claim, Store};
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use reference::Interpreter;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Between two steps of the coordinator and of the hosts.
 pub(crate) const STEP_NS: u64 = 10 * MILLISECOND;
-const PATIENCE_NS: u64 = 5 * SECOND;
 
 /// Plans are numbered in the order in which they are tried.
 #[derive(Default)]
@@ -27,24 +27,15 @@ pub(crate) struct Plans {
     starts: Vec<Vec<Start>>,
     /// The plan that each host follows, unless that is the first.
     followed: BTreeMap<NodeId, usize>,
-    /// The last that is known to have been decided on.
+    /// The last that a host has switched to.
     pub latest: usize,
-    /// How many have taken over.
-    made: u64,
-    attempt: Option<Attempt>,
-    /// The boots of the recorders that were up when the last attempt began.
-    staged: Vec<usize>,
+    /// The plans before that.
+    earlier: Vec<u64>,
+    control: ControlPlane,
     /// The reference, and the tick that it has reached.
     replay: Option<(Interpreter, u64)>,
     /// They never fail, and always give these readings.
     drivers: (Vec<Driver>, Vec<u64>),
-}
-
-struct Attempt {
-    tick: u64,
-    eras: Vec<Epoch>,
-    until_ns: u64,
-    is_proposed: bool,
 }
 
 impl Plans {
@@ -74,6 +65,7 @@ impl Cluster {
         for node in self.nodes() {
             self.kill(node);
             self.start(node);
+            self.reset_host(node);
         }
         self.schedule_change();
     }
@@ -111,63 +103,25 @@ impl Cluster {
     }
 
     pub fn changes_made(&self) -> u64 {
-        self.plans.made
-    }
-
-    /// Holds the controllers so many ticks beyond what is saved, and ends the plan there if it can.
-    pub fn begin_change(&mut self, notice: u64) {
-        let eras = (0..self.zones()).map(|zone| self.era(zone)).collect::<Option<_>>();
-        let most = self.saved.inputs.iter().chain(&self.saved.outputs).map(|it| it.values.len());
-        let tick =
-            (most.max().unwrap_or(0) as u64 + notice).min(self.tick_limit.unwrap_or(u64::MAX));
-        let until_ns = self.now_ns() + PATIENCE_NS;
-        self.plans.staged =
-            self.newest.values().copied().filter(|&it| self.boots[it].is_some()).collect();
-        self.plans.attempt = eras.map(|eras| Attempt { tick, eras, until_ns, is_proposed: false });
-    }
-
-    /// The holds lapse.
-    pub fn kill_coordinator(&mut self) {
-        self.plans.attempt = None;
+        self.plans.earlier.len() as u64
     }
 
     /// Puts a node's host back to the first plan, as a backup does. Its disk is for the caller to put back.
     pub fn forget_changes(&mut self, node: NodeId) {
         self.kill(node);
         self.plans.followed.remove(&node);
+        self.reset_host(node);
     }
 
     pub(crate) fn step_change(&mut self) {
-        let (now_ns, latest) = (self.now_ns(), self.plans.latest);
+        let now_ns = self.now_ns();
         let (drivers, readings) = &mut self.plans.drivers;
         drivers.iter_mut().for_each(|it| it.scan(now_ns, |input| Some(readings[input as usize])));
-        self.plans.attempt.take_if(|it| now_ns > it.until_ns);
-        let hold = self.plans.attempt.as_ref().map(|it| it.tick);
-        for boot in self.boots.iter_mut().flatten().filter(|it| it.plan == latest && !it.paused) {
-            if let Machine::Controller(controller) = &mut boot.machine
-                && self.random.random_bool(0.5)
-            {
-                controller.hold(hold);
-            }
-        }
-        self.propose();
-        let mut awake = self.nodes();
-        awake.retain(|node| self.boots[self.newest[node]].as_ref().is_some_and(|it| !it.paused));
-        for &node in &awake {
-            let neighbour = *awake.choose(&mut self.random).expect("this one is awake");
-            let is_heard = !self.medium.borrow().cuts.contains(&(neighbour, node));
-            let heard = Some(self.plans.of(neighbour)).filter(|_| is_heard);
-            let ending = self.recorder(node).and_then(|it| it.recorder.ending());
-            let decided = ending.map(|it| usize::from(it.successor[0]));
-            if let Some(plan) = decided.max(heard).filter(|&it| it > self.plans.of(node)) {
-                self.follow(node, plan);
-            }
-        }
+        self.step_control_plane();
     }
 
-    /// By input, once every column has come to the attempt's tick, and some recorder knows that of each log.
-    fn last_ledgers(&mut self) -> Option<BTreeMap<u32, Ledger>> {
-        let tick = self.plans.attempt.as_ref().filter(|it| !it.is_proposed)?.tick;
+    /// By input, once every column has come to this tick, and some recorder knows that of each log.
+    fn last_ledgers(&mut self, tick: u64) -> Option<BTreeMap<u32, Ledger>> {
         let mut columns = self.saved.inputs.iter().chain(&self.saved.outputs);
         columns.all(|it| it.stop.is_some() || it.values.len() as u64 >= tick).then_some(())?;
         let (mut ledgers, mut known) = (BTreeMap::new(), BTreeSet::new());
@@ -195,14 +149,9 @@ impl Cluster {
         (known.len() == self.wiring.controllers.len()).then_some(ledgers)
     }
 
-    fn propose(&mut self) {
-        let Some(ledgers) = self.last_ledgers() else { return };
-        let Some(Attempt { tick, eras, is_proposed: is_proposed @ false, .. }) =
-            &mut self.plans.attempt
-        else {
-            return;
-        };
-        let (tick, saved) = (*tick, &self.saved);
+    /// Works out where a plan begins, once the old one has come to this tick. Returns the old plan's tally.
+    fn close(&mut self, plan: usize, tick: u64) -> Option<u64> {
+        let (ledgers, saved) = (self.last_ledgers(tick)?, &self.saved);
         let columns = saved.inputs.iter().chain(&saved.outputs);
         let (reference, next) = self.plans.replay.as_mut().expect("the cluster is changeable");
         for tick in std::mem::replace(next, tick) as usize..tick as usize {
@@ -230,35 +179,17 @@ impl Cluster {
                 carried: carried(program, &state),
             }
         };
-        let tally = protocol::tally(columns.map(|it| (tick, it.stop.is_some())));
-        let ending = Ending { tally, successor: vec![self.plans.starts.len() as u8] };
-        self.plans
-            .starts
-            .push(self.wiring.controllers.iter().map(|it| start(&it.program)).collect());
-        let (eras, latest) = (std::mem::take(eras), self.plans.latest);
-        *is_proposed = true;
-        let mut recorders =
-            Vec::from_iter(self.boots.iter_mut().flatten().filter_map(|boot| match boot {
-                Boot { machine: Machine::Recorder(it), plan, .. } if *plan == latest => {
-                    Some(&mut it.recorder)
-                }
-                _ => None,
-            }));
-        if let Some(chosen) =
-            (!recorders.is_empty()).then(|| self.random.random_range(0..recorders.len()))
-        {
-            recorders[chosen].propose(ending, eras);
-        }
+        self.plans.starts[plan] =
+            self.wiring.controllers.iter().map(|it| start(&it.program)).collect();
+        Some(protocol::tally(columns.map(|it| (tick, it.stop.is_some()))))
     }
 
-    fn follow(&mut self, node: NodeId, plan: usize) {
+    /// Starts a node under another plan. A recorder's store may have been made, and its process started, ahead.
+    fn switch(&mut self, node: NodeId, plan: usize, (has_store, is_ahead): (bool, bool)) {
         if plan > self.plans.latest {
-            (self.plans.latest, self.plans.attempt) = (plan, None);
-            self.plans.made += 1;
+            self.plans.earlier.push(std::mem::replace(&mut self.plans.latest, plan) as u64);
             self.noted.fill(Claim::default());
         }
-        let was_staged =
-            plan == self.plans.latest && self.plans.staged.contains(&self.newest[&node]);
         // A controller that has missed the change may live on, on a host that is cut off.
         if matches!(node, NodeId::Recorder { .. }) || self.random.random_bool(0.8) {
             self.kill(node);
@@ -266,10 +197,10 @@ impl Cluster {
         }
         self.plans.followed.insert(node, plan);
         let NodeId::Recorder { zone, .. } = node else { return self.start(node) };
-        let was_whole = self.disk(node).disk().is_ok_and(|it| it.whole);
-        *self.disk(node) = if was_whole { self.founded_disk(zone, plan) } else { Disk::default() };
+        let is_whole = has_store && self.disk(node).disk().is_ok_and(|it| it.whole);
+        *self.disk(node) = if is_whole { self.founded_disk(zone, plan) } else { Disk::default() };
         self.start(node);
-        if let Some(boot) = self.recorder(node).filter(|_| was_whole && was_staged) {
+        if let Some(boot) = self.recorder(node).filter(|_| is_whole && is_ahead) {
             boot.recorder = boot.recorder.clone().founding();
         }
     }

@@ -30,6 +30,9 @@ pub fn run_with_changes(scenario: Scenario, trace: bool) -> Result<Passed, Viola
             faults += storm.strike(&kinds, count, gap_ms * MILLISECOND)?;
         }
         storm.cluster.kill_coordinator();
+        while storm.cluster.is_held() {
+            storm.cluster.run_for(100 * MILLISECOND)?;
+        }
         storm.heal()?;
         let cluster = &storm.cluster;
         check::equals_reference(cluster, model)?;
