@@ -135,7 +135,7 @@ pub(crate) fn spool(settings: &Settings) -> Option<String> {
     Some(names::spool(Path::new(""), checksum).display().to_string())
 }
 
-fn is_hosts(dir: &Path) -> bool {
+pub(crate) fn is_hosts(dir: &Path) -> bool {
     !dir.join(names::MANIFEST).exists()
 }
 

@@ -51,8 +51,8 @@ pub(crate) fn is_backup_mark(dir: &Path) -> bool {
 
 /// Deletes what a run or a host no longer needs once it has a plan: what was there of a backup or an
 /// earlier release, and what the last switch put aside. What stays only takes room.
-pub fn tidy(dir: &Path, is_local: bool) {
-    if is_local {
+pub fn tidy(dir: &Path) {
+    if !crate::inventory::is_hosts(dir) {
         if is_backup_mark(dir) {
             let _ = fs::remove_file(dir.join(names::BACKUP));
         }

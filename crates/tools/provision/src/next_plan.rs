@@ -202,7 +202,7 @@ impl NextPlan {
             let old = HostBundle::open(bundle, bundle)?;
             if old.number() == host {
                 old.stage(files.clone())?.switch(arrival(host))?;
-                deploy::litter::tidy(bundle, false);
+                deploy::litter::tidy(bundle);
             }
             Ok(())
         })

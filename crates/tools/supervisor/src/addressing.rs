@@ -38,9 +38,6 @@ pub fn note_greeting(host: &Host, neighbour: u32, error: Option<&net::Error>) {
 }
 
 pub async fn keep_following_names(host: Arc<Host>) -> anyhow::Result<()> {
-    if host.bundle.is_local() {
-        return std::future::pending().await;
-    }
     let (client, neighbours) = (net::Client::new(&host.bundle.network)?, host.bundle.neighbours());
     let mut round = 0;
     loop {

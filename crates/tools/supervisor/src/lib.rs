@@ -253,8 +253,8 @@ impl Supervisor {
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))
             .merge(greetings::routes(host.clone()));
-        let (data, is_local) = (host.bundle.data.clone(), host.bundle.is_local());
-        let tidy = move || (node::idle::enter(), deploy::litter::tidy(&data, is_local));
+        let data = host.bundle.data.clone();
+        let tidy = move || (node::idle::enter(), deploy::litter::tidy(&data));
         std::thread::Builder::new().name("tidy".into()).spawn(tidy)?;
         let mut tasks = JoinSet::new();
         tasks.spawn(async { Ok(server.serve(routes).await?) });
@@ -326,7 +326,8 @@ impl Supervisor {
             host.ended.send_replace(2);
         };
         // The other hosts end too, and bring their last events. By then `stop` holds it for the late ones.
-        let is_keeper = !bundle.is_local() && bundle.share.has_recorders();
+        let is_keeper =
+            bundle.share.has_recorders() && !host.machine().profile().neighbours.is_empty();
         let others = tokio::time::sleep(if is_keeper { PARTING } else { Duration::ZERO });
         tokio::select! {
             _ = async { tokio::join!(clients, others, parted) } => {}

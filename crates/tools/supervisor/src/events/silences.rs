@@ -15,7 +15,7 @@ pub type Waits = BTreeMap<String, Option<u64>>;
 
 /// None unless the host's own media run, whose reports are stale otherwise.
 pub fn waits(host: &Host) -> Option<Waits> {
-    let bundle = Some(&host.bundle).filter(|it| !it.is_local())?;
+    let bundle = &host.bundle;
     for member in bundle.share.members.iter().filter(|it| it.node.role == Role::Medium) {
         let processes = host.processes();
         let medium = processes.status(processes.find(&member.node.name)?);

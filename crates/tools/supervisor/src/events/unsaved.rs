@@ -22,7 +22,7 @@ struct Watch {
 }
 
 pub async fn keep_witnessing(host: Arc<Host>) -> anyhow::Result<()> {
-    if host.bundle.is_local() || !host.bundle.share.has_recorders() {
+    if !host.bundle.share.has_recorders() {
         return std::future::pending().await;
     }
     let (client, mut watches) = (net::Client::new(&host.bundle.network)?, BTreeMap::new());
