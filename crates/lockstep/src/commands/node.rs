@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use std::io;
 use std::path::{Path, PathBuf};
 use supervisor::spawn::{Kind, end_with};
-use supervisor::{checker, crosscheck, memory, quarters};
+use supervisor::{checker, crosscheck, memory, node_files};
 
 /// Be one node. Only a supervisor calls this.
 #[derive(clap::Args)]
@@ -80,7 +80,7 @@ fn give_up_port(error: &anyhow::Error, file: &Path) {
 fn load<T: DeserializeOwned>(file: &Path, waits: bool) -> anyhow::Result<(T, Opening)> {
     let config = deploy::read(file)?;
     pass_gate(waits)?;
-    Ok((config, deploy::read(&quarters::opening_file(file))?))
+    Ok((config, deploy::read(&node_files::opening_file(file))?))
 }
 
 /// Each channel gets the files from a read of its own, so that no damaged buffer can mislead both.
@@ -88,7 +88,7 @@ fn load_controller(file: &Path, waits: bool) -> anyhow::Result<controller::Proce
     let twice = |file: &Path| anyhow::Ok([read_undecoded(file)?, read_undecoded(file)?]);
     let jobs = twice(file)?;
     pass_gate(waits)?;
-    let starts = twice(&quarters::opening_file(file))?;
+    let starts = twice(&node_files::opening_file(file))?;
     let files = [0, 1].map(|it| controller::Files { job: &jobs[it], starts: &starts[it] });
     Ok(controller::Process::load(files)?)
 }

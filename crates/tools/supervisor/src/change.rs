@@ -2,7 +2,7 @@
 
 use super::driver::lock;
 use super::events::copy_to;
-use super::{Host, Relief};
+use super::{Host, Prestart};
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
@@ -103,7 +103,7 @@ async fn do_chore(host: Arc<Host>, chore: Chore) -> Result<()> {
         }
         Chore::Keep { recorder, volume, floor, sources, must_wait } => {
             let shelf = Shelf::within(&disk_of(&host, &recorder)?);
-            let has_ended = must_wait && !host.processes().relief.waits(&recorder);
+            let has_ended = must_wait && !host.processes().prestart.waits(&recorder);
             ensure!(!has_ended, "its new {recorder} has ended");
             spawn_blocking(move || keep(&host.bundle, &shelf, volume, (&sources, floor))).await?
         }
@@ -179,7 +179,7 @@ pub async fn run(host: Arc<Host>, job: Job) -> Event {
         }
     });
     let outcome = outcome.await;
-    while is_ahead && !host.processes().relief.is_ready() {
+    while is_ahead && !host.processes().prestart.is_ready() {
         tokio::time::sleep(POLL).await;
     }
     Event::Done(outcome)
@@ -201,10 +201,10 @@ impl Host {
             _ => {}
         }
         if is_ahead {
-            let (room, relief) = (self.bundle.reserve_room()?, Relief::new(&bundle)?);
-            relief.catalogue()?.map_or(Ok(()), |it| self.watch_ahead(it))?;
+            let (room, prestart) = (self.bundle.reserve_room()?, Prestart::new(&bundle)?);
+            prestart.catalogue()?.map_or(Ok(()), |it| self.watch_ahead(it))?;
             *lock(&staging.room) = Some(room);
-            self.processes().relief.replace(relief);
+            self.processes().prestart.replace(prestart);
             self.due.notify_one();
         }
         *lock(&staging.bundle) = Some(bundle);
@@ -213,7 +213,7 @@ impl Host {
 
     pub(super) fn unstage(&self) {
         *lock(&self.driver.staging.room) = None;
-        self.processes().relief.replace(Relief::default());
+        self.processes().prestart.replace(Prestart::default());
     }
 
     fn switch(&self, arrival: Arrival, needs_peers: bool) -> Result<()> {
@@ -227,7 +227,7 @@ impl Host {
         let ports = self.memory().take();
         let mut processes = self.processes();
         let controllers = processes.retire();
-        processes.relief.retire(controllers, ports);
+        processes.prestart.retire(controllers, ports);
         drop(processes);
         // The old plan's nodes have ended, so the host cannot try again.
         deploy::handover::switch(&bundle.data)

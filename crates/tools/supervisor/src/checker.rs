@@ -78,7 +78,7 @@ pub(crate) async fn keep_running(host: Arc<Host>, seat: u8) -> Result<()> {
             host.checker.take((Err("its process cannot be started".into()), Vec::new(), 0));
             continue;
         };
-        host.processes().relief.outlive(&child);
+        host.processes().prestart.outlive(&child);
         let stdout = child.stdout.take().expect("it has a pipe");
         let mut lines = BufReader::new(Receiver::from_owned_fd(stdout.into())?).lines();
         while let Ok(Some(line)) = lines.next_line().await {

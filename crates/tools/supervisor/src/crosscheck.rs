@@ -30,7 +30,7 @@ struct Process(Sender, Receiver);
 impl Process {
     async fn start(host: &Host) -> Result<Self> {
         let mut child = spawn::crosschecker(&host.bundle.client_dir())?;
-        host.processes().relief.outlive(&child);
+        host.processes().prestart.outlive(&child);
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("it has pipes");
         let mut process =
             Self(Sender::from_owned_fd(stdin.into())?, Receiver::from_owned_fd(stdout.into())?);

@@ -16,9 +16,9 @@ mod greetings;
 mod instruments;
 mod linker;
 pub mod memory;
+pub mod node_files;
+mod prestart;
 mod processes;
-pub mod quarters;
-mod relief;
 mod routes;
 mod sources;
 pub mod spawn;
@@ -34,10 +34,10 @@ use driver::Driver;
 use events::EventLog;
 use instruments::Instruments;
 use memory::Memory;
+use node_files::{Catalogue, NodeFiles};
+use prestart::Prestart;
 pub use processes::Policy;
 use processes::Processes;
-use quarters::{Catalogue, Quarters};
-use relief::Relief;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -80,18 +80,18 @@ pub enum End {
 pub struct Launch {
     pub bundle: HostBundle,
     origin: Origin,
-    relief: Relief,
+    prestart: Prestart,
 }
 
 impl Launch {
     /// For the plan that the host has found on its disk.
     pub fn new(bundle: HostBundle) -> Self {
-        Self { bundle, origin: Origin::Boot, relief: Relief::default() }
+        Self { bundle, origin: Origin::Boot, prestart: Prestart::default() }
     }
 
     /// Ends the nodes that were started ahead, since the bundle has been altered.
     pub fn start_afresh(&mut self) {
-        self.relief.replace(Relief::default());
+        self.prestart.replace(Prestart::default());
     }
 }
 
@@ -182,19 +182,21 @@ impl Host {
     }
 
     /// Gives every node its files and its port, in a new directory or in one that was made ahead.
-    fn furnish(&self, ready: Option<Quarters>) -> anyhow::Result<()> {
+    fn create_ports(&self, ready: Option<NodeFiles>) -> anyhow::Result<()> {
         let bundle = &self.bundle;
-        let quarters = ready.map_or_else(|| Quarters::new(bundle), Ok)?;
-        let (path, text) = (quarters.memory.path(), quarters.catalogue.text()?);
-        let (opened, joined) =
-            rayon::join(|| quarters::open(&quarters.memory, bundle), || bundle.open_field(text));
+        let node_files = ready.map_or_else(|| NodeFiles::new(bundle), Ok)?;
+        let (path, text) = (node_files.memory.path(), node_files.catalogue.text()?);
+        let (opened, joined) = rayon::join(
+            || node_files::open(&node_files.memory, bundle),
+            || bundle.open_field(text),
+        );
         opened?;
         if let Err(cause) = joined {
             tracing::warn!("drivers cannot join until this is mended: {cause}");
         }
         node::hold::write(path, self.machine().hold().map(driver::lease))?;
         self.faults.mark(path)?;
-        let Quarters { mut memory, instruments, catalogue } = quarters;
+        let NodeFiles { mut memory, instruments, catalogue } = node_files;
         *self.catalogue() = catalogue;
         memory.take_inventory()?;
         for member @ Member { node, .. } in &bundle.share.members {
@@ -215,7 +217,10 @@ impl Host {
 }
 
 impl Supervisor {
-    fn new(Launch { bundle, origin, mut relief }: Launch, policy: Policy) -> anyhow::Result<Self> {
+    fn new(
+        Launch { bundle, origin, mut prestart }: Launch,
+        policy: Policy,
+    ) -> anyhow::Result<Self> {
         let driver = Driver::start(&bundle, origin)?;
         let interrupts = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         let deaths = signal(SignalKind::child())?;
@@ -223,13 +228,13 @@ impl Supervisor {
             &bundle.network,
             bundle.socket(api::supervisor(bundle.number()).port),
         )?;
-        let (quarters, seat) = (relief.take_quarters(), bundle.share.first_zone_seat());
+        let (node_files, seat) = (prestart.take_node_files(), bundle.share.first_zone_seat());
         let (found, faults) = tokio::sync::mpsc::unbounded_channel();
         let host = Arc::new(Host {
             faults: faults::Faults::read(&bundle),
             events: EventLog::of(&bundle, driver.is_put_back())?,
             bundle,
-            processes: Processes::new(policy, relief, found).into(),
+            processes: Processes::new(policy, prestart, found).into(),
             instruments: Mutex::default(),
             memory: Mutex::default(),
             catalogue: Mutex::default(),
@@ -241,7 +246,7 @@ impl Supervisor {
             checker: checker::Reports::new(),
             ended: watch::Sender::new(0),
         });
-        host.furnish(quarters).inspect_err(|error| faults::own_up(&host, error))?;
+        host.create_ports(node_files).inspect_err(|error| faults::own_up(&host, error))?;
         // Only now: any nodes that wait from here on are the next plan's.
         host.processes().adopt();
         let (doubts, resolve_doubts) = doubts::service(host.clone());
@@ -302,10 +307,10 @@ impl Supervisor {
 
     fn into_successor(self, origin: Origin) -> Launch {
         let bundle = driver::lock(&self.host.driver.staging.bundle).take();
-        let mut relief = std::mem::take(&mut self.host.processes().relief);
-        relief.keep(self.host.clone());
+        let mut prestart = std::mem::take(&mut self.host.processes().prestart);
+        prestart.keep(self.host.clone());
         self.host.is_succeeded.store(true, Relaxed);
-        Launch { bundle: bundle.expect("only a staged plan is switched to"), origin, relief }
+        Launch { bundle: bundle.expect("only a staged plan is switched to"), origin, prestart }
     }
 
     /// Ends the controllers, so that what is saved no longer changes.
@@ -345,7 +350,7 @@ impl Drop for Supervisor {
             self.host.events.flush();
         }
         self.host.processes().end_all();
-        self.host.processes().relief = Relief::default();
+        self.host.processes().prestart = Prestart::default();
         if let Some(memory) =
             self.host.memory().take().filter(|_| !self.host.is_succeeded.load(Relaxed))
         {
@@ -381,7 +386,7 @@ async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()>
             tracing::warn!("the ports were deleted; restarting every node on new ones");
             // Their drivers are about to leave them, which they would take for a failure.
             host.processes().signal_controllers(rustix::process::Signal::KILL);
-            host.furnish(None)?;
+            host.create_ports(None)?;
         }
         if is_round {
             round = Instant::now() + ROUND;

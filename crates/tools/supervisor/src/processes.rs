@@ -3,7 +3,7 @@
 //! A process id is used only between our start of the child and our reaping of it, so no signal
 //! ever reaches a stranger. A node costs no file descriptor.
 
-use super::relief::Relief;
+use super::prestart::Prestart;
 use crate::spawn;
 use anyhow::bail;
 use deploy::Role;
@@ -79,16 +79,16 @@ pub struct Processes {
     all: Vec<Process>,
     by_name: HashMap<String, usize>,
     by_pid: HashMap<Pid, usize>,
-    pub relief: Relief,
+    pub prestart: Prestart,
     /// For the faults that nodes have found in themselves.
     faults: UnboundedSender<Found>,
 }
 
 impl Processes {
-    pub fn new(policy: Policy, relief: Relief, faults: UnboundedSender<Found>) -> Self {
+    pub fn new(policy: Policy, prestart: Prestart, faults: UnboundedSender<Found>) -> Self {
         Self {
             faults,
-            relief,
+            prestart,
             policy,
             halted: false,
             is_superseded: false,
@@ -138,14 +138,14 @@ impl Processes {
     /// Takes the nodes that were started ahead into the table, and lets them begin.
     pub fn adopt(&mut self) {
         for index in 0..self.all.len() {
-            if let Some(pid) = self.relief.take_node(&self.all[index].status.name) {
+            if let Some(pid) = self.prestart.take_node(&self.all[index].status.name) {
                 (self.all[index].started, self.all[index].desired) =
                     (Some(Instant::now()), DesiredState::FollowPolicy);
                 self.all[index].runs_as(pid, self.room < 0);
                 self.by_pid.insert(pid, index);
             }
         }
-        self.relief.let_go();
+        self.prestart.let_go();
     }
 
     /// Ends all but the controllers, which it takes out of the table, and starts nothing from now on.
@@ -269,7 +269,7 @@ impl Processes {
         while let Ok(Some((pid, change))) = wait(changes) {
             let Some(&index) = self.by_pid.get(&pid) else {
                 if change.exited() || change.signaled() {
-                    self.relief.forget_reaped(pid);
+                    self.prestart.forget_reaped(pid);
                 }
                 continue;
             };
@@ -317,7 +317,7 @@ impl Processes {
                 break;
             }
         }
-        Ok(self.all.iter().filter_map(Process::due).chain(self.relief.step()).min())
+        Ok(self.all.iter().filter_map(Process::due).chain(self.prestart.step()).min())
     }
 }
 

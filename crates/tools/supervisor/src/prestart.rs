@@ -4,7 +4,7 @@
 //! byte in a pipe. The old plan's controllers, which are held and have no recorders, end a while after.
 
 use super::memory::Memory;
-use super::quarters::Quarters;
+use super::node_files::NodeFiles;
 use crate::spawn;
 use deploy::{HostBundle, Role};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
@@ -19,9 +19,9 @@ const RETIREMENT: Duration = Duration::from_secs(1);
 /// Dropping it ends the processes that it still has. Like all children, they must be started on the
 /// main thread, and their ids hold only until they are reaped.
 #[derive(Default)]
-pub struct Relief {
+pub struct Prestart {
     /// The next plan's.
-    quarters: Option<Quarters>,
+    node_files: Option<NodeFiles>,
     gate: Option<(PipeReader, PipeWriter)>,
     unstarted: Vec<(Role, String)>,
     waiting: HashMap<String, Pid>,
@@ -32,20 +32,20 @@ pub struct Relief {
     retirement: Option<(Instant, Vec<Box<dyn Send>>)>,
 }
 
-impl Relief {
+impl Prestart {
     /// Standbys are left to start after the others, so that they are not elected.
     pub fn new(bundle: &HostBundle) -> anyhow::Result<Self> {
         let nodes = bundle.share.members.iter().map(|member| &member.node);
         let nodes = nodes.filter(|node| node.role != Role::Standby);
-        let mut relief = Self::default();
-        (relief.quarters, relief.gate) = (Some(Quarters::new(bundle)?), Some(io::pipe()?));
-        relief.unstarted = nodes.map(|node| (node.role, node.name.clone())).collect();
-        Ok(relief)
+        let mut prestart = Self::default();
+        (prestart.node_files, prestart.gate) = (Some(NodeFiles::new(bundle)?), Some(io::pipe()?));
+        prestart.unstarted = nodes.map(|node| (node.role, node.name.clone())).collect();
+        Ok(prestart)
     }
 
     /// The next plan's, for its drivers.
     pub fn catalogue(&self) -> anyhow::Result<Option<&[u8]>> {
-        self.quarters.as_ref().map(|it| it.catalogue.text()).transpose()
+        self.node_files.as_ref().map(|it| it.catalogue.text()).transpose()
     }
 
     pub fn is_ready(&self) -> bool {
@@ -55,10 +55,10 @@ impl Relief {
     /// Starts one node or ends the old controllers, if that is due, and says when more will be. One that
     /// cannot be started now is started after the switch.
     pub fn step(&mut self) -> Option<Instant> {
-        if let Some(((quarters, (gate, _)), (role, name))) =
-            self.quarters.as_ref().zip(self.gate.as_ref()).zip(self.unstarted.pop())
+        if let Some(((node_files, (gate, _)), (role, name))) =
+            self.node_files.as_ref().zip(self.gate.as_ref()).zip(self.unstarted.pop())
         {
-            let started = spawn::node(role, &quarters.memory.node_file(&name), Some(gate));
+            let started = spawn::node(role, &node_files.memory.node_file(&name), Some(gate));
             self.waiting.extend(started.map(|pid| (name, pid)));
             return Some(Instant::now());
         }
@@ -102,13 +102,13 @@ impl Relief {
     }
 
     /// Where the nodes that wait have their files.
-    pub fn take_quarters(&mut self) -> Option<Quarters> {
+    pub fn take_node_files(&mut self) -> Option<NodeFiles> {
         self.unstarted.clear();
-        let quarters = self.quarters.take_if(|it| !it.memory.has_lost_a_file());
-        if quarters.is_none() {
+        let node_files = self.node_files.take_if(|it| !it.memory.has_lost_a_file());
+        if node_files.is_none() {
             self.replace(Self::default());
         }
-        quarters
+        node_files
     }
 
     pub fn waits(&self, name: &str) -> bool {
@@ -127,7 +127,7 @@ impl Relief {
     }
 }
 
-impl Drop for Relief {
+impl Drop for Prestart {
     fn drop(&mut self) {
         let all = || self.waiting.values().chain(&self.current).chain(&self.retired).copied();
         all().for_each(kill);

@@ -13,7 +13,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-pub struct Quarters {
+pub struct NodeFiles {
     pub memory: Memory,
     pub instruments: Instruments,
     /// For the drivers, once the plan begins.
@@ -48,7 +48,7 @@ fn proofread(file: &Path, bytes: &[u8]) -> Result<()> {
     ensure_sound(fs::read(file).with_context(|| file.display().to_string())? == bytes)
 }
 
-impl Quarters {
+impl NodeFiles {
     /// Gives every node its file and its port, in a new directory.
     pub fn new(bundle: &HostBundle) -> Result<Self> {
         crate::linker::ensure(bundle)?;
