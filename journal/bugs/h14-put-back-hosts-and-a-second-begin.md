@@ -35,7 +35,7 @@ That rule stalled a zone when one host's data was moved, or got a new mode, whil
 | Take it if its disk has written the dead one off | That disk may be old too, with a write-off that has ended. |
 | Take it if its recorder also serves | This was made, and at first taken back. Model-run outside testing had that host sleep through its own `replace`, which ended a write-off without it. One restored host had forgotten the replacement, joined the old machine, and made 454 saved ticks anew. |
 
-The last is back (`supervisor/partners.rs`), since [a replacement no longer ends a write-off](n-replaced-host-pairs-with-an-image.md). A recall still does, but the copy's recorder must then ask the linked zones. Model-run outside testing found that a host of two zones still waited, since its sound zone had no write-off. Two peers that serve now do as well.
+The last is back (`Rejoining`, in `control/src/host/membership.rs`), since [a replacement no longer ends a write-off](n-replaced-host-pairs-with-an-image.md). A recall still does, but the copy's recorder must then ask the linked zones. Model-run outside testing found that a host of two zones still waited, since its sound zone had no write-off. Two peers that serve now do as well.
 
 It stays open if the third was stopped too. That one then cannot know that its disk is not old, and the two have the same files as after the restore of the third row.
 
