@@ -422,7 +422,10 @@ impl World {
             Chore::Connect(_) if process.recorder != Recorder::Serving => fail("it does not serve"),
             Chore::Propose { succession, tally, .. } => {
                 match self.propose(host, &succession, tally) {
-                    true => Ok(drop(self.step(host, Event::Decided(succession)))),
+                    true => {
+                        self.step(host, Event::Decided(succession));
+                        Ok(())
+                    }
                     false => Err(Refusal::NotDecided("a log has moved".into())),
                 }
             }

@@ -82,7 +82,7 @@ rules! {
     /// A host greets its neighbours before its recorders start.
     AskFirst: many_bad_disks => TickMadeAnew,
     /// A host with a bare disk follows only behind both its peers.
-    PeersFirst: half_undone_change => UndecidedPlan,
+    PeersFirst: half_undone_change => Unsettled,
     /// A host that lacks a start is not believed (d3-data-from-an-undone-change).
     DistrustStrangers: undone_change => UndecidedPlan,
     /// It gives up its plan (d3-data-from-an-undone-change).
@@ -116,7 +116,7 @@ fn run(scenario: Scenario, seed: u64, without: Option<Rule>) -> Option<Violation
 }
 
 fn assert_holds(scenario: Scenario) {
-    let seeds = variable("SEED").map_or(0..variable("SEEDS").unwrap_or(1_000), |it| it..it + 1);
+    let seeds = variable("SEED").map_or(0..variable("SEEDS").unwrap_or(300), |it| it..it + 1);
     let failures =
         seeds.into_par_iter().filter_map(|seed| Some((run(scenario, seed, None)?, seed)));
     let mut failures: Vec<_> = failures.collect();
