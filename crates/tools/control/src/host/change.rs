@@ -333,7 +333,7 @@ impl Host {
 
     /// Takes the next step towards the plan that has been decided on: fetch, stage, switch.
     fn follow(&mut self) {
-        let Self { change: own, profile, actions, .. } = self;
+        let Self { change: own, profile, disk, actions, .. } = self;
         let Some(decided) = own.decided.as_ref().filter(|it| !it.retired.contains(&profile.number))
         else {
             return;
@@ -351,7 +351,9 @@ impl Host {
             && let Some(files) = own.files.take()
         {
             // It has had no part in the plan, unless its data has since been put back or wiped.
-            let had_no_part = arrival.opening.was_absent && !own.may_have_run_it;
+            let has_run_it =
+                disk.record.succession.as_ref() == Some(decided) && !without!(NoSecondStore);
+            let had_no_part = arrival.opening.was_absent && !has_run_it && !own.may_have_run_it;
             let stores = match had_no_part || without!(OnlyAbsentFound) {
                 true if without!(WipedDoNotFound) => Stores::Without(BTreeSet::new()),
                 true => Stores::IfNoneIsLost,

@@ -118,7 +118,11 @@ impl Disk {
 
         let mut started = disk.record.clone();
         started.starts.add(disk.random.random());
-        started.succession = profile.succession.clone().or(started.succession);
+        started.succession = started
+            .succession
+            .into_iter()
+            .chain(profile.succession.clone())
+            .max_by_key(|it| it.turn);
         if disk.has_only_own_disks() {
             started.stamped = started.starts.last();
         }

@@ -199,7 +199,10 @@ impl Host {
     fn weigh(&mut self, neighbour: u32, other: &View, storage: &mut dyn Storage) -> bool {
         let record = &self.disk.record;
         let noted = record.met.get(&neighbour).filter(|it| it.last().is_some());
-        let is_stranger = noted.is_some_and(|it| other.starts.are_behind(it));
+        let has_forked = other.plans.len() > self.profile.turn() + 1
+            && !other.plans.contains(&self.profile.plan)
+            && !without!(NoForks);
+        let is_stranger = has_forked || noted.is_some_and(|it| other.starts.are_behind(it));
         // With no note of it, its own neighbours are to judge a copy first.
         let is_unjudged = noted.is_none() && other.is_put_back && !record.is_put_back;
         if !is_stranger && !is_unjudged || without!(DistrustStrangers) {

@@ -76,7 +76,9 @@ impl World {
             turn: old.earlier.len(),
             attempt: 0,
             hosts: old.members.iter().map(|&it| (it, net::Host::default())).collect(),
-            newcomers: BTreeSet::from_iter((may_move && self.chance(0.1)).then_some(spare)),
+            newcomers: BTreeSet::from_iter(
+                (may_move && self.chance(0.1) && !has_two).then_some(spare),
+            ),
             old_zones: services(&old),
             zones: services(&new),
             controllers: new

@@ -68,9 +68,11 @@ rules! {
     /// Only a host that had no part in a change makes that plan's stores afterwards.
     OnlyAbsentFound: one_bad_disk => LostDiskCounts,
     /// It does not if it has been wiped (h11-wiped-host-counts-as-whole).
-    WipedDoNotFound: one_bad_disk => LostDiskCounts,
+    WipedDoNotFound: wiped_and_forgotten => LostDiskCounts,
     /// Nor does it if it has been put back (n-absent-host-put-back-counts-as-whole).
     RestoredDoNotFound: many_bad_disks => LostDiskCounts,
+    /// Nor does it if its own record shows that it has run the plan (n-damaged-plan-empties-a-store).
+    NoSecondStore: damaged_plan => LostDiskCounts,
     /// Neighbours remember a host's first disk (n-first-recorder-counts-as-lost).
     FirstDisk: many_bad_disks => LostDiskCounts,
     /// Only `begin` lets blank hosts begin (h14-put-back-hosts-and-a-second-begin).
@@ -87,6 +89,8 @@ rules! {
     DistrustStrangers: undone_change => UndecidedPlan,
     /// It gives up its plan (d3-data-from-an-undone-change).
     Overrule: undone_change => Unsettled,
+    /// It follows no plan that does not descend from its own (n-crash-in-giving-up-a-plan).
+    NoForks: crash_in_giving_up => Unsettled,
     /// A host that was wiped gets its starts back (d3-data-from-an-undone-change).
     TakeStartsBack: many_bad_disks => TickMadeAnew,
     /// A disk that has been through the host's last start is not set aside (d3-data-from-an-undone-change).
@@ -178,6 +182,21 @@ fn hosts_that_are_wiped_or_put_back_together_make_no_tick_anew() {
 #[test]
 fn a_host_from_an_undone_change_misleads_nobody_and_is_repaired() {
     assert_holds(undone_change);
+}
+
+#[test]
+fn a_host_that_crashes_as_it_gives_up_an_undone_plan_is_repaired() {
+    assert_holds(crash_in_giving_up);
+}
+
+#[test]
+fn a_host_that_fetches_its_damaged_plan_again_keeps_its_store() {
+    assert_holds(damaged_plan);
+}
+
+#[test]
+fn a_wiped_host_that_nobody_remembers_is_a_lost_disk() {
+    assert_holds(wiped_and_forgotten);
 }
 
 #[test]

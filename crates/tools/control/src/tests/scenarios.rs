@@ -267,27 +267,53 @@ pub fn many_bad_disks(world: &mut World) {
     } else {
         world.switch_off(witness);
     }
+    let mut intact = vec![witness];
     for host in 0..witness {
         let old = world.backup(host, &before, are_images);
         match world.random.random_range(0..6) {
-            0 => {}
+            0 => intact.push(host),
             1 => world.put(host, Data::default()),
             _ => world.put(host, old),
         }
+    }
+    // If no host of a zone remembers, one of its empty stores may count. That is too few to serve.
+    let plan = world.latest_plan().clone();
+    for zone in plan.zones.iter().filter(|it| !it.iter().any(|host| intact.contains(host))) {
+        zone.iter().for_each(|&host| _ = world.history.has_served.remove(&(plan.id, host)));
     }
     world.run_for(30_000);
     world.switch_on(witness);
     world.run_for(30_000);
 }
 
-/// A change is undone by putting all hosts back. Then one host at a time gets its data from after that change.
-pub fn undone_change(world: &mut World) {
+/// Makes a change, and puts all hosts back. Returns their data from after the change.
+fn undo_a_change(world: &mut World) -> Vec<Data> {
     let (before, history) = (world.images(), world.history.clone());
     world.change_calmly(false);
     let after = world.images();
     world.hosts().for_each(|host| world.put(host, before[host as usize].copy()));
     world.history = history;
     world.settle();
+    after
+}
+
+/// The railway is two changes further when a host comes back from an undone change, and crashes as it gives that up.
+pub fn crash_in_giving_up(world: &mut World) {
+    let after = undo_a_change(world);
+    (0..2).for_each(|_| world.change_calmly(false));
+    for _ in 0..2 {
+        let host = world.any_member();
+        world.put(host, after[host as usize].copy());
+        world.boot(host);
+        world.fuse = Some(world.random.random_range(0..30));
+        world.run_for(5_000);
+        world.settle();
+    }
+}
+
+/// A change is undone. Then one host at a time gets its data from after that change.
+pub fn undone_change(world: &mut World) {
+    let after = undo_a_change(world);
     for _ in 0..3 {
         let host = world.any_member();
         let image = &after[host as usize];
@@ -336,5 +362,33 @@ pub fn half_undone_change(world: &mut World) {
     world.history = history;
     (seated..all).chain([0]).for_each(|host| world.put(host, before[host as usize].copy()));
     (1..seated).for_each(|host| world.switch_on(host));
+    world.settle();
+}
+
+/// Recorders move between hosts, one of which misses each change. Then that host's plan is damaged.
+pub fn damaged_plan(world: &mut World) {
+    for _ in 0..3 {
+        world.switch_off(0);
+        world.begin_change(true);
+        world.run_for(5_000);
+        world.switch_on(0);
+        world.settle();
+    }
+    let mut data = world.machine(0).data.clone();
+    data.brought.iter_mut().for_each(|it| it.is_damaged = true);
+    world.put(0, data);
+    world.settle();
+}
+
+/// A host that had missed the last change is wiped, and the others have lost their notes of it.
+pub fn wiped_and_forgotten(world: &mut World) {
+    world.switch_off(0);
+    world.change_calmly(false);
+    world.switch_on(0);
+    world.settle();
+    world.hosts().for_each(|host| world.switch_off(host));
+    world.machines.iter_mut().for_each(|it| it.data.record = RecordFile::Damaged);
+    world.machine_mut(0).data = Data::default();
+    world.hosts().for_each(|host| world.switch_on(host));
     world.settle();
 }
