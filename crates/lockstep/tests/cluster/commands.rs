@@ -340,6 +340,8 @@ fn a_client_whose_run_has_stopped_believes_no_copy_and_leaves_its_doubt_for_the_
     let cluster =
         Cluster { dir: site.path("original"), ..Cluster::open(&site.path("run")).unwrap() };
     eventually("it is sent", || {
+        // An attempt that has failed keeps its turn for a while, and this one must get its ticket at once.
+        site.ok("set --dir run x 0");
         let (lock, looks) =
             (Mutex::new(deploy::DirLock::take(&cluster.dir).ok()), AtomicU8::new(0));
         let stop = || {
