@@ -4,11 +4,6 @@ use std::fs;
 use std::io;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A rotation that is out of step takes an extra turn once in so many.
-const CATCH_UP_EVERY: usize = 8;
-/// A rotation is in step if it is at most this many turns from the common turn.
-const LEEWAY: usize = 1;
-
 /// Hashes some code in rotation, and compares each share with its hash from the start.
 pub struct Rotation {
     spans: Vec<&'static [u8]>,
@@ -29,24 +24,6 @@ impl Rotation {
     pub fn is_next_intact(&mut self) -> bool {
         self.turn = (self.turn + 1) % self.digests.len();
         digest(&self.spans, self.turn, self.digests.len()) == self.digests[self.turn]
-    }
-
-    /// As [`Self::is_next_intact`], but it now and then takes two turns, until it is at the `common` turn. Processes
-    /// that hash the same share of their common pages find that share in the processor's cache. No share is ever
-    /// skipped, so a wrong `common` turn cannot delay a check.
-    #[inline]
-    pub fn is_next_intact_in_step(&mut self, common: u64) -> bool {
-        let (is_intact, turns) = (self.is_next_intact(), self.digests.len());
-        let behind = ((common % turns as u64) as usize + turns - self.turn) % turns;
-        let is_out_of_step = behind.min(turns - behind) > LEEWAY;
-        // Never the turn that completes a pass, which `has_come_round` must still see.
-        let catches_up = is_out_of_step && self.turn % CATCH_UP_EVERY == 1;
-        is_intact && (!catches_up || self.is_next_intact())
-    }
-
-    /// Before the first turn: begins at the `common` turn.
-    pub fn starting_at(self, common: u64) -> Self {
-        Self { turn: (common % self.digests.len() as u64) as usize, ..self }
     }
 
     /// Whether the last turn has completed a pass.
@@ -132,45 +109,4 @@ fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
     };
     let spans: Option<_> = routines.into_iter().map(span).collect();
     spans.ok_or_else(|| io::Error::other("the C library is not among the mapped files"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TURNS: usize = 48;
-
-    fn rotation() -> Rotation {
-        Rotation::new(vec![&[7; 10 * TURNS]], TURNS)
-    }
-
-    #[test]
-    fn any_damaged_share_is_found_and_a_pass_ends_in_48_calls_whatever_the_common_turn() {
-        let clocks: [fn(u64) -> u64; 4] = [|it| it, |it| it + 20, |_| 0, |it| !(it * it)];
-        for (clock, share) in clocks.iter().flat_map(|it| (0..TURNS).map(move |share| (it, share)))
-        {
-            for start in 0..TURNS as u64 {
-                let mut rotation = rotation().starting_at(start);
-                rotation.digests[share] ^= 1;
-                let (mut is_found, mut has_come_round) = (false, false);
-                for call in 1..=TURNS as u64 {
-                    is_found |= !rotation.is_next_intact_in_step(clock(start + call));
-                    has_come_round |= rotation.has_come_round();
-                }
-                assert!(is_found && has_come_round, "share {share}, from turn {start}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_rotation_that_has_missed_any_number_of_turns_is_in_step_again_within_seven_passes() {
-        for missed in 0..TURNS {
-            let mut rotation = rotation();
-            for call in 1..9 * TURNS {
-                assert!(rotation.is_next_intact_in_step((missed + call) as u64));
-                let behind = (missed + call + TURNS - rotation.turn) % TURNS;
-                assert!(call < 7 * TURNS || behind.min(TURNS - behind) <= LEEWAY);
-            }
-        }
-    }
 }

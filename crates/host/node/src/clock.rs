@@ -169,12 +169,6 @@ impl Timer {
         self.0[0].count(now_ns())
     }
 
-    /// How many nominal periods the machine's clock has had. No trigger depends on it.
-    #[inline]
-    pub fn periods_of_machine(&self) -> u64 {
-        now_ns() / (self.0[0].clock.period.as_nanos() as u64).max(1)
-    }
-
     /// For a node that uses its port only at its triggers, so that its medium may sleep too.
     #[inline]
     pub fn wait_at(&mut self, port: &cells::NodeSide) {

@@ -76,7 +76,6 @@ impl Process {
         let boot = Boot { nonce: rand::random(), timetable: timer.timetable() };
         let channels =
             Comparator::load(files, boot, [&ports[0], &ports[1]]).ok_or(Error::Undecodable)?;
-        let code = code.starting_at(timer.periods_of_machine());
         let (hold, machine) = (Hold::beside(&port), ThisMachine { shared_code });
         let (mark, last_tick) =
             (FaultyMark::among(&port.with_file_name("")), LastTick::beside(&port));
@@ -119,7 +118,7 @@ impl Process {
             port.end_batch();
             port.beat();
             let outcome = outcome.and_then(|()| {
-                Fault::Code.unless(code.is_next_intact_in_step(timer.periods_of_machine()))?;
+                Fault::Code.unless(code.is_next_intact())?;
                 Fault::Tables
                     .unless(!code.has_come_round() || port.is_intact() && field_port.is_intact())
             });
