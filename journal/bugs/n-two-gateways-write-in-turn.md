@@ -1,6 +1,6 @@
 # Two gateways wrote one lamp in turn
 
-It is still open. Four causes are fixed, and the test then failed in 2 of 20 runs, four to six at once, at a load of about 200 to 260.
+With four causes fixed, the test still failed in 2 of 20 runs at a load of 200 to 260. Traces then showed that the checker mostly counted writes that the design requires.
 
 ## How it showed
 
@@ -24,10 +24,20 @@ With the first two fixes, 2 of 9 trials still failed, at a load of 140 to 290. W
 
 `two_gateways.rs` in the Modbus simulation provokes the first, second and fourth cause.
 
+## What the traces showed
+
+Some 55 plain trials, at loads of 40 to 150, had no fight. So we stopped each process of a trial about twice a second, for 40 ms on average, and logged every write with its head's state. Then 14 of 39 trials had fights. We read 15 fights.
+
+| Fights | Cause | Remedy |
+|---|---|---|
+| 12 | A safe value was sent again after a failed write: a time-out, or the answer after a time-out, which may be the late one. | The design requires that repeat, so [the check was replaced](../replaced-tests/modbus.md#the-check-for-fights). |
+| 2 | A new gateway rescued a lamp, forgot that write, and 50 to 70 ms later began to answer for the lamp. | The head remembers its safe value until its rest is over. |
+| 1 | During a change, a write took 184 ms to be carried out. The new run's epoch then made the lamp contested, so its safe value was repeated. | Open. |
+
+Two more faults turned up. A deposed leader put out a lamp that it had left safe already, along with a neighbour that fell, so the lamp blinked at ordinary takeovers. Such a lamp is now left out while the block has writes to spare.
+And a gateway that stood still just after a send gave its request up without looking for the answer. It now looks first. We found that by reading, and it has no test of its own.
+
 ## What is left
 
-A write of the safe value that has timed out must be sent again, although it may have been carried out. If the other gateway lights the lamp between the two, the lamp blinks twice. So it does if a block has
-no write to spare, or if the lead moves twice within a lease and a time-out. The process test would count any of those as a fight.
-
-The records of those last failures were not kept. One hit many lamps at once, which fits a rescue that timed out and was sent again. In a trace of overloaded trials, most repeats after a failed write were rescues.
-We have not tried to read the lamps back before such a repeat, or to let a lost rescue rest. Resting would keep a dead gateway's lamp lit for longer when a write is lost too.
+A lost write and a write whose answer is late look alike, so the safe value must be sent again, and the lamp can blink twice. So it can if a block has no write to spare, or if an epoch begins and its lead is lost
+within a lease and a time-out. The process test still counts those last two as fights.

@@ -86,3 +86,17 @@ deleted estimates. The simulations that replace process tests were not compared 
 | `a_lamp_follows_the_lead_on_a_device_that_takes_one_connection` tried again | It makes one try, as at `09e9a1b`. |
 
 Watchdogs of 500 ms in tests and in `chaos` were lowered, since they are refused now. No test device acts on them. The lamps of `chaos --trains` declare a time-out of 60 ms, where it was 100.
+
+## The check for fights
+
+`no-flicker` in `chaos` failed if two gateways changed a lamp in turn four times within 150 ms. No correct gateway can keep that on a device that misses its time-out. Suppose that a deposed leader sends Red and gets no answer.
+If the write was lost, its Green is still lit, and it must send Red again at once. If the write was only late, and the new leader has lit the lamp since, that repeat is the third of four changes. The gateway sees the same in both histories.
+The trial's device declares 60 ms, and is a thread that a loaded machine holds up for longer. [Twelve of 15 traced fights](../bugs/n-two-gateways-write-in-turn.md#what-the-traces-showed) were repeats after a failed write.
+
+The limits, timing, workload and seed are unchanged. Four changes are now excused only if both of these hold, and the device observes both:
+
+- The second safe write is that lamp's first or second write on its connection. A time-out replaces the connection, and the first answer after it is not believed.
+- Within 3 s before that write, three turns of the device's own thread took 60 ms or more. The 3 s are a choice: a gateway may be held up or idle between its time-out and its next write.
+
+`only_two_safe_writes_on_a_new_connection_after_a_stall_of_the_device_are_no_fight` shows that a third write, an old connection and a device that keeps its times are still fights. The process test's doctored record is unchanged.
+The new check misses a needless repeat that meets both conditions. This replacement has not had an independent check yet.

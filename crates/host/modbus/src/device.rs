@@ -49,7 +49,8 @@ impl Device {
                     give_up = now + FAREWELL.max(2 * timing.margin());
                 }
             }
-            match self.cycle.poll(since_boot(), &mut self.cells) {
+            let now = self.catch_up().await;
+            match self.cycle.poll(now, &mut self.cells) {
                 Action::End => return self.cells.into_error().map_or(Ok(()), Err),
                 _ if now >= give_up => {
                     self.cells.troubles.say(None, "its outputs were not left safe");
@@ -85,7 +86,10 @@ impl Device {
                     }
                     self.handle(outcome);
                 }
-                Action::Wait(until) => self.wait(until.min(next_review)).await,
+                Action::Wait(until) => {
+                    let wait = until.min(next_review).saturating_sub(since_boot());
+                    timeout(wait, self.hear()).await.unwrap_or_default();
+                }
             }
         }
     }
@@ -111,16 +115,20 @@ impl Device {
         self.cells.is_ending
     }
 
-    async fn wait(&mut self, until: Duration) {
-        if timeout(until.saturating_sub(since_boot()), self.hear()).await.is_err() {
-            // If this process has stood still, an answer may have come in time. The runtime looks at
-            // its sockets before it comes back to a task that has yielded.
-            tokio::select! {
-                biased;
-                () = self.hear() => {}
-                () = yield_now() => {}
-            }
+    /// Gives the time. This process may have stood still anywhere while an answer came in time, so nothing
+    /// times out until the socket has been looked at after its deadline.
+    async fn catch_up(&mut self) -> Duration {
+        let now = since_boot();
+        if !self.cycle.is_overdue(now) {
+            return now;
         }
+        // The runtime looks at its sockets before it comes back to a task that has yielded.
+        tokio::select! {
+            biased;
+            () = self.hear() => {}
+            () = yield_now() => {}
+        }
+        since_boot()
     }
 
     /// Gives the cycle the socket's next event.

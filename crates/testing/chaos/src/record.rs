@@ -180,7 +180,12 @@ pub enum TrackEvent {
         gateway: usize,
         lamp: usize,
         is_lit: bool,
+        /// Whether it is the lamp's first or second write on its connection, as those after a time-out are.
+        #[serde(default)]
+        may_be_retry: bool,
     },
+    /// The device stood still for about as long as the time-out that its map declares, or longer.
+    Stall(Range<Time>),
 }
 
 /// Some ticks of one input. They were all committed by the end of `time`, and those before them by

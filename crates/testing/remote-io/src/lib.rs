@@ -25,7 +25,8 @@ pub use memory::{Access, Place, Table};
 use server::Shared;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
@@ -131,6 +132,13 @@ impl Device {
     /// `choose` sees each request as it arrives, with the words that are there if it is a read.
     pub fn misbehave(&self, choose: impl FnMut(&Access) -> Option<Fault> + Send + 'static) {
         self.shared.state().faults = Some(Box::new(choose));
+    }
+
+    /// The times from now on in which the machine may have kept it from answering for at `least` so long.
+    pub fn watch_stalls(&self, least: Duration) -> mpsc::Receiver<Range<Duration>> {
+        let (sender, stalls) = mpsc::channel();
+        self.runtime.spawn(server::report_stalls(least, sender));
+        stalls
     }
 
     /// Whether a write that it has [held](Fault::Held) is still to be carried out.

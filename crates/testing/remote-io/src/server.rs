@@ -5,8 +5,10 @@ use crate::{Access, Delays, Fault, Limits, Place, Table};
 use field::since_boot;
 use std::io;
 use std::net::Shutdown;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::pin::Pin;
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
@@ -58,6 +60,19 @@ pub(crate) async fn serve(shared: Arc<Shared>, listener: std::net::TcpListener) 
         std::future::ready(Ok(connection.map(|it| (Session(Arc::new(it)), socket))))
     };
     Server::new(TcpListener::from_std(listener)?).serve(&accept, drop).await
+}
+
+/// It takes turns with the connections on the device's one thread. A request is answered within three turns.
+pub(crate) async fn report_stalls(least: Duration, stalls: Sender<Range<Duration>>) {
+    let mut turns = [since_boot(); 3];
+    loop {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        let time = turns[0]..since_boot();
+        turns = [turns[1], turns[2], time.end];
+        if time.end >= time.start + least && stalls.send(time).is_err() {
+            return;
+        }
+    }
 }
 
 struct Connection {

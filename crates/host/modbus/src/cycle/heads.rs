@@ -155,7 +155,8 @@ impl Head {
     fn rests_fallen(&self, now: Duration) -> bool {
         let stays_fallen = self.has_fallen && self.wish.as_ref().is_some_and(|wish| !wish.is_live);
         let may_rest = self.sharing.is_some() && self.is_repeat() && !self.is_rescued;
-        stays_fallen && may_rest && now < self.rests_until
+        let is_done = self.leads.is_none() && self.is_settled();
+        may_rest && (is_done || stays_fallen && now < self.rests_until)
     }
 
     fn is_repeat(&self) -> bool {
@@ -195,8 +196,10 @@ impl Head {
             Duty::Lead => self.wish = self.lead(order, timing, now),
             Duty::Answer { is_due } if !self.holds => self.answer(order, is_due, timing, now),
             _ => {
-                (self.stage, self.has_fallen) = (Stage::Nothing, false);
-                (self.lit_until, self.shown) = (None, None);
+                (self.stage, self.lit_until) = (Stage::Nothing, None);
+                // The lamp may become this gateway's to answer for before its rest is over.
+                self.has_fallen &= now < self.rests_until;
+                self.shown.take_if(|_| !self.has_fallen);
                 // A rescue that is refused must stay parted from its neighbours' writes.
                 self.failure.take_if(|_| order.sharing.is_none_or(|it| it.life.is_none()));
             }

@@ -137,6 +137,12 @@ impl Cycle {
         self.plan.scans.clear();
     }
 
+    /// Whether [`Self::poll`] would now give up on an answer or a connection.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.asked.as_ref().is_some_and(|it| now >= it.sent + self.timing.timeout)
+            || matches!(self.link, Link::Connecting { until } if now >= until)
+    }
+
     /// What to do now.
     pub fn poll(&mut self, now: Duration, image: &mut impl Image) -> Action<'_> {
         let timeout = self.timing.timeout;

@@ -152,3 +152,33 @@ fn a_leader_that_is_deposed_before_it_has_a_value_does_not_keep_putting_the_lamp
     pair.run(3 * life);
     assert_eq!(pair.lamps[0].changes, [1, 0, 1, 0]);
 }
+
+#[test]
+fn a_lamp_that_a_deposed_leader_has_left_safe_does_not_fall_again_with_its_neighbour() {
+    let mut pair = Pair::new(QUICK, &[0, 0]);
+    pair.lamps[0].aspect = RED;
+    pair.run(100);
+    pair.sides[0].host.instances[1].runs = false;
+    pair.sides[0].host.instances[0].runs = false;
+    pair.run(110);
+    pair.lamps[0].aspect = GREEN;
+    pair.take_over(0, 1);
+    pair.run(2 * pair.life);
+    assert_eq!((&pair.lamps[0].changes[..], pair.lamps[1].shown), (&[0, 1][..], RED));
+    assert_eq!(pair.lamps[1].late, 0);
+}
+
+#[test]
+fn a_rescued_lamp_ends_its_rest_although_its_gateway_begins_to_answer_for_it() {
+    let mut pair = Pair::new(QUICK, &[0, 1]);
+    pair.sides[0].host.is_deaf = true;
+    while pair.lamps[1].falls.is_empty() {
+        pair.run(1);
+    }
+    pair.run(40);
+    // Side 0 seems to lead, and has no value.
+    pair.sides[0].host.instances[1] = Default::default();
+    pair.sides[0].host.instances[1].leads_until = pair.now + LEASE;
+    pair.run(100);
+    assert_eq!(pair.lamps[1].changes, [0, 1]);
+}

@@ -26,6 +26,7 @@ struct Change {
     at: Time,
     gateway: usize,
     is_lit: bool,
+    may_be_retry: bool,
 }
 
 #[derive(Default)]
@@ -36,6 +37,7 @@ struct Track {
     changes: Vec<Vec<Change>>,
     /// The lapses that may have broken a watch. No other excuses a train that is invented.
     breaks: [Vec<Range<Time>>; 2],
+    stalls: Vec<Range<Time>>,
 }
 
 pub struct Circumstances<'a> {
@@ -62,9 +64,7 @@ pub fn judge(
     for (&stream, changes) in driven.streams.iter().zip(&track.changes) {
         let name = &oracle.streams[stream].name;
         for turns in changes.windows(FIGHT.0) {
-            let is_in_turn = turns.windows(2).all(|pair| pair[0].gateway != pair[1].gateway);
-            let is_quick = turns[FIGHT.0 - 1].at.saturating_sub(turns[0].at) < FIGHT.1;
-            verdicts.judge(Promise::NoFlicker, !(is_in_turn && is_quick), || {
+            verdicts.judge(Promise::NoFlicker, !is_fight(turns, &track.stalls), || {
                 format!("two gateways fought over {name} at {:.2} s", seconds(turns[0].at))
             });
         }
@@ -79,6 +79,19 @@ pub fn judge(
     }
     figures.blinks = blinks.len();
     Ok((figures, blinks))
+}
+
+/// A gateway must send a safe value again if the device has missed its time-out, and once more since the next
+/// answer may be the late one. No other repeat is excused.
+fn is_fight(turns: &[Change], stalls: &[Range<Time>]) -> bool {
+    let is_in_turn = turns.windows(2).all(|pair| pair[0].gateway != pair[1].gateway);
+    let is_quick = turns[FIGHT.0 - 1].at.saturating_sub(turns[0].at) < FIGHT.1;
+    let is_required = |repeat: &Change| {
+        let is_cause =
+            |stall: &Range<Time>| stall.start < repeat.at && repeat.at < stall.end + FAULT;
+        repeat.may_be_retry && stalls.iter().any(is_cause)
+    };
+    is_in_turn && is_quick && !turns.iter().rfind(|it| !it.is_lit).is_some_and(is_required)
 }
 
 /// Counts those of a phase in which one fault or none was injected.
@@ -132,9 +145,11 @@ impl Track {
                         .extend(may_break.then_some(from..to));
                     track.lapses.get_mut(gateway).ok_or(unknown)?.push(from..to)
                 }
-                TrackEvent::Lamp { at, gateway, lamp, is_lit } => {
-                    track.changes.get_mut(lamp).ok_or(unknown)?.push(Change { at, gateway, is_lit })
+                TrackEvent::Lamp { at, gateway, lamp, is_lit, may_be_retry } => {
+                    let change = Change { at, gateway, is_lit, may_be_retry };
+                    track.changes.get_mut(lamp).ok_or(unknown)?.push(change)
                 }
+                TrackEvent::Stall(time) => track.stalls.push(time),
             }
             Ok(())
         })?;
@@ -227,5 +242,34 @@ impl Track {
                 )
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = 10_000_000;
+
+    /// Gateway 0 puts a lamp out so many `times`, after `earlier` writes on its connection. Gateway 1 lights it.
+    fn fights(earlier: u64, times: u64, stall: Option<Range<Time>>) -> bool {
+        let changes = Vec::from_iter((0..2 * times).map(|turn| Change {
+            at: START + turn * 10_000,
+            gateway: turn as usize % 2,
+            is_lit: turn % 2 == 1,
+            may_be_retry: turn % 2 == 1 || earlier + turn / 2 < 2,
+        }));
+        changes.windows(FIGHT.0).any(|turns| is_fight(turns, stall.as_slice()))
+    }
+
+    #[test]
+    fn only_two_safe_writes_on_a_new_connection_after_a_stall_of_the_device_are_no_fight() {
+        let stall = || Some(START - 60_000..START);
+        assert!(!fights(0, 2, stall()));
+        assert!(fights(0, 3, stall()), "a third write");
+        assert!(fights(1, 2, stall()), "an old connection");
+        assert!(fights(0, 2, None), "a device that keeps its times");
+        assert!(fights(0, 2, Some(0..START - FAULT)), "a stall long before");
+        assert!(fights(0, 2, Some(START + 30_000..2 * START)), "a later stall");
     }
 }

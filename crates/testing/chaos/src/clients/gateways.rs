@@ -23,6 +23,8 @@ const LONGEST_GAP: Time = 60_000;
 /// A write leaves out the lamps of controllers that the other host leads, so each controller may add
 /// to a device's cycle. The lamps of so many share a port, and so a cycle.
 const CONTROLLERS_A_PORT: u32 = 32;
+/// The `timeout_ms` of the lamps.
+const TIMEOUT_MS: u64 = 60;
 /// What the gateways said.
 const LOG: &str = "gateways.log";
 
@@ -36,9 +38,17 @@ struct Gateway {
     earlier_reads: [Time; 2],
 }
 
+#[derive(Clone, Default)]
+struct Lamp {
+    is_lit: bool,
+    /// Those of each gateway's last two writes.
+    connections: [[Option<u64>; 2]; 2],
+}
+
 pub fn run(clients: &Clients, seed: u64) -> Result<()> {
     let Clients { record, manifest, driven, .. } = clients;
     let device = Device::new(Limits::default())?;
+    let stalls = device.watch_stalls(Duration::from_millis(TIMEOUT_MS));
     let instances: &[_] =
         if manifest.standbys.is_empty() { &["home"] } else { &["home", "standby"] };
     // Each controller's lamps are neighbours.
@@ -48,7 +58,7 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
     let mut gateways = gateways.collect::<Result<Vec<_>>>()?;
     *lock(&clients.drivers) = vec![None; gateways.len()];
     let mut trains = Trains::new(driven.inputs.len(), seed);
-    let (mut events, mut lamps) = (Vec::new(), vec![false; driven.streams.len()]);
+    let (mut events, mut lamps) = (Vec::new(), vec![Lamp::default(); driven.streams.len()]);
     let mut out = BufWriter::new(record.compressed(record::TRACK)?);
     let mut is_last = false;
     while !is_last {
@@ -58,20 +68,16 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
             gateway.keep_running(clients, number)?;
         }
         trains.advance(record, &device, &lock(&clients.committed), &mut events);
+        let accesses = device.take_record();
         let (now, clock) = (record.now(), field::since_boot());
-        for access in device.take_record() {
-            let at = now.saturating_sub(clock.saturating_sub(access.at).as_micros() as Time);
+        let time = |at| now.saturating_sub(clock.saturating_sub(at).as_micros() as Time);
+        events.extend(stalls.try_iter().map(|it| TrackEvent::Stall(time(it.start)..time(it.end))));
+        for access in accesses {
+            let at = time(access.at);
             let number = gateways.iter().position(|it| it.ports.contains(&access.port));
             let number = number.expect("each port is a gateway's");
             if access.is_write {
-                events.extend(
-                    changes(&access, &coils, &mut lamps).map(|(lamp, is_lit)| TrackEvent::Lamp {
-                        at,
-                        gateway: number,
-                        lamp,
-                        is_lit,
-                    }),
-                );
+                events.extend(changes(&access, (at, number), &coils, &mut lamps));
             } else if access.first == Table::Discrete.at(0) {
                 events.extend(gateways[number].hear(number, at, Some(access.connection)));
             }
@@ -92,14 +98,21 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
 /// The lamps that a write turns on or off.
 fn changes(
     write: &Access,
+    (at, gateway): (Time, usize),
     coils: &[usize],
-    lamps: &mut [bool],
-) -> impl Iterator<Item = (usize, bool)> {
+    lamps: &mut [Lamp],
+) -> impl Iterator<Item = TrackEvent> {
     let written = coils[usize::from(write.first.address)..]
         .iter()
         .copied()
         .zip(write.words.iter().map(|&it| it != 0));
-    written.filter(|&(lamp, is_lit)| std::mem::replace(&mut lamps[lamp], is_lit) != is_lit)
+    written.filter_map(move |(lamp, is_lit)| {
+        let [earlier, last] = lamps[lamp].connections[gateway];
+        lamps[lamp].connections[gateway] = [last, Some(write.connection)];
+        let may_be_retry = [earlier, last] != [Some(write.connection); 2];
+        let has_changed = std::mem::replace(&mut lamps[lamp].is_lit, is_lit) != is_lit;
+        has_changed.then_some(TrackEvent::Lamp { at, gateway, lamp, is_lit, may_be_retry })
+    })
 }
 
 impl Gateway {
@@ -127,7 +140,7 @@ impl Gateway {
                     Entry::Vacant(new) => *new.insert(device.listen(0)?),
                 };
             let coil = coils.iter().position(|&it| it == number).expect("each lamp has a coil");
-            map += &format!("{name},{address},coil,{coil},{lit},1,60,{watchdog}\n");
+            map += &format!("{name},{address},coil,{coil},{lit},1,{TIMEOUT_MS},{watchdog}\n");
         }
         let ports = addresses.into_values().chain([address]).map(|it| it.port()).collect();
         let path = record.dir.join(format!("map-{instance}.csv"));
