@@ -100,3 +100,6 @@ The limits, timing, workload and seed are unchanged. Four changes are now excuse
 
 `only_two_safe_writes_on_a_new_connection_after_a_stall_of_the_device_are_no_fight` shows that a third write, an old connection and a device that keeps its times are still fights. The process test's doctored record is unchanged.
 The new check misses a needless repeat that meets both conditions. This replacement has not had an independent check yet.
+
+A second reader agrees that the old check was wrong: it failed a repeat that the rule "a lamp counts as lit until its device has acknowledged the safe value" requires. The new check is as strict
+while the device keeps its declared times. It is weaker for 3 s after the device has missed one, for two writes on each new connection.
