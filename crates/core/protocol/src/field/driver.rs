@@ -59,19 +59,15 @@ pub fn sample_outputs(
     let is_proof_new = port.changed(shape.proof_cell());
     let mut proof = None;
     for (cell, first) in shape.output_cells().zip((0..).step_by(STREAMS_PER_CELL)) {
-        let is_new = port.changed(cell);
-        if is_new || is_proof_new {
+        if port.changed(cell) || is_proof_new {
             let proof = *proof.get_or_insert_with(|| {
                 gate::take_announcement(port.sample_with_annex(shape.proof_cell()).1).map(|it| it.1)
             });
             let Some(mut bytes) = port.sample(cell) else { continue };
             let streams = first..shape.streams.min(first + STREAMS_PER_CELL);
+            // The cell may have been written since it was asked about, so these values may be new in any case.
             for stream in streams.clone() {
-                Saved::take_run(&mut bytes, |saved| {
-                    if is_new {
-                        visit(stream, saved);
-                    }
-                });
+                Saved::take_run(&mut bytes, |saved| visit(stream, saved));
             }
             proof.and_then(|proof| take_instalments(bytes, streams, &proof, now, &mut visit));
         }
