@@ -51,7 +51,17 @@ impl Deployment {
         }
         let hosts = fs::read_to_string(site.path("hosts.toml")).unwrap();
         site.write("other.toml", &hosts.replace(site.subnet(), "127.0.1"));
-        Self::begin(site, count, &format!("{OLD} --random-inputs"))
+        let this = Self::begin(site, count, &format!("{OLD} --random-inputs"));
+        // A draft goes by the slowest stream, and keeps the state of `broken` unless that has stopped by then.
+        for stream in ["ring", "done", "late"] {
+            eventually("every stream is past the end of `broken`", || {
+                let status = this.status_of("client")?;
+                let stream =
+                    status["streams"].as_array()?.iter().find(|it| it["name"] == stream)?;
+                stream["saved"].as_u64().filter(|&ticks| ticks >= 25)
+            });
+        }
+        this
     }
 
     /// On the hosts of `hosts.toml`, which are named from h1 on. There is room for one more.
