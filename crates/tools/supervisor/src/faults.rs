@@ -130,8 +130,9 @@ async fn judge(host: Arc<Host>, found: Found) {
         }
         blame_machine(record, found)
     };
-    let (notices, stored) = amend(&host, blame).await;
-    notices.into_iter().for_each(|notice| host.events.note(Fact::Notice(notice)));
+    // The notices precede the takeovers that they explain, however slow the disk is.
+    let note = |notice| host.events.note(Fact::Notice(notice));
+    let ((), stored) = amend(&host, |record| blame(record).into_iter().for_each(note)).await;
     if let Err(cause) = stored {
         tracing::warn!("this host will forget its faults when it restarts: {cause}");
     }

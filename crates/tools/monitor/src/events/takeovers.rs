@@ -142,9 +142,9 @@ pub(super) fn events(
             (_, Some(old)) if stood_still(old, at) && failing.is_none() => Loss::HostSilent,
             (_, Some(old)) if timeline.has_lived_on(old, at) == Some(true) => {
                 match failing.flatten() {
-                    Some(Failing::StoodStill) => Loss::HostSilent,
                     Some(Failing::NoDriver) => Loss::NoDriver,
-                    None if faulty_hosts.contains(old) => Loss::FaultyHost,
+                    _ if faulty_hosts.contains(old) => Loss::FaultyHost,
+                    Some(Failing::StoodStill) => Loss::HostSilent,
                     None => Loss::Unheard,
                 }
             }
