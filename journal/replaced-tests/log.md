@@ -11,3 +11,12 @@ Ten other tests of `linked` and `chaos` have only new names.
 
 The first draft of the simulator's `an_input_that_waits_for_the_rest_of_its_scan_takes_no_old_or_torn_reading` asked for 100 readings of each input, and seed 10 gave fewer. That draft did not allow for the
 known wait after an outage. The faults and the assertions are the same, and the last calm phase is now longer than all the outages.
+
+## A second reader's verdict
+
+This is from reading the changes. The tests were not run.
+
+All four tests are as strict. Both deep searches keep their seeds, their kinds of storm and their floors on saved values. The test of seeds that once failed keeps its three seeds and adds five.
+The liar's test has the same lies and assertions. Its old name promised more than the product now does, and it sets no bound on the peers' restarts.
+
+The scan's test replaced no earlier test. Its longer calm phase leaves the checks of values alone, but the test says little of how soon an input recovers.
