@@ -11,6 +11,9 @@ use std::io::Read;
 use std::ops::Range;
 use std::process::Stdio;
 
+/// The ticks in which a change already starts processes and holds controllers.
+const BEFORE_A_CHANGE: u64 = 200;
+
 pub fn finish(trial: &Trial) -> Result<()> {
     let entries = record::read_all(std::slice::from_ref(&trial.records))?;
     let window = select!(entries, Entry::Window { from, to, .. } => *from..*to).next();
@@ -33,6 +36,11 @@ pub fn finish(trial: &Trial) -> Result<()> {
     std::io::copy(&mut expected, &mut std::io::sink())?;
     [export, inputs, reference].into_iter().try_for_each(Process::succeed)?;
 
+    if let Some(tick) = select!(entries, Entry::Change { tick } => *tick).min() {
+        let count = count_substitutes(trial, tick.saturating_sub(BEFORE_A_CHANGE))?;
+        record.write([Entry::Substitutes(count)])?;
+    }
+
     // After a host's death, `events` may exit 1 to say that its list may be incomplete.
     let events = trial.client("events").arg("--json").stderr(Stdio::inherit()).output()?.stdout;
     let events = serde_json::Deserializer::from_slice(&events).into_iter();
@@ -41,6 +49,17 @@ pub fn finish(trial: &Trial) -> Result<()> {
     record.write(events.into_iter().chain(findings))?;
     output(&mut trial.client("stop")).context("the records are whole, but a host may still run")?;
     Ok(())
+}
+
+fn count_substitutes(trial: &Trial, from: u64) -> Result<u64> {
+    let mut command = trial.client("export");
+    command.args(["--inputs", "--substitutes", &format!("--from={from}")]);
+    let (export, inputs) = Process::piped(&mut command)?;
+    let (mut inputs, mut row, mut count) = (Reader::from_reader(inputs), ByteRecord::new(), 0);
+    while inputs.read_byte_record(&mut row)? {
+        count += row.iter().skip(2).step_by(2).filter(|&mark| mark == b"true").count() as u64;
+    }
+    export.succeed().map(|()| count)
 }
 
 struct Stream {

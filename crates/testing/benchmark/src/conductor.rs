@@ -3,13 +3,16 @@
 use crate::program::{Process, output};
 use crate::record::{Entry, Record, await_multiple};
 use crate::trial::{Node, Status, Trial};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use std::fs::{self, File};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// So that what a change has caused shows in its own row.
+const AFTER_A_CHANGE: Duration = Duration::from_secs(2);
 const CLIENTS: [&str; 5] = ["export", "verify", "backup", "status", "events"];
 
 #[derive(clap::Args)]
@@ -23,6 +26,9 @@ pub struct Load {
     /// Run these commands side by side meanwhile, each again a second after it has ended.
     #[arg(long, value_delimiter = ',', value_parser = CLIENTS)]
     clients: Vec<String>,
+    /// After the calm time, make this many changes in turn. Each adds a comment to the model.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    changes: usize,
 }
 
 pub struct Conductor<'a> {
@@ -62,12 +68,36 @@ impl<'a> Conductor<'a> {
                 scope.spawn(move || self.repeat(verb, &alive))
             }));
             sleep(Duration::from_secs(load.seconds) - Duration::from_millis(500));
+            (1..=load.changes).try_for_each(|number| self.change(number))?;
             faults(self)?;
             let (setup, to) = (self.trial.setup.clone(), await_multiple(1_000));
             self.record.write([Entry::Window { setup, from, to, begin_ms: self.begin_ms }])?;
             drop(measuring);
             clients.into_iter().try_for_each(|it| it.join().expect("a client's thread panicked"))
         })
+    }
+
+    /// The meaning stays, so that one reference judges all ticks. `change` still carries the state, and replaces
+    /// every process.
+    fn change(&self, number: usize) -> Result<()> {
+        let Trial { dir, records, setup, .. } = self.trial;
+        let model = fs::read_to_string(dir.join("model.lus"))?;
+        fs::write(dir.join("changed.lus"), format!("{model}-- Change {number}.\n"))?;
+        let log_path = records.join("+change.log");
+        let log = File::options().create(true).append(true).open(&log_path)?;
+        let mut command = Command::new(std::path::absolute(dir.join("lockstep"))?);
+        command.current_dir(dir).args(["change", "changed.lus", "--bundles=bundles", "--yes"]);
+        command.args(&setup.planning).stdin(Stdio::null()).stderr(log);
+
+        self.begin_phase(format!("change {number}"), true)?;
+        let began = Instant::now();
+        let tick = output(&mut command).with_context(|| format!("see {}", log_path.display()))?;
+        let (tick, ms) =
+            (str::from_utf8(&tick)?.trim().parse()?, began.elapsed().as_millis() as u64);
+        let client = Entry::Client { verb: "change".into(), ms, failure: None };
+        self.record.write([Entry::Change { tick }, client])?;
+        sleep(AFTER_A_CHANGE);
+        Ok(())
     }
 
     fn repeat(&self, verb: &str, alive: &Weak<()>) -> Result<()> {

@@ -33,6 +33,12 @@ pub enum Entry {
         label: String,
         is_fault: bool,
     },
+    /// With the new plan's first tick.
+    Change {
+        tick: u64,
+    },
+    /// How many values of inputs were substitutes, from shortly before the first change on.
+    Substitutes(u64),
     Client {
         verb: String,
         ms: u64,

@@ -178,7 +178,10 @@ impl Report<'_> {
             saved_gap.into_iter().filter(|_| *is_fault).for_each(|it| fault_gaps.add(it));
         }
         if phases.len() > 1 {
-            println!("saved gap at a fault: {fault_gaps}");
+            println!("saved gap at a fault or a change: {fault_gaps}");
+        }
+        if let Some(count) = select!(self.entries, Entry::Substitutes(count) => count).next_back() {
+            println!("substitutes from the first change on: {count}");
         }
         if unknown > 0 {
             println!("{unknown} more lamps may have fallen: their old hosts' records break off");

@@ -53,6 +53,8 @@ pub struct Setup {
     /// The greatest age that `plan` gives for any lamp.
     pub planned_age_ms: Option<f64>,
     pub bundle_seconds: f64,
+    /// What `plan` and `bundle` were given, but for the model.
+    pub planning: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -100,11 +102,13 @@ impl Recipe {
         let hosts = deployment::place(&mut file, addresses)?;
         fs::write(dir.join("hosts.toml"), file.to_string())?;
 
+        let limit = format!("--max-age-ms={}", self.max_age_ms);
+        let files = ["--placement=placement.csv", "--hosts=hosts.toml", "--safe=safe.csv"];
+        let options = files.into_iter().chain(["--field=*", &limit]).map(String::from);
+        let options = Vec::from_iter(options.chain(self.options.iter().cloned()));
         let planning = |verb: &str| {
             let mut command = Command::new(&binary);
-            command.current_dir(dir).args([verb, "model.lus", "--placement=placement.csv"]);
-            command.args(["--hosts=hosts.toml", "--field=*", "--safe=safe.csv"]);
-            command.arg(format!("--max-age-ms={}", self.max_age_ms)).args(&self.options);
+            command.current_dir(dir).args([verb, "model.lus"]).args(&options);
             command
         };
         let title = format!(
@@ -133,6 +137,7 @@ impl Recipe {
             planned_hz: plan.predicted_hz,
             planned_age_ms: ages.reduce(f64::max),
             bundle_seconds,
+            planning: options,
         };
         Ok(fs::write(dir.join("setup.json"), serde_json::to_vec(&setup)?)?)
     }
