@@ -19,10 +19,10 @@ Bad bits in a medium, cuts of the network, freezes and long spells of slow commi
 
 ## Found by reading
 
-None of these has been reproduced.
+The first and the last have since been reproduced and fixed.
 
 | Rank | Find |
 |---|---|
 | 2 | [A driver can skip a committed tick](bugs/n-driver-skips-a-tick.md). |
 | 3 | A controller's claim no longer covers all that its lamps have shown, since a lamp takes a value before the controller sees the receipts. If the controller dies then, and two disks go back to just before that commit, its claim cannot show the loss, and the ticks may be latched again. That is beyond the covered faults. Two attempts did not get a lamp ahead of its controller, and so show nothing. |
-| 3 | A driver dates a proof by when it samples it, and not by its arrival. That wait hides as much of a freeze, usually up to one trigger's time. The lamp then ignores the controller's corrected age for the same tick. The simulator's test samples every millisecond, and so cannot show this. |
+| 1 | [A driver dates a proof by when it samples it](bugs/n-driver-hides-a-freeze.md), and not by its arrival. That wait hides as much of a freeze, usually up to one trigger's time. The lamp then ignores the controller's corrected age for the same tick. The simulator's test samples every millisecond, and so cannot show this. |

@@ -26,9 +26,10 @@ const ANNEX_BYTES: usize = annex::room(Arrival::BYTES + Proof::USUAL_BYTES);
 pub(crate) const COUNTS_BYTES: usize = 1;
 /// What comes before the first instalment, at the most.
 pub(crate) const HEAD_BYTES: usize = COUNTS_BYTES + NAMED_TIPS * size_of::<TipName>();
-/// The longest sample that [`Gate::announce`] makes.
-pub const ANNOUNCEMENT_BYTES: usize =
-    port::SEAL_BYTES + annex::room(Position::BYTES + Proof::BYTES);
+/// The longest sample that [`Gate::announce`] or [`Gate::show_drivers`] makes.
+pub const ANNOUNCEMENT_BYTES: usize = port::SEAL_BYTES + annex::room(ANNOUNCED_BYTES);
+const ANNOUNCED_BYTES: usize = Position::BYTES + Proof::BYTES;
+const _: () = assert!(2 * Arrival::BYTES <= Position::BYTES);
 /// The first byte of the annex that a controller gives a link cell.
 const LINK: u8 = 0xa5;
 
@@ -143,22 +144,26 @@ impl Awaited {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gate {
     receipts: [Option<Receipt>; SEATS],
+    arrivals: [Arrival; SEATS],
     open: Option<(Position, Proof)>,
 }
 
 impl Gate {
     /// On the instance's own segment, takes a sample that a recorder has sent it. Returns whether the gate has moved.
     #[inline]
-    pub fn hear_recorder(&mut self, sample: &[u8]) -> bool {
+    pub fn hear_recorder(&mut self, sample: &[u8], arrival: Arrival) -> bool {
         let Some(receipt) = Receipt::take(annex::split(sample).1) else { return false };
-        self.receipts[receipt.seat()] = Some(receipt);
+        if self.receipts[receipt.seat()].replace(receipt) != Some(receipt) {
+            self.arrivals[receipt.seat()] = arrival;
+        }
         self.move_to(Proof::best(&self.receipts))
     }
 
     /// The same on a reader's segment, for what the instance's own gate has [announced](Self::announce).
     #[inline]
     pub fn hear_announcement(&mut self, sample: &[u8]) -> bool {
-        self.move_to(take_announcement(annex::split(sample).1))
+        let mut annex = annex::split(sample).1;
+        self.move_to(Position::take(&mut annex).zip(Proof::take(&mut annex)))
     }
 
     #[inline]
@@ -178,16 +183,24 @@ impl Gate {
         is_covered && position.length <= last
     }
 
-    /// Makes a sample that has only the proof, for the instance's drivers and its readers' media. Returns its length, which
-    /// is 0 if there is no proof.
+    /// Makes a sample that has only the proof, for the readers' media. Returns its length, which is 0 if there is no proof.
     #[inline]
     pub fn announce(&self, buffer: &mut [u8]) -> usize {
         let Some((position, proof)) = &self.open else { return 0 };
-        let mut annex = Pen { bytes: &mut [0; Position::BYTES + Proof::BYTES], at: 0 };
+        let mut annex = Pen { bytes: &mut [0; ANNOUNCED_BYTES], at: 0 };
         position.put(&mut annex);
         proof.put(&mut annex);
-        buffer[..port::SEAL_BYTES].fill(0);
-        annex::replace(buffer, port::SEAL_BYTES, annex.written())
+        annex_alone(buffer, annex.written())
+    }
+
+    /// The same for the instance's drivers, who also need to know when each of the two receipts arrived.
+    #[inline]
+    pub fn show_drivers(&self, buffer: &mut [u8]) -> usize {
+        let Some((_, proof)) = &self.open else { return 0 };
+        let mut annex = Pen { bytes: &mut [0; ANNOUNCED_BYTES], at: 0 };
+        proof.clocks().into_iter().for_each(|(seat, _)| self.arrivals[seat].put(&mut annex));
+        proof.put(&mut annex);
+        annex_alone(buffer, annex.written())
     }
 
     /// Gives a sample the annex that its reader takes: its arrival, and the proof if it `is_released`. It has `length` bytes
@@ -216,6 +229,12 @@ impl Gate {
 }
 
 #[inline]
-pub(crate) fn take_announcement(mut annex: &[u8]) -> Option<(Position, Proof)> {
-    Some((Position::take(&mut annex)?, Proof::take(&mut annex)?))
+fn annex_alone(buffer: &mut [u8], annex: &[u8]) -> usize {
+    buffer[..port::SEAL_BYTES].fill(0);
+    annex::replace(buffer, port::SEAL_BYTES, annex)
+}
+
+/// A driver's side of [`Gate::show_drivers`].
+pub(crate) fn take_dated_proof(mut annex: &[u8]) -> Option<([Arrival; 2], Proof)> {
+    Some(([Arrival::take(&mut annex)?, Arrival::take(&mut annex)?], Proof::take(&mut annex)?))
 }

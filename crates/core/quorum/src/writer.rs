@@ -307,8 +307,9 @@ impl Writer {
             if status.is_none() || port.changed(link.status) {
                 let (sample, noted) = port.sample_with_annex(link.status);
                 let sample = sample.and_then(decode::<Status>);
-                *annex = noted.first_chunk().copied();
-                *status = sample.filter(|it| it.is_coherent() || without!(Coherence)).or(*status);
+                if sample.is_some_and(|it| it.is_coherent() || without!(Coherence)) {
+                    (*status, *annex) = (sample, noted.first_chunk().copied());
+                }
             }
         }
         self.shun();

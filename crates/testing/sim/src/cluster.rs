@@ -341,9 +341,9 @@ impl Cluster {
             match next.remove() {
                 Event::Trigger { boot } => self.trigger(boot)?,
                 Event::Deliver { cell, sample } => {
-                    let mut medium = self.medium.borrow_mut();
-                    let reader = self.boots[self.newest[&medium.reader(cell)]].as_ref();
-                    let clock = |ns| reader.map_or(Duration::ZERO, |it| it.clock(ns));
+                    let reader = self.medium.borrow().reader(cell);
+                    let arrived = self.machine_clock(reader, self.now_ns);
+                    let (mut medium, clock) = (self.medium.borrow_mut(), |_| arrived);
                     medium.deliver(
                         cell,
                         sample,
@@ -371,7 +371,8 @@ impl Cluster {
         self.now_ns = end_ns;
         if let Some(carrier) = self.carrier.as_ref().filter(|_| !self.field_cells.is_empty()) {
             let mut show = |instance, sample: &[u8]| {
-                self.medium.borrow_mut().show_drivers(instance, sample.into())
+                let at = Moment { now_ns: end_ns, clock: |ns| self.machine_clock(instance, ns) };
+                self.medium.borrow_mut().carry_to_drivers(instance, sample, at)
             };
             carrier.borrow_mut().announcements(end_ns, &mut show);
         }

@@ -176,6 +176,14 @@ impl Cluster {
         }
     }
 
+    /// What the clock of a node's machine reads. Without a boot or a driver, nothing looks at that.
+    pub(crate) fn machine_clock(&self, node: NodeId, now_ns: u64) -> Duration {
+        match (&self.boots[self.newest[&node]], self.field_cells.get(&node)) {
+            (Some(boot), _) => boot.clock(now_ns),
+            (None, cells) => cells.map_or(Duration::ZERO, |it| it.clock.reading(now_ns)),
+        }
+    }
+
     pub(crate) fn field_image(
         &self,
         node: NodeId,

@@ -57,7 +57,7 @@ impl Medium {
             matches!(wire.from, NodeId::Recorder { .. }) && to.controller().is_some();
         let awaited = Awaited::by(&sample).filter(|_| wire.from.controller().is_some());
         if self.has_carrier {
-            return redate(sample, at);
+            return redate(sample, 1, at);
         } else if awaited.is_none() && !is_from_recorder {
             return sample;
         }
@@ -71,14 +71,14 @@ impl Medium {
             gate.annotate((cell, length), arrival, is_released)
         });
         if is_from_recorder {
-            self.hear_recorder(to, &sample);
+            self.hear_recorder(to, &sample, arrival);
         }
         annotated
     }
 
-    fn hear_recorder(&mut self, instance: NodeId, sample: &[u8]) {
+    fn hear_recorder(&mut self, instance: NodeId, sample: &[u8], arrival: Arrival) {
         let Gatekeeper { gate, links, .. } = self.gates.get_mut(&instance).expect("it has a port");
-        if !gate.hear_recorder(sample) {
+        if !gate.hear_recorder(sample, arrival) {
             return;
         }
         let announcement = edit(&[], ANNOUNCEMENT_BYTES, |cell, _| gate.announce(cell));
@@ -90,12 +90,22 @@ impl Medium {
                 self.written.push((id, announcement.clone()));
             }
         }
-        self.show_drivers(instance, announcement);
+        let proof = edit(&[], ANNOUNCEMENT_BYTES, |cell, _| gate.show_drivers(cell));
+        self.show_drivers(instance, proof);
     }
 
-    pub(crate) fn show_drivers(&mut self, instance: NodeId, announcement: Sample) {
+    pub(crate) fn carry_to_drivers(
+        &mut self,
+        instance: NodeId,
+        proof: &[u8],
+        at: Moment<impl Fn(u64) -> Duration>,
+    ) {
+        self.show_drivers(instance, redate(proof.into(), 2, at));
+    }
+
+    fn show_drivers(&mut self, instance: NodeId, proof: Sample) {
         if let Some((cells, cell)) = &self.gates[&instance].lamps {
-            cells.borrow_mut().insert(*cell, announcement);
+            cells.borrow_mut().insert(*cell, proof);
         }
     }
 
@@ -109,13 +119,14 @@ impl Medium {
     }
 }
 
-/// A carrier's media date arrivals in true time.
-fn redate(sample: Sample, Moment { now_ns, clock }: Moment<impl Fn(u64) -> Duration>) -> Sample {
-    let mut proof = annex::split(&sample).1;
-    let Some(arrival) = Arrival::take(&mut proof) else { return sample };
-    let arrived = arrival.time(Stamp::at(Duration::ZERO), Duration::from_nanos(now_ns));
-    let mut new = Vec::new();
-    Arrival::now(|| clock(arrived.map_or(now_ns, |it| it.as_nanos() as u64))).put(&mut new);
+/// A carrier's media date arrivals in true time. The annex begins with so many of them.
+fn redate(sample: Sample, arrivals: usize, at: Moment<impl Fn(u64) -> Duration>) -> Sample {
+    let (Moment { now_ns, clock }, mut proof, mut new) = (at, annex::split(&sample).1, Vec::new());
+    for _ in 0..arrivals {
+        let Some(arrival) = Arrival::take(&mut proof) else { return sample };
+        let arrived = arrival.time(Stamp::at(Duration::ZERO), Duration::from_nanos(now_ns));
+        Arrival::now(|| clock(arrived.map_or(now_ns, |it| it.as_nanos() as u64))).put(&mut new);
+    }
     new.extend(proof);
     edit(&sample, 0, |cell, length| annex::replace(cell, length, &new))
 }

@@ -9,7 +9,7 @@ use port::bytes::{Put, Take};
 
 /// Two readings of the machine's clock, as the low bits of microseconds. Too late a time only overstates ages. So the later
 /// reading counts, and one that is damaged does no harm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Arrival([u32; 2]);
 
 impl Arrival {
@@ -31,12 +31,19 @@ impl Arrival {
         Some(Self([bytes.array()?, bytes.array()?].map(u32::from_le_bytes)))
     }
 
+    /// For a driver that looks for a freeze at `now`. Too late a time would hide some of the freeze, so the earlier
+    /// reading counts.
+    pub fn earliest(self, now: Duration) -> Duration {
+        let ago = self.0.map(|reading| (now.as_micros() as u32).wrapping_sub(reading) as i32);
+        now.saturating_sub(Duration::from_micros(ago[0].max(ago[1]).max(0) as u64))
+    }
+
     /// None unless both readings lie between the `last` trigger and `now`.
     #[inline]
     pub fn time(self, last: Stamp, now: Duration) -> Option<Duration> {
         let [one, other] = self.0.map(|reading| {
             let ago = (now.as_micros() as u32).wrapping_sub(reading);
-            now.checked_sub(Duration::from_micros(ago.into())).filter(|&it| Stamp::at(it) > last)
+            now.checked_sub(Duration::from_micros(ago.into())).filter(|&it| Stamp::at(it) >= last)
         });
         Some(one?.max(other?)).filter(|_| last != Stamp::UNKNOWN)
     }
@@ -63,9 +70,29 @@ mod tests {
     }
 
     #[test]
+    fn no_bad_bit_makes_an_arrival_later_for_a_driver() {
+        let (arrived, mut bytes) = (LAST + TICK * 3 / 4, Vec::new());
+        Arrival::now(|| arrived).put(&mut bytes);
+        let time = |mut bytes: &[u8]| Arrival::take(&mut bytes).unwrap().earliest(LAST + TICK);
+        assert_eq!(time(&bytes), arrived + Duration::from_micros(1));
+        for bit in 0..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(time(&damaged) <= time(&bytes), "bit {bit}");
+        }
+    }
+
+    /// The trigger's own time in its place would hide a tick of a freeze.
+    #[test]
+    fn an_arrival_in_the_very_millisecond_of_the_last_trigger_is_believed() {
+        let time = Arrival::now(|| LAST).time(Stamp::at(LAST), LAST + TICK);
+        assert_eq!(time, Some(LAST + Duration::from_micros(1)));
+    }
+
+    #[test]
     fn an_arrival_that_is_not_between_two_triggers_is_not_believed() {
         let time = |at, last| Arrival::now(|| at).time(last, LAST + TICK);
-        assert_eq!(time(LAST, Stamp::at(LAST)), None);
+        assert_eq!(time(LAST - TICK / 20, Stamp::at(LAST)), None);
         assert_eq!(time(LAST + 2 * TICK, Stamp::at(LAST)), None);
         assert_eq!(time(LAST + TICK / 2, Stamp::UNKNOWN), None);
     }

@@ -93,11 +93,11 @@ impl Leads {
         Self(leads.map(|it| it.most as u32))
     }
 
-    /// For how long the machine's clock may have stood still, if these seats' clocks have arrived by `now`. None after a leap
+    /// For how long the machine's clock may have stood still, if these seats' clocks `arrived` at these times. None after a leap
     /// or a recorder's restart.
-    pub fn slip(self, clocks: [(usize, u32); 2], now: Duration) -> Option<Duration> {
-        clocks.into_iter().try_fold(Duration::ZERO, |most, (seat, clock)| {
-            let ahead = clock.wrapping_sub(Stamp::at(now).0 as u32);
+    pub fn slip(self, clocks: [(usize, u32); 2], arrived: [Duration; 2]) -> Option<Duration> {
+        clocks.into_iter().zip(arrived).try_fold(Duration::ZERO, |most, ((seat, clock), at)| {
+            let ahead = clock.wrapping_sub(Stamp::at(at).0 as u32);
             let gain = i64::from(ahead.wrapping_sub(self.0[seat]) as i32);
             let slip = Duration::from_millis(gain.max(0) as u64);
             (-super::RECENT_MS..=LEAP_MS).contains(&gain).then(|| most.max(slip))

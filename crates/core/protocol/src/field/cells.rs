@@ -9,7 +9,7 @@
 //! | thaw | when the instance last found that its machine's clock had stood still |
 //! | finding | for each input, when the leader last had each kind of [`Finding`](super::Finding) |
 //! | output | for each stream, its latest saved values; the recorders' [leads](crate::age::Leads); and the [instalments](crate::gate) that are not committed yet |
-//! | proof | two recorders' latest receipts. The medium writes this cell. |
+//! | proof | two recorders' latest receipts, and when each arrived. The medium writes this cell. |
 
 use super::findings::{FINDING_BYTES, FINDINGS_PER_CELL};
 use super::pulse::{STREAMS_PER_PULSE, pulse_bytes};

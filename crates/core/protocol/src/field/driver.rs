@@ -4,7 +4,7 @@
 
 use super::Saved;
 use super::cells::{BELL, FALLS_SHOWN, STREAMS_PER_CELL, Shape, put_time, take_time};
-use crate::age::Leads;
+use crate::age::{Arrival, Leads};
 use crate::gate;
 use alloc::vec::Vec;
 use core::ops::Range;
@@ -61,7 +61,7 @@ pub fn sample_outputs(
     for (cell, first) in shape.output_cells().zip((0..).step_by(STREAMS_PER_CELL)) {
         if port.changed(cell) || is_proof_new {
             let proof = *proof.get_or_insert_with(|| {
-                gate::take_announcement(port.sample_with_annex(shape.proof_cell()).1).map(|it| it.1)
+                gate::take_dated_proof(port.sample_with_annex(shape.proof_cell()).1)
             });
             let Some(mut bytes) = port.sample(cell) else { continue };
             let streams = first..shape.streams.min(first + STREAMS_PER_CELL);
@@ -69,7 +69,7 @@ pub fn sample_outputs(
             for stream in streams.clone() {
                 Saved::take_run(&mut bytes, |saved| visit(stream, saved));
             }
-            proof.and_then(|proof| take_instalments(bytes, streams, &proof, now, &mut visit));
+            proof.and_then(|proof| take_instalments(bytes, streams, proof, now, &mut visit));
         }
     }
 }
@@ -77,15 +77,47 @@ pub fn sample_outputs(
 fn take_instalments(
     mut bytes: &[u8],
     streams: Range<usize>,
-    proof: &Proof,
+    (arrivals, proof): ([Arrival; 2], Proof),
     now: Duration,
     mut visit: impl FnMut(usize, Saved),
 ) -> Option<()> {
-    let slip = Leads::take(&mut bytes)?.slip(proof.clocks(), now)?;
-    for stream in (0..gate::take_head(&mut bytes, Some(proof))?).flat_map(|_| streams.clone()) {
+    let slip =
+        Leads::take(&mut bytes)?.slip(proof.clocks(), arrivals.map(|it| it.earliest(now)))?;
+    for stream in (0..gate::take_head(&mut bytes, Some(&proof))?).flat_map(|_| streams.clone()) {
         Saved::take_run(&mut bytes, |saved| {
             visit(stream, Saved { born: saved.born.and_then(|it| it.checked_sub(slip)), ..saved })
         })?;
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHAPE: Shape = Shape { inputs: 0, streams: 1 };
+
+    /// The proof cell has news, and the controller writes the output cell just after the driver has asked about it.
+    struct Overtaken(Vec<u8>);
+
+    impl Port for Overtaken {
+        fn changed(&self, cell: usize) -> bool {
+            cell == SHAPE.proof_cell()
+        }
+
+        fn sample(&mut self, cell: usize) -> Option<&[u8]> {
+            SHAPE.output_cells().contains(&cell).then_some(&self.0)
+        }
+
+        fn show(&mut self, _: usize, _: &[u8]) {}
+    }
+
+    #[test]
+    fn a_driver_skips_no_tick_that_is_written_between_its_asking_and_its_sampling() {
+        let saved = Saved { tick: 70, bits: 1, ..Saved::default() };
+        let (mut port, mut visited) = (Overtaken(Vec::new()), Vec::new());
+        Saved::put_run(&[saved], &mut port.0);
+        sample_outputs(SHAPE, &mut port, Duration::ZERO, |_, saved| visited.push(saved));
+        assert_eq!(visited, [saved]);
+    }
 }

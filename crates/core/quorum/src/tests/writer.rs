@@ -165,3 +165,38 @@ fn a_running_writer_allocates_nothing_even_with_its_tail_full() {
         zone.run(1);
     }
 }
+
+/// Gives every cell's latest sample, unless that is damaged, with one annex.
+struct Annotated<'a> {
+    cells: &'a [super::zone::Cell],
+    is_damaged: bool,
+    annex: [u8; 8],
+}
+
+impl Port for Annotated<'_> {
+    fn changed(&self, _: usize) -> bool {
+        true
+    }
+
+    fn sample(&mut self, cell: usize) -> Option<&[u8]> {
+        (!self.is_damaged).then_some(&self.cells[cell].shown)
+    }
+
+    fn sample_with_annex(&mut self, cell: usize) -> (Option<&[u8]>, &[u8]) {
+        ((!self.is_damaged).then_some(&self.cells[cell].shown), &self.annex)
+    }
+
+    fn show(&mut self, _: usize, _: &[u8]) {}
+}
+
+#[test]
+fn a_status_that_is_rejected_gives_the_last_clock_no_later_arrival() {
+    let mut zone = Zone::running(1, 1);
+    zone.processes.iter_mut().flatten().for_each(|it| it.recorder.set_clock(500));
+    zone.run(2);
+    let mut writer = zone.writer(0).clone();
+    for (is_damaged, annex) in [(false, [1; 8]), (true, [2; 8])] {
+        writer.sample(&mut Annotated { cells: &zone.cells, is_damaged, annex });
+        assert_eq!(writer.clocks(), [Some((500, Some([1; 8]))); SEATS]);
+    }
+}

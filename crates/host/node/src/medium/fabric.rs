@@ -373,7 +373,7 @@ impl Fabric {
 
     /// The same for the first `length` bytes of `self.sample`.
     #[inline]
-    fn deliver_sample(&mut self, to: End, mut length: usize, arrival: Option<Arrival>) -> bool {
+    fn deliver_sample(&mut self, to: End, mut length: usize, mut arrival: Option<Arrival>) -> bool {
         if self.ports[to.port as usize].cut.inbound || length == 0 {
             return true;
         }
@@ -392,7 +392,8 @@ impl Fabric {
                     .map(|it| (keeper, self.keepers[keeper as usize].note(cell, it)));
             }
             Kind::Log => {
-                has_moved = self.keepers[to.port as usize].hear_recorder(sample);
+                let arrival = *arrival.get_or_insert_with(|| self.arrival());
+                has_moved = self.keepers[to.port as usize].hear_recorder(sample, arrival);
                 annotator = Some((to.port, false));
             }
             Kind::Other => {}
@@ -413,7 +414,7 @@ impl Fabric {
     fn release(&mut self, keeper: usize) {
         let Self { ports, keepers, remote, sample, .. } = self;
         if let Some((side, place)) = ports.get_mut(keeper).and_then(|it| it.lamps.as_mut()) {
-            let length = keepers[keeper].gate.announce(sample);
+            let length = keepers[keeper].gate.show_drivers(sample);
             side.deliver(*place, &sample[..length]);
         }
         keepers[keeper].release(|gate, route| match route {

@@ -1,6 +1,7 @@
 //! One instance's [`Gate`], and the link cells that it has written and that wait for it here.
 
 use super::fabric::Route;
+use protocol::age::Arrival;
 use protocol::gate::{Awaited, Gate};
 
 /// For how many refreshes after a log entry the medium stays awake for its receipts, at the most.
@@ -62,8 +63,8 @@ impl Gatekeeper {
 
     /// As [`Gate::hear_recorder`].
     #[inline]
-    pub fn hear_recorder(&mut self, sample: &[u8]) -> bool {
-        let has_moved = self.gate.hear_recorder(sample);
+    pub fn hear_recorder(&mut self, sample: &[u8], arrival: Arrival) -> bool {
+        let has_moved = self.gate.hear_recorder(sample, arrival);
         if has_moved {
             self.refreshes_left = 0;
         }

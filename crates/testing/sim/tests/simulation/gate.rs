@@ -24,6 +24,8 @@ struct Pair {
     /// What the first controller's drivers have been given, with the true time and the age that it had by their clock.
     given: Vec<(Saved, u64, Option<u64>)>,
     frozen_ns: u64,
+    /// The drivers sample at each multiple of this.
+    sampling_ms: u64,
 }
 
 impl Pair {
@@ -43,7 +45,8 @@ impl Pair {
         cluster.set_fsync(fsync_ms * MILLISECOND);
         let instances = [WRITER, Standby(0)].into_iter().take(1 + usize::from(has_standbys));
         let drivers = instances.map(|it| cluster.driver(it, 0)).collect();
-        let mut pair = Self { cluster, model, drivers, given: Vec::new(), frozen_ns: 0 };
+        let mut pair =
+            Self { cluster, model, drivers, given: Vec::new(), frozen_ns: 0, sampling_ms: 1 };
         pair.run(3_000);
         pair
     }
@@ -62,7 +65,8 @@ impl Pair {
         for _ in 0..ms {
             self.cluster.run_for(MILLISECOND).unwrap();
             let now_ns = self.cluster.now_ns();
-            for driver in &mut self.drivers {
+            let is_due = (now_ns / MILLISECOND).is_multiple_of(self.sampling_ms);
+            for driver in self.drivers.iter_mut().filter(|_| is_due) {
                 let now = driver.clock(now_ns - self.frozen_ns);
                 driver.sample(now, |_, saved| {
                     let age_ms = saved.born.map(|born| (now - born).as_millis() as u64 + 1);
@@ -166,8 +170,21 @@ fn every_value_that_passes_a_gate_is_saved_whatever_fails_around_its_commit() {
 /// After the thaw, the controller latches a reading from before it, which its own clock takes for new.
 #[test]
 fn a_value_that_passes_the_gate_of_a_thawed_machine_is_not_given_out_as_young() {
-    for (seed, frozen_ms) in (0..12).zip([60, 700].into_iter().cycle()) {
+    assert_no_value_is_given_as_young_after_a_thaw(12, &[60, 700], 1);
+}
+
+/// The receipts wait in the driver's cell, and would seem to have been so much slower.
+#[test]
+fn a_driver_that_samples_once_a_tick_counts_the_whole_of_a_freeze() {
+    for sampling_ms in [10, 20] {
+        assert_no_value_is_given_as_young_after_a_thaw(24, &[12, 60, 108], sampling_ms);
+    }
+}
+
+fn assert_no_value_is_given_as_young_after_a_thaw(seeds: u64, freezes: &[u64], sampling_ms: u64) {
+    for (seed, &frozen_ms) in (0..seeds).zip(freezes.iter().cycle()) {
         let mut pair = Pair::new(seed, 1, false);
+        pair.sampling_ms = sampling_ms;
         pair.make_one_more();
         pair.run(10);
         let first = pair.made() as u64;
@@ -181,7 +198,10 @@ fn a_value_that_passes_the_gate_of_a_thawed_machine_is_not_given_out_as_young() 
         for &(saved, now_ms, age_ms) in later {
             // A receipt that is a refresh slower than the quickest hides so much of a freeze.
             let true_ms = now_ms - (saved.bits - 1);
-            assert!(age_ms.is_none_or(|it| it + 4 >= true_ms), "{age_ms:?} for {true_ms} ms");
+            assert!(
+                age_ms.is_none_or(|it| it + 4 >= true_ms),
+                "seed {seed}: {age_ms:?} for {true_ms} ms"
+            );
         }
     }
 }
