@@ -18,7 +18,7 @@ mod sides;
 mod unread;
 
 pub use bank::Place;
-pub use driver::DriverSide;
+pub use driver::{DriverSide, Lookout};
 pub use file::Error;
 pub use sides::{MediumSide, NodeSide, Observer};
 pub use unread::unread_bytes;

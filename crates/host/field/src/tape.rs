@@ -8,6 +8,7 @@ use crate::{Error, since_boot};
 use std::any::Any;
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,12 +20,15 @@ pub enum Side {
 enum Note {
     Flag(bool),
     Time(Duration),
+    /// Where they are in [`Tape::bytes`].
+    Bytes(Range<usize>),
     Other(Box<dyn Any>),
 }
 
 #[derive(Default)]
 struct Tape {
     notes: VecDeque<Note>,
+    bytes: Vec<u8>,
     has_parted: bool,
 }
 
@@ -40,6 +44,7 @@ pub fn keep_apart<const CHANNEL: u8>() {
 pub fn finish() -> bool {
     TAPE.with_borrow_mut(|tape| {
         let is_spent = tape.notes.drain(..).len() == 0;
+        tape.bytes.clear();
         !std::mem::take(&mut tape.has_parted) && is_spent
     })
 }
@@ -80,6 +85,21 @@ impl Side {
 
     pub fn now(self) -> Duration {
         self.time(since_boot)
+    }
+
+    /// Channel A notes its `own` bytes. Channel B gives those to `hear`, unless A has noted something else.
+    pub fn bytes<T>(self, own: &[u8], hear: impl FnOnce(&mut [u8]) -> T) -> Option<T> {
+        let note = |_: &_| {
+            TAPE.with_borrow_mut(|Tape { bytes, .. }| {
+                bytes.extend_from_slice(own);
+                Note::Bytes(bytes.len() - own.len()..bytes.len())
+            })
+        };
+        let read = |note| {
+            let Note::Bytes(range) = note else { return None };
+            TAPE.with_borrow_mut(|tape| Some(Some(hear(tape.bytes.get_mut(range)?))))
+        };
+        self.learn(|| None, note, read).flatten()
     }
 
     pub fn value<T: Clone + 'static>(self, ask: impl FnOnce() -> T) -> Option<T> {

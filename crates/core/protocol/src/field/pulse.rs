@@ -131,9 +131,15 @@ impl Pulse {
         self.vouched = time.map_or(Duration::ZERO, |it| it.max(Duration::from_millis(1)));
     }
 
+    /// Whether [`Self::show`] would write.
+    #[inline]
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.next_at
+    }
+
     /// A driver that looks less often than twice in `max_age` could not keep a lamp lit.
     pub fn show(&mut self, port: &mut impl Port, now: Duration, max_age: Duration) {
-        if now < self.next_at {
+        if !self.is_due(now) {
             return;
         }
         self.next_at = now + LEASE / 4;

@@ -14,6 +14,9 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
+/// The longest that [`Channel::tell`] leaves a steady lamp alone.
+const LONGEST_REST: Duration = Duration::from_millis(100);
+
 /// So that a driver's work follows its own streams, and not the machine's.
 #[derive(Default)]
 pub(crate) struct Followed {
@@ -28,6 +31,12 @@ pub(crate) struct Followed {
     other_vouched: Option<Duration>,
     /// How many starts of the host it has joined.
     starts: u64,
+    /// Until then, a lamp can change only with its port's cells.
+    pub steady_until: Duration,
+    /// The streams that the last sample has looked at.
+    sampled: Vec<usize>,
+    /// Those that have been told since the last report.
+    unreported: Vec<usize>,
 }
 
 pub(crate) struct Listener {
@@ -43,6 +52,22 @@ pub(crate) struct Listener {
     /// When it fell, unless it has been lit since.
     fell: Option<Duration>,
     contest: Contest,
+}
+
+impl Listener {
+    /// When time alone may next give it something to tell. That is `now` in the middle of a handover.
+    fn steady_until(&self, now: Duration) -> Duration {
+        let Self { lamp, contest, .. } = self;
+        let leads_until = lamp.tenure(now).leads_until;
+        match (self.told, lamp.turn(), lamp.value(now).and_then(|it| it.born)) {
+            (Told::Live, Turn::Own, Some(born)) => leads_until.min(born + lamp.max_age()),
+            (Told::NotLive(_), Turn::Own, None) if contest.told >= contest.until => leads_until,
+            (Told::Other | Told::Parted, Turn::Own | Turn::Other, None) if now >= leads_until => {
+                Duration::MAX
+            }
+            _ => now,
+        }
+    }
 }
 
 /// After a takeover, the other host's program may still write a value until that is too old, and is
@@ -127,7 +152,10 @@ impl Channel {
     }
 
     pub fn sample(&mut self) -> Result<(), Error> {
-        self.sample_each(|_, _| {})
+        self.followed.steady_until = Duration::ZERO;
+        self.sample_each(|_, _| {})?;
+        self.followed.steady_until = Duration::ZERO;
+        Ok(())
     }
 
     pub fn due(&mut self, Stream(number): Stream, margin: Duration) -> Option<Output> {
@@ -198,8 +226,9 @@ impl Channel {
     }
 
     pub(crate) fn report_told(&mut self) {
-        (0..self.followed.streams.len())
-            .for_each(|it| self.report(Stream(self.followed.streams[it])));
+        while let Some(number) = self.followed.unreported.pop() {
+            self.report(Stream(number));
+        }
     }
 
     pub fn put_out(&mut self) {
@@ -226,9 +255,12 @@ impl Channel {
         self.sample_each(|stream, output| {
             news.push(News { stream, output: Some(output), stands_by: false });
         })?;
+        if self.followed.sampled.is_empty() {
+            return Ok(news);
+        }
         let now = SIDE.now();
-        for index in 0..self.followed.streams.len() {
-            let stream = Stream(self.followed.streams[index]);
+        for index in 0..self.followed.sampled.len() {
+            let stream = Stream(self.followed.sampled[index]);
             let (Listener { lamp, told, contest, .. }, signal) =
                 parts(&mut self.streams.entries[stream.0]);
             let due = due(lamp, signal, now, Duration::ZERO);
@@ -252,7 +284,17 @@ impl Channel {
                     stands_by: matches!(next, Told::Parted | Told::Other),
                 });
             }
-            due.into_iter().for_each(|output| self.note_shown(stream, output));
+            if let Some(output) = due {
+                if parts(&mut self.streams.entries[stream.0]).0.unreported.is_none() {
+                    self.followed.unreported.push(stream.0);
+                }
+                self.note_shown(stream, output);
+            }
+        }
+        let Followed { sampled, steady_until, .. } = &mut self.followed;
+        for &number in &*sampled {
+            let (listener, _) = parts(&mut self.streams.entries[number]);
+            *steady_until = listener.steady_until(now).min(*steady_until);
         }
         Ok(news)
     }
@@ -268,14 +310,19 @@ impl Channel {
     fn sample_each(&mut self, mut hear: impl FnMut(Stream, Output)) -> Result<(), Error> {
         self.check_new_lamps()?;
         self.review()?;
+        let began = SIDE.now();
+        let ports = self.choose_ports(began);
+        if ports.is_empty() && self.followed.sampled.is_empty() {
+            return Ok(());
+        }
         let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
-        for &port in &self.followed.ports {
-            self.links[port].exchange_pulse(SIDE.now(), max_age, self.followed.vouched);
+        for &port in &ports {
+            self.links[port].exchange_pulse(began, max_age, self.followed.vouched);
             let latest = &mut self.followed.other_vouched;
             *latest = self.links[port].other_vouched().max(*latest);
         }
         let now = SIDE.now();
-        for &number in &self.followed.streams {
+        for &number in &self.followed.sampled {
             let entry = &mut streams.entries[number];
             let (role, place) = match entry.places[..] {
                 [] => (Role::default(), 0),
@@ -290,7 +337,7 @@ impl Channel {
                 (contest.epoch, contest.until) = (role.epoch, now + max_age);
             }
         }
-        for &port in &self.followed.ports {
+        for port in ports {
             let Some(cells) = &mut self.links[port].port else {
                 continue;
             };
@@ -314,6 +361,23 @@ impl Channel {
             });
         }
         Ok(())
+    }
+
+    /// The ports to sample now, whose streams it lists. While all lamps are steady, those are only the ports with news.
+    fn choose_ports(&mut self, now: Duration) -> Vec<usize> {
+        let Followed { ports, streams, sampled, steady_until, ties, .. } = &mut self.followed;
+        let stirred =
+            || Vec::from_iter(ports.iter().copied().filter(|&it| self.links[it].is_stirred(now)));
+        let stirred = SIDE.value(stirred).unwrap_or_default();
+        sampled.clear();
+        if now >= *steady_until || !ties.is_empty() {
+            *steady_until = now + LONGEST_REST;
+            sampled.extend(&*streams);
+            return ports.iter().copied().collect();
+        }
+        let carried = stirred.iter().flat_map(|&port| &self.streams.carried[port]);
+        sampled.extend(carried.filter(|&&it| self.streams.entries[it].state.is_some()));
+        stirred
     }
 
     /// Refuses a lamp that would fall at each handover. Nobody could guess whether the other host's program drives
@@ -359,6 +423,7 @@ impl Channel {
     }
 
     fn join(&mut self, number: usize) -> Result<(), Error> {
+        self.followed.steady_until = Duration::ZERO;
         let Entry { signal, places, state, .. } = &self.streams.entries[number];
         // One that serves both instances hands nothing over.
         let wiring = state.as_ref().expect(GIVEN_OUT).wiring.filter(|_| places.len() == 1);

@@ -9,7 +9,7 @@ use super::{SIDE, shape};
 use crate::Error;
 use crate::opened::Opened;
 use crate::tape::Side;
-use cells::DriverSide;
+use cells::{DriverSide, Lookout};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use std::time::Duration;
 pub(crate) struct Link {
     /// None until it is needed, and while its host is down.
     pub port: Option<Sealed<Taped>>,
+    /// Only channel A has one.
+    lookout: Option<Lookout>,
     /// With the byte that holds its seat.
     seat: Option<(Scanner, u32)>,
     pub pulse: Option<Pulse>,
@@ -38,7 +40,11 @@ impl Link {
         // A host makes its ports before its catalogue, and removes them when it ends.
         if self.port.is_none() && SIDE.flag(|| port.path.exists()) {
             let map = || DriverSide::map(&port.path, &port.shape().layout());
-            let cells = Taped(SIDE.attempt(|| Ok(Arc::new(Mutex::new(map()?))))?);
+            let cells = Taped(SIDE.attempt(|| {
+                let side = map()?;
+                self.lookout = Some(side.lookout());
+                Ok(Arc::new(Mutex::new(side)))
+            })?);
             let Layout { outgoing: incoming, incoming: outgoing } = shape(port).layout();
             self.port =
                 Some(Sealed::new(cells, &Layout { outgoing, incoming }, host.catalogue().run));
@@ -106,6 +112,13 @@ impl Link {
         }
         self.pulse.iter_mut().for_each(|pulse| pulse.add(place, is_lamp, wiring));
         Ok(())
+    }
+
+    /// Whether a cell has changed since the last call, or its pulse is due. It is for channel A to ask.
+    #[inline]
+    pub fn is_stirred(&mut self, now: Duration) -> bool {
+        self.lookout.as_mut().is_some_and(Lookout::has_news)
+            || self.pulse.as_ref().is_some_and(|it| it.is_due(now))
     }
 
     /// Shows its pulse, and samples the instance's role.

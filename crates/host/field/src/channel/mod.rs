@@ -235,6 +235,7 @@ impl Channel {
     /// error the driver supplies nothing. If the host has not started again, so many ports are `kept`.
     fn attach(&mut self, kept: Option<usize>, last: Option<&Opened>) -> Result<(), Error> {
         let Catalogue { run, is_first_plan, staged, .. } = *self.host.catalogue();
+        self.followed.steady_until = Duration::ZERO;
         let is_same_run = last.is_some_and(|it| it.catalogue().run == run);
         let last_staged = last.and_then(|it| it.catalogue().staged);
         let mut owned = Vec::new();

@@ -18,13 +18,16 @@ impl Taped {
 }
 
 fn copy(into: &mut [u8], read: impl FnOnce(&mut [u8]) -> usize) -> usize {
-    let bytes = SIDE.value(|| {
+    if SIDE == Side::A {
         let length = read(into);
-        into[..length].to_vec()
-    });
-    let bytes = bytes.unwrap_or_default();
-    into[..bytes.len()].copy_from_slice(&bytes);
-    bytes.len()
+        SIDE.bytes(&into[..length], |_| ());
+        return length;
+    }
+    let hear = |bytes: &mut [u8]| {
+        into[..bytes.len()].copy_from_slice(bytes);
+        bytes.len()
+    };
+    SIDE.bytes(&[], hear).unwrap_or(0)
 }
 
 impl Cells for Taped {
@@ -41,13 +44,18 @@ impl Cells for Taped {
     }
 
     fn write(&mut self, cell: usize, bytes: &[u8]) {
-        match SIDE.value(|| (cell, bytes.to_vec())) {
-            _ if SIDE == Side::A => {}
-            Some((place, mut of_a)) if (place, &of_a[..]) == (cell, bytes) => {
+        let place = cell.to_le_bytes();
+        let is_same_cell = SIDE.bytes(&place, |of_a| *of_a == place) == Some(true);
+        let is_written = SIDE.bytes(bytes, |of_a| {
+            let agree = is_same_cell && of_a == bytes;
+            if agree {
                 of_a[..SEAL_BYTES].copy_from_slice(&bytes[..SEAL_BYTES]);
-                Raw::write(&mut *self.raw(), cell, &of_a);
+                Raw::write(&mut *self.raw(), cell, of_a);
             }
-            _ => tape::part(),
+            agree
+        });
+        if is_written == Some(false) {
+            tape::part();
         }
     }
 }

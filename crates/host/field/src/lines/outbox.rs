@@ -29,6 +29,8 @@ pub struct Outbox<'a> {
     printers: [Printer; 2],
     /// Whether the reader has only a part of the last line.
     is_mid_line: bool,
+    /// Whether the reader is known to have taken all that was written.
+    is_read: bool,
     /// The streams that have lost a line to a fault.
     dropped: HashSet<Stream>,
 }
@@ -52,6 +54,7 @@ impl<'a> Outbox<'a> {
             sink: Sink::new(fd),
             printers: Default::default(),
             is_mid_line: false,
+            is_read: false,
             dropped: HashSet::new(),
         }
     }
@@ -65,11 +68,13 @@ impl<'a> Outbox<'a> {
     }
 
     /// Whether the reader has taken all that was written.
-    pub fn has_been_read(&self) -> bool {
-        match self.sink {
-            Sink::Socket(fd) => cells::unread_bytes(fd).is_ok_and(|it| it == 0),
-            _ => rustix::io::ioctl_fionread(self.fd) == Ok(0),
-        }
+    pub fn has_been_read(&mut self) -> bool {
+        self.is_read = self.is_read
+            || match self.sink {
+                Sink::Socket(fd) => cells::unread_bytes(fd).is_ok_and(|it| it == 0),
+                _ => rustix::io::ioctl_fionread(self.fd) == Ok(0),
+            };
+        self.is_read
     }
 
     /// Writes what it can without waiting, and returns whether that was all.
@@ -91,6 +96,7 @@ impl<'a> Outbox<'a> {
                 Err(Errno::PIPE) => return Err(unread()),
                 written => written?,
             };
+            self.is_read = false;
             self.is_mid_line = bytes[..written].last().map_or(self.is_mid_line, |&it| it != b'\n');
             self.printers.iter_mut().for_each(|it| it.sent += written);
         }
