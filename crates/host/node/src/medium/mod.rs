@@ -30,6 +30,7 @@ mod process;
 mod rest;
 mod segment;
 mod session;
+mod throng;
 mod voucher;
 mod window;
 
