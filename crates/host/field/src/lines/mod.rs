@@ -21,6 +21,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 /// How long an output may wait to be noticed. A scan is noticed at once.
 const POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+/// The same on a [small machine](crate::is_small_machine), whose medium brings news no more often.
+const SMALL_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 /// The same with no stream to follow. A scan may count as older by this much.
 const IDLE_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 4_000_000 };
 
@@ -64,6 +66,11 @@ fn exchange(
 ) -> Result<(), Error> {
     let mut inbox = program.scans.map(Inbox::new);
     let mut parsers = Default::default();
+    let period = match is_deaf {
+        true => IDLE_POLL,
+        false if crate::is_small_machine() => SMALL_POLL,
+        false => POLL,
+    };
     while !stop.load(Ordering::Relaxed) {
         if let Some(inbox) = &mut inbox {
             let is_open = inbox.receive()?;
@@ -86,7 +93,7 @@ fn exchange(
         let room = PollFd::from_borrowed_fd(program.outputs, PollFlags::OUT);
         let mut ready =
             Vec::from_iter(scans.into_iter().chain(outbox.is_held_up().then_some(room)));
-        match poll(&mut ready, Some(if is_deaf { &IDLE_POLL } else { &POLL })) {
+        match poll(&mut ready, Some(&period)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(errno) => return Err(Error::Io(errno.into())),
         }

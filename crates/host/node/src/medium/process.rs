@@ -2,7 +2,7 @@
 
 use super::locator;
 use super::outlets::{BUFFER_BYTES, Outlets};
-use super::throng::{GATHER_NS, Throng};
+use super::throng::{Throng, next_look};
 use super::{Boot, Config, MAX_LOOPBACK_DATAGRAM, Medium, Rest};
 use crate::Error;
 use crate::clock::{Timer, now_ns, sleep_until, timespec};
@@ -40,7 +40,8 @@ pub fn run(config: Config) -> Result<(), Error> {
     let mut outlets = Outlets::new(address.ip());
     // One byte more, so that a longer datagram is not cut down to an authentic one.
     let mut datagram = [0; MAX_LOOPBACK_DATAGRAM + 1];
-    let (mut rest, mut second, mut throng) = (Rest::NONE, 0, Throng::default());
+    let (mut rest, mut second) = (Rest::NONE, 0);
+    let mut throng = Throng::new(field::is_small_machine());
     loop {
         let mut now = now_ns();
         if std::mem::replace(&mut second, now / SECOND_NS) != second {
@@ -49,22 +50,22 @@ pub fn run(config: Config) -> Result<(), Error> {
         }
         let mut wire = |to, datagram: &[u8]| outlets.send(to, datagram);
         let due = timer.next_ns(now.max(rest.until_ns));
-        let gathers = is_networked && throng.is_dense(now);
+        let gather_ns = throng.gather_ns(now).filter(|_| is_networked);
         let mut take = |now| {
             let arrival = socket.recv(&mut datagram).inspect(|_| throng.note_arrival());
             arrival.map(|length| medium.receive(now, &datagram[..length], &mut wire)).is_ok()
         };
         let listens = now < due.min(rest.deaf_from_ns);
         while now < due.min(rest.deaf_from_ns) {
-            match take(now) {
-                true => {}
-                false if gathers => sleep_until(next_look(now, due)),
-                false => wait(&socket, due - now).map_err(failed)?,
+            match (take(now), gather_ns) {
+                (true, _) => {}
+                (false, Some(gather_ns)) => sleep_until(next_look(now, gather_ns, due)),
+                (false, None) => wait(&socket, due - now).map_err(failed)?,
             }
             now = now_ns();
         }
         // A late medium reads before it sends, or it would send again what has long arrived.
-        if rest.deaf_from_ns < due || !listens || gathers || now > due + LATE_NS {
+        if rest.deaf_from_ns < due || !listens || gather_ns.is_some() || now > due + LATE_NS {
             if now < due {
                 sleep_until(due);
                 now = now_ns();
@@ -82,11 +83,6 @@ pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
     Ok(socket)
-}
-
-/// A look that would come just before the refresh is left to that.
-fn next_look(now_ns: u64, refresh_ns: u64) -> u64 {
-    if refresh_ns - now_ns < 3 * GATHER_NS / 2 { refresh_ns } else { now_ns + GATHER_NS }
 }
 
 fn wait(socket: &UdpSocket, at_most_ns: u64) -> io::Result<()> {
