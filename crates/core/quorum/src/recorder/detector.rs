@@ -10,7 +10,7 @@
 //! silence may well be longer, so patience grows by a multiple of the excess, up to a cap.
 //!
 //! No cap suits every machine. So the time-out also doubles with each leader that does not last,
-//! until one does.
+//! until one does. A leader that keeps restarting is gone whatever the time-out, which its pauses might never reach.
 
 use core::time::Duration;
 
@@ -25,6 +25,8 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// A leader has lasted once it has beaten for this long.
 const TRIAL: Duration = Duration::from_secs(1);
 const MAX_BACK_OFF: u32 = 1 << 10;
+/// So many new boots of a leader, none of which has lasted, are a crash loop.
+const CRASH_LOOP: u8 = 2;
 /// Any more between two looks is the observer's own lateness, which may have held up the beats too.
 const LONGEST_STEP: Duration = Duration::from_millis(10);
 
@@ -65,6 +67,8 @@ pub(super) struct Detector {
     trial: Span,
     has_lasted: bool,
     back_off: u32,
+    /// The leader's new boots since it last lasted.
+    reboots: u8,
 }
 
 /// Some time, and the longest silence in it.
@@ -85,7 +89,7 @@ impl Span {
 impl Detector {
     pub fn new(gap: Duration) -> Self {
         let (silence, earlier, recent, trial) = Default::default();
-        Self { gap, silence, recent, earlier, trial, has_lasted: true, back_off: 1 }
+        Self { gap, silence, recent, earlier, trial, has_lasted: true, back_off: 1, reboots: 0 }
     }
 
     /// What counts of the time since the observer's last look.
@@ -109,7 +113,7 @@ impl Detector {
         let silence = core::mem::take(&mut self.silence);
         self.earlier = self.recent.add(silence, MEMORY).unwrap_or(self.earlier);
         if let Some(longest) = self.trial.add(silence, TRIAL) {
-            self.has_lasted = true;
+            (self.has_lasted, self.reboots) = (true, 0);
             while self.back_off > 1 && longest < self.learnt() * (self.back_off / 2) {
                 self.back_off /= 2;
             }
@@ -126,11 +130,22 @@ impl Detector {
         (self.silence, self.trial) = Default::default();
     }
 
-    /// The leader has been replaced without asking for it.
-    pub fn depose(&mut self) {
-        if !core::mem::take(&mut self.has_lasted) {
+    /// The leader's process has started again.
+    pub fn reboot(&mut self) {
+        self.reboots = self.reboots.saturating_add(1);
+    }
+
+    #[inline]
+    pub fn is_crash_looping(&self) -> bool {
+        self.reboots >= CRASH_LOOP
+    }
+
+    /// The other instance leads now, because the last leader `was_silent` or for another reason.
+    pub fn change_leader(&mut self, was_silent: bool) {
+        if was_silent && !self.is_crash_looping() && !core::mem::take(&mut self.has_lasted) {
             self.back_off = MAX_BACK_OFF.min(2 * self.back_off);
         }
+        self.reboots = 0;
     }
 
     #[inline]
@@ -216,7 +231,7 @@ mod tests {
     #[test]
     fn leaders_that_do_not_last_get_ever_longer_and_keep_only_what_they_need() {
         let mut detector = detector();
-        (0..8).for_each(|_| detector.depose());
+        (0..8).for_each(|_| detector.change_leader(true));
         assert_eq!(limits_ms(&detector)[0], 28 * 128 + 1);
         beat(&mut detector, 4, 300);
         assert_eq!(limits_ms(&detector)[0], 108 * 4 + 1);

@@ -121,13 +121,14 @@ impl Election {
             return false;
         }
         let was_vacant = core::mem::replace(&mut self.is_vacant, promised == era);
+        let is_for_era = was_vacant || self.is_vacant;
         if promised.instance() != self.leader {
             core::mem::swap(link, &mut self.other);
             (self.leader, self.asked) = (promised.instance(), None);
-            let is_for_era = (was_vacant || self.is_vacant) && !without!(EraDeposesNobody);
-            if !matches!(self.beat, Beat::Resign(_)) && !is_for_era {
-                self.detector.depose();
-            }
+            let is_for_era = is_for_era && !without!(EraDeposesNobody);
+            self.detector.change_leader(!matches!(self.beat, Beat::Resign(_)) && !is_for_era);
+        } else if promised.nonce != self.promised.nonce && !is_for_era {
+            self.detector.reboot();
         }
         (self.promised, self.winner, self.outdone) = (promised, promised, Duration::ZERO);
         (self.beat, self.read_from) = (Beat::None, None);
@@ -236,8 +237,9 @@ impl Election {
             if is_outdone { self.outdone + Detector::on_time(elapsed) } else { Duration::ZERO };
         let expecting = match self.beat {
             Beat::Resign(_) => return Verdict::Gone,
-            Beat::None => Expecting::Start,
             _ if others.lacks > own.lacks => Expecting::Start,
+            _ if self.detector.is_crash_looping() => return Verdict::Gone,
+            Beat::None => Expecting::Start,
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,
         };

@@ -341,3 +341,16 @@ fn a_recorder_that_is_written_off_keeps_no_leader_in_place() {
     zone.run(50);
     assert!(zone.committed[0].len() >= committed + 49);
 }
+
+#[test]
+fn instances_that_crash_whenever_they_lead_keep_taking_turns() {
+    let (mut zone, mut crashes) = (running(), [0; 2]);
+    for _ in 0..60 {
+        zone.run_until(100, |zone| leads(zone, HOME) || leads(zone, STANDBY));
+        let leader = if leads(&zone, HOME) { HOME } else { STANDBY };
+        (zone.controllers[leader], crashes[leader]) = (None, crashes[leader] + 1);
+        zone.run(2);
+        zone.boot_controller(leader);
+    }
+    assert!(crashes.iter().all(|&it| it >= 25), "{crashes:?}");
+}
