@@ -157,6 +157,14 @@ impl Cluster {
         }
     }
 
+    /// A living instance's end of its log.
+    pub fn writer(&self, instance: NodeId) -> Option<&quorum::Writer> {
+        match &self.boots[self.newest[&instance]].as_ref()?.machine {
+            Machine::Controller(controller) => Some(controller.writer()),
+            _ => None,
+        }
+    }
+
     /// What a controller's home last said of itself.
     pub fn health(&self, controller: u32) -> Option<Health> {
         self.health_of(NodeId::Controller(controller))

@@ -9,7 +9,7 @@ use port::NodeId;
 use provision::Planned;
 use railway::{Kind, Railway};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Field, Figures, Hardware, Site, Trial};
+use small_machines::{Field, Figures, Hardware, Site, Timeline, Trial};
 use std::cmp::Reverse;
 use std::fs::read_to_string;
 use std::path::PathBuf;
@@ -158,7 +158,7 @@ fn measure(
     seconds: u64,
 ) -> Result<(Figures, Vec<usize>)> {
     let before = site.datagrams();
-    let span = field.run(site, seconds * SECOND)?;
+    let (timeline, span) = Timeline::record(site, field, seconds * SECOND)?;
     let rates = site.datagrams().into_iter().zip(before).map(|(now, then)| (now - then) / seconds);
     let mut rates = Vec::from_iter(rates.zip(0usize..));
     rates.sort_by_key(|&rate| Reverse(rate));
@@ -173,6 +173,7 @@ fn measure(
         rates[0].0,
         site.planned.plan.stages.hosts.hosts[rates[0].1].name,
     );
+    println!("    {timeline}");
     Ok((figures, rates.into_iter().map(|it| it.1).collect()))
 }
 

@@ -9,9 +9,11 @@ mod figures;
 mod machines;
 mod processor;
 mod station;
+mod timeline;
 
 pub use field::Field;
 pub use figures::{Breakdown, Figures};
+pub use timeline::Timeline;
 
 use anyhow::Result;
 use deploy::share::{Job, Share};
