@@ -1,10 +1,11 @@
 //! Packs records into log entries, and gives each entry the place that a restart reads from.
 
-use crate::age::{Dial, Stamp};
+use crate::age::{Code, Dial, Stamp};
 use crate::entry::LogAges;
 use crate::entry::{Encoder, MAX_RECORD, Record};
 use crate::gate::Tips;
 use core::time::Duration;
+use port::bytes::MAX_VARINT;
 use quorum::{MAX_ENTRY, Writer};
 
 #[derive(Clone, Debug)]
@@ -16,6 +17,10 @@ pub struct Appender {
     pub substitutes: u64,
     /// The entry being filled. The writer always has room for it.
     open: Encoder,
+    /// Whether inputs are dated, for a standby.
+    pub dates_inputs: bool,
+    /// The earliest reading among the open entry's inputs that are not dated yet.
+    undated: Option<Stamp>,
     /// The first piece of the newest whole snapshot, or 0.
     replay_from: u64,
     room: usize,
@@ -33,6 +38,8 @@ impl Appender {
             tips: Tips::new(),
             substitutes: 0,
             open: Encoder::with_capacity(MAX_ENTRY),
+            dates_inputs: false,
+            undated: None,
             replay_from: 0,
             room: 0,
             bytes: 0,
@@ -86,10 +93,48 @@ impl Appender {
     pub fn record(&mut self, record: Record) -> u64 {
         let index = self.next_index();
         self.open.push(record);
+        self.flush_if_full();
+        index
+    }
+
+    #[inline]
+    fn flush_if_full(&mut self) {
         if self.open.bytes().len() + MAX_RECORD > MAX_ENTRY {
             self.flush();
         }
-        index
+    }
+
+    /// The same for an input, which was read no earlier than `read`.
+    #[inline]
+    pub fn input(&mut self, input: Record, read: Stamp) -> u64 {
+        if self.dates_inputs {
+            self.undated = Some(self.undated.map_or(read, |it| it.min(read)));
+        }
+        self.record(input)
+    }
+
+    /// Dates the inputs so far, apart from later ones. Returns the open entry's [time](Encoder::time).
+    #[inline]
+    pub fn date_inputs(&mut self) -> Code {
+        self.put_date();
+        self.flush_if_full();
+        self.open.time()
+    }
+
+    /// After an input of unknown age, the rest of its entry has no date either.
+    #[inline]
+    fn put_date(&mut self) {
+        if let Some(time) = self.undated.and_then(|it| self.ages.code(it))
+            && self.open.bytes().len() + MAX_VARINT <= MAX_ENTRY
+        {
+            self.undated = None;
+            self.open.push(Record::Read(time));
+        }
+    }
+
+    /// Call it only while it [has room](Self::has_room).
+    pub fn repeat_echoes(&mut self) {
+        self.ages.repeat_echoes(&mut self.open);
     }
 
     /// The same for an output, whose readings were taken no earlier than `born`.
@@ -108,7 +153,7 @@ impl Appender {
         }
     }
 
-    /// Ends the open entry with a batch of rows, unless that would take over half the room.
+    /// Ends the open entry with a batch of rows, after [`Self::date_inputs`], unless that would take over half the room.
     #[inline]
     pub fn rows(&mut self, mut batch: &[u8]) {
         if self.room < 2 * (2 + batch.len() / Self::MAX_PIECE) {
@@ -137,6 +182,8 @@ impl Appender {
     #[inline]
     pub fn flush(&mut self) {
         if !self.open.bytes().is_empty() {
+            self.put_date();
+            self.undated = None;
             self.writer.append(self.open.bytes(), self.replay_from);
             self.bytes += self.open.bytes().len() as u64;
             self.open.clear();

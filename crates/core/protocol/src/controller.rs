@@ -21,7 +21,7 @@
 //! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers the outputs. | They are in the other port. No cell of either leaves before the trigger has ended. |
 
-use crate::age::Dial;
+use crate::age::{Bridge, Dial};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
 use crate::field::FieldImage;
@@ -148,7 +148,11 @@ impl Running {
             rows.append(&self.engine, log);
         }
         log.flush();
-        self.snapshots.step(&mut self.engine, log);
+        if self.snapshots.step(&mut self.engine, log)
+            && let Some(rows) = &mut self.rows
+        {
+            rows.date_snapshot(&self.engine, log);
+        }
         log.tips.note(&log.writer);
         self.senders.show(&mut self.engine, log, &mut self.ages, port);
     }
@@ -164,7 +168,7 @@ impl Controller {
     ) -> Self {
         let mut log =
             Appender::new(Writer::new(&image.log.writer, nonce, committed), Dial::new(nonce));
-        log.substitutes = substitutes;
+        (log.substitutes, log.dates_inputs) = (substitutes, image.instance().is_some());
         let summary = Summary { is_paired: image.instance().is_some(), ..Summary::default() };
         let io = ProcessIo::new(image, nonce);
         let forks = vec![None; image.program.buffers.len()].into();
@@ -317,6 +321,7 @@ impl Controller {
     fn sample_log(&mut self, port: &mut impl Port, now: Duration, clock: impl Fn() -> Duration) {
         let committed = self.log.committed();
         let others = self.summary.is_paired.then(|| self.log.writer.other_note()).flatten();
+        self.log.writer.set_clock(Bridge::reading(now));
         let event = self.log.writer.sample(port);
         let leap = self.log.ages.hear(self.log.writer.clocks(), now, &clock);
         leap.inspect(|&length| self.io.inputs().thaw(length, clock()));
@@ -324,7 +329,7 @@ impl Controller {
             Some(Event::Started) => {
                 port.enter_era(self.log.writer.era());
                 let routes = Routes::start(&self.image.routes, self.log.writer.epoch(), port);
-                let mut running = self.recover();
+                let mut running = self.recover(now);
                 self.io.start(&mut running.engine, &self.log.writer, now);
                 self.running = Some((running, routes));
                 if self.log.writer.has_taken_over() {
@@ -403,11 +408,13 @@ impl Controller {
         }
     }
 
-    fn recover(&mut self) -> Running {
+    fn recover(&mut self, now: Duration) -> Running {
         let image = &self.image;
         let mut engine = Engine::new(image.controller, &image.program, self.limit());
         engine.start_at(&image.start);
-        snapshots::recover(&mut engine, self.log.writer.replay().map(|(_, entry)| entry.payload))
+        let entries = self.log.writer.replay().map(|(_, entry)| entry.payload);
+        let bridge = Bridge::new(&self.log.writer, now);
+        snapshots::recover(&mut engine, entries, bridge)
             .expect("the log belongs to this controller's program");
         self.log.resume();
         Running {

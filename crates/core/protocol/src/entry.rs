@@ -2,7 +2,7 @@
 //!
 //! An entry is a list of records. Through one log, the ticks of a column's `Input` or `Output`
 //! records rise by one from 0. A `Piece` has an entry to itself, and the empty entry is valid, so a
-//! store reclaims an old snapshot by emptying its entries. It drops `Born`, `Echo`, `Ledger` and `Refusal` then too.
+//! store reclaims an old snapshot by emptying its entries. It drops `Born`, `Read`, `Echo`, `Ledger` and `Refusal` then too.
 
 mod ages;
 
@@ -42,6 +42,9 @@ pub enum Record<'a> {
     /// A time on the writer's clock, no later than the readings of the outputs that follow in this
     /// entry. Those before the first have no known age.
     Born(Option<Code>),
+    /// A time on the writer's clock, no later than the readings of the inputs that precede it in this entry, back to
+    /// any other such record. Only a log with a standby has any.
+    Read(Code),
     /// How the writer's clock stands to one recorder's.
     Echo {
         seat: u8,
@@ -101,6 +104,7 @@ const STOP: i64 = 3;
 const PIECE: i64 = 4;
 const SUBSTITUTE: i64 = 5;
 const BORN: i64 = 6;
+const READ: i64 = 7;
 /// In a record of kind `BORN`, the two bits after the kind. The lower ones are seats, for an `Echo`.
 const TIME: i64 = 3;
 /// An `Obsolete` has the form of an `Echo` for this seat or the next.
@@ -117,8 +121,8 @@ struct Previous {
     input: u32,
     output: u32,
     tick: u64,
-    /// Zero while it is unknown.
-    born: Code,
+    /// Of the last `Born` or `Read`. Zero while it is unknown.
+    time: Code,
 }
 
 /// Builds one entry.
@@ -126,11 +130,12 @@ struct Previous {
 pub struct Encoder {
     bytes: Vec<u8>,
     previous: Previous,
+    born: Option<Code>,
 }
 
 impl Encoder {
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), previous: Previous::default() }
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -140,13 +145,19 @@ impl Encoder {
     /// What the last [`Record::Born`] says.
     #[inline]
     pub fn born(&self) -> Option<Code> {
-        (self.previous.born != 0).then_some(self.previous.born)
+        self.born
+    }
+
+    /// The time from which the next is written as a step.
+    #[inline]
+    pub fn time(&self) -> Code {
+        self.previous.time
     }
 
     #[inline]
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.previous = Previous::default();
+        (self.previous, self.born) = Default::default();
     }
 
     #[inline]
@@ -173,9 +184,14 @@ impl Encoder {
                 });
             }
             Record::Born(born) => {
+                self.born = born;
                 let born = born.unwrap_or(0);
-                let step = born - core::mem::replace(&mut self.previous.born, born);
+                let step = born - core::mem::replace(&mut self.previous.time, born);
                 self.bytes.put((step << 2 | TIME) << KIND_BITS | BORN);
+            }
+            Record::Read(time) => {
+                let step = time - core::mem::replace(&mut self.previous.time, time);
+                self.bytes.put(step << KIND_BITS | READ);
             }
             Record::Echo { seat, echo } => {
                 self.bytes.put(i64::from(seat) << KIND_BITS | BORN);
@@ -249,8 +265,12 @@ fn take_record<'a>(bytes: &mut &'a [u8], previous: &mut Previous) -> Option<Reco
         });
     }
     if kind == BORN && rest & TIME == TIME {
-        previous.born = previous.born.wrapping_add(rest >> 2);
-        return Some(Record::Born((previous.born != 0).then_some(previous.born)));
+        previous.time = previous.time.wrapping_add(rest >> 2);
+        return Some(Record::Born((previous.time != 0).then_some(previous.time)));
+    }
+    if kind == READ {
+        previous.time = previous.time.wrapping_add(rest);
+        return Some(Record::Read(previous.time));
     }
     if kind == BORN && rest == LEDGER {
         let (input, length) = (bytes.number()?, bytes.number()?);
@@ -316,6 +336,7 @@ mod tests {
                     set: Some(SetId { number: !id, id }),
                     is_substitute: false,
                 },
+                4 if tick % 2 == 0 => Record::Read((bits >> 17) as Code + 1),
                 4 => Record::Born((id % 3 > 0).then_some((bits >> 17) as Code + 1)),
                 5 => Record::Echo {
                     seat: (column % 3) as u8,

@@ -17,7 +17,7 @@ pub(crate) mod ages;
 
 use crate::age::{Arrival, Code};
 use crate::appender::Appender;
-use crate::engine::{Ack, Choices, Engine, RowDigest};
+use crate::engine::{Ack, Choices, DATED_ROWS, Engine, RowDigest};
 use crate::gate;
 use crate::lists::Lists;
 use crate::ring::{Rings, Tick};
@@ -39,8 +39,9 @@ use quorum::Proof;
 use serde::{Deserialize, Serialize};
 
 const RESERVED_ROWS: usize = 4;
-/// The count of a run's rows is one byte.
-const MAX_ROWS: Tick = u8::MAX as Tick;
+/// The count of a run's rows is one byte. This count stands for no rows, and the stamps of earlier ones.
+const ONLY_STAMPS: u8 = u8::MAX;
+const MAX_ROWS: Tick = ONLY_STAMPS as Tick - 1;
 const USUAL_ACK_BYTES: usize = 8;
 /// Of a digest. Rows of another history fail every later check too, each by other bits.
 const CHECK_BYTES: usize = size_of::<u32>();
@@ -285,7 +286,8 @@ impl Runs<'_> {
                 [run.buffer, run.export, run.choice].map(|it| it as usize);
             let (rings, wanted) = (engine.rings(), engine.wanted(buffer, export));
             let first = from.map_or(wanted, |from| rings.committed_end(buffer, from).max(wanted));
-            let rows = first..rings.committed_end(buffer, to).max(first);
+            let committed = rings.committed_end(buffer, to);
+            let rows = first..committed.max(first);
             if rows.end < rings[buffer].head() {
                 next_needs = next_needs.min(rings.label(buffer, rows.end).needs);
             }
@@ -293,12 +295,12 @@ impl Runs<'_> {
             let (memo, start) = (&mut self.memos[choice][usize::from(from.is_some())], out.at);
             let columns = engine.choices().columns(choice);
             let (width, mut shown) = (columns.len(), rows.clone());
+            let (own, trailer) = (reserved_bytes(width), trailer_bytes(width));
+            let share = (end - start) * own / run.reserved as usize;
             if memo.rows == rows && memo.has_forgotten == has_forgotten && memo.length > 0 {
                 out.bytes[start..][..MEMO_BYTES].copy_from_slice(&memo.bytes);
                 out.at += memo.length;
             } else {
-                let (own, trailer) = (reserved_bytes(width), trailer_bytes(width));
-                let share = (end - start) * own / run.reserved as usize;
                 let follows = || first > wanted || engine.shares_last_row(buffer, export);
                 out.put(first << 1 | Tick::from(has_forgotten));
                 shown.end = put_run(
@@ -320,12 +322,23 @@ impl Runs<'_> {
                     memo.bytes.copy_from_slice(&out.bytes[start..][..MEMO_BYTES]);
                 }
             }
+            // A reader that is further on has its rows from another replica or boot.
+            if width > 0
+                && from.is_none()
+                && self.ages.owes_stamps(self.link)
+                && shown.end <= committed
+            {
+                if shown.is_empty() {
+                    out.bytes[out.at - 1] = ONLY_STAMPS;
+                }
+                shown.start = shown.start.min(shown.end - DATED_ROWS);
+            }
             if width > 0 && !shown.is_empty() {
                 self.ages.put_stamps(
                     self.link,
                     (engine.rings(), buffer, shown),
                     &mut self.last_stamp,
-                    out,
+                    (out, start + share),
                 );
             }
         }
@@ -418,12 +431,10 @@ impl Receivers {
                 let (acks, mirrors) = (&self.acks[link], &self.mirrors[link]);
                 let (arrival, proof) = (Arrival::take(&mut annex), Proof::take(&mut annex));
                 if !acks.is_empty() {
-                    ages.hear_clock(
-                        link,
-                        payload.number().expect("a sealed cell is whole"),
-                        arrival,
-                        &clock,
-                    );
+                    let theirs = payload.number().expect("a sealed cell is whole");
+                    if ages.is_news(link, theirs) {
+                        ages.hear_clock(link, theirs, arrival, &clock);
+                    }
                 }
                 *unread = apply(acks, mirrors, engine, ages, (payload, proof.as_ref()))
                     .expect("a sealed cell is whole");
@@ -469,7 +480,8 @@ fn take_runs(
     let mut rows_left = false;
     for mirror in mirrors.iter().map(|&mirror| mirror as usize) {
         let (first, has_forgotten) = bytes.number().map(|it: Tick| (it >> 1, it & 1 == 1))?;
-        let end = first + Tick::from(bytes.run(1)?[0]);
+        let count = bytes.run(1)?[0];
+        let end = first + if count == ONLY_STAMPS { 0 } else { Tick::from(count) };
         let (width, has_last) = (engine.rings()[mirror].width(), engine.rings()[mirror].has_last());
         let head = engine.rings()[mirror].head();
         if has_forgotten && first > head {
@@ -502,6 +514,8 @@ fn take_runs(
                     false => engine.refuse_rows(mirror, head),
                 }
             }
+        }
+        if trailer_bytes(width) > 0 && count > 0 {
             ages.take_stamps((engine.rings_mut(), mirror), (head, end), last_stamp, bytes)?;
         }
         rows_left |= is_usable && (first..end).contains(&engine.rings()[mirror].head());

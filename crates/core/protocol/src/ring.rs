@@ -14,7 +14,7 @@
 //!
 //! Each row's [`Label`] lies in tables of the same shape, one to a row.
 
-use crate::age::Stamps;
+use crate::age::{Stamp, Stamps, WORTH_TELLING_MS};
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::vec;
@@ -151,6 +151,8 @@ pub struct Rings {
     rings: Box<[Ring]>,
     values: Box<[Value]>,
     labels: Box<[Label]>,
+    /// Whether a row has got its age after it was made.
+    pub has_late_stamps: bool,
 }
 
 impl Rings {
@@ -188,7 +190,7 @@ impl Rings {
             labels += lines as usize * count;
         }
         let values = vec![Value::default(); values].into();
-        Self { rings, values, labels: vec![Label::UNKNOWN; labels].into() }
+        Self { rings, values, labels: vec![Label::UNKNOWN; labels].into(), has_late_stamps: false }
     }
 
     #[inline(always)]
@@ -218,6 +220,34 @@ impl Rings {
         self.labels[ring.labels.place(ring.line_of(tick))].stamps = stamps;
     }
 
+    /// A row's label outlasts the row, until its line is used again.
+    #[inline(always)]
+    fn label_place(&self, ring: usize, tick: Tick) -> Option<usize> {
+        let ring = &self.rings[ring];
+        let (end, lines) = (ring.head + ring.recalled(), Tick::from(ring.lines));
+        ((end - lines).max(0)..end).contains(&tick).then(|| match tick < ring.head {
+            true => ring.labels.place(ring.line_before((ring.head - tick) as u32)),
+            false => ring.labels.place(ring.line_of(tick)),
+        })
+    }
+
+    /// Those of any row, even a forgotten one.
+    #[inline]
+    pub fn stamps(&self, ring: usize, tick: Tick) -> Stamps {
+        self.label_place(ring, tick).map_or(Stamps::UNKNOWN, |at| self.labels[at].stamps)
+    }
+
+    /// Gives any row these stamps, if they are much better than its own.
+    #[inline(always)]
+    pub fn stamp_late(&mut self, ring: usize, tick: Tick, stamps: Stamps) {
+        let Some(at) = self.label_place(ring, tick) else { return };
+        let known = &mut self.labels[at].stamps;
+        let betters = |new: Stamp, old| new.earlier_by(WORTH_TELLING_MS) > old;
+        if betters(stamps.same_tick, known.same_tick) || betters(stamps.oldest, known.oldest) {
+            (*known, self.has_late_stamps) = (known.or_later(stamps), true);
+        }
+    }
+
     pub fn forget_stamps(&mut self) {
         self.labels.iter_mut().for_each(|label| label.stamps = Stamps::UNKNOWN);
     }
@@ -229,11 +259,14 @@ impl Rings {
     }
 
     #[inline(always)]
-    pub fn push_labelled(&mut self, ring: usize, label: Label) -> &mut [Value] {
+    pub fn push_labelled(&mut self, ring: usize, mut label: Label) -> &mut [Value] {
         let ring = &mut self.rings[ring];
         assert!(!ring.is_full(), "a row would be overwritten");
         let line = ring.line;
-        ring.recalled = ring.recalled.saturating_sub(1);
+        if ring.recalled > 0 {
+            ring.recalled -= 1;
+            label.stamps = label.stamps.or_later(self.labels[ring.labels.place(line)].stamps);
+        }
         (ring.head, ring.has_last) = (ring.head + 1, true);
         ring.line = if line + 1 == ring.lines { 0 } else { line + 1 };
         self.labels[ring.labels.place(line)] = label;

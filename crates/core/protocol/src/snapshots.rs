@@ -6,6 +6,7 @@
 //! Large state is seldom saved whole. The snapshots in between hold what differs from that one, and
 //! a restart reads the log from there on.
 
+use crate::age::Bridge;
 use crate::appender::Appender;
 use crate::engine::{Base, Engine};
 use crate::entry::{Record, decode};
@@ -76,22 +77,29 @@ impl Snapshots {
         }
     }
 
+    /// Returns whether a snapshot has begun.
     #[inline]
-    pub fn step(&mut self, engine: &mut Engine, log: &mut Appender) {
+    pub fn step(&mut self, engine: &mut Engine, log: &mut Appender) -> bool {
         self.triggers_since = self.triggers_since.saturating_add(1);
         // A controller that is stalled or replaying takes snapshots too: its producers may be
         // waiting for one.
-        if matches!(self.state, State::Idle)
+        let begins = matches!(self.state, State::Idle)
             && engine.has_moved()
             && log.has_room()
             && (self.triggers_since >= self.interval_triggers
-                || engine.consumed_since_snapshot() >= self.interval_rows)
-        {
+                || engine.consumed_since_snapshot() >= self.interval_rows);
+        if begins {
             self.take(engine, log.bytes());
             self.triggers_since = 0;
             self.state = State::Sending { first_entry: log.next_index(), sent: 0 };
         }
-        let State::Sending { .. } = self.state else { return };
+        if let State::Sending { .. } = self.state {
+            self.send(log);
+        }
+        begins
+    }
+
+    fn send(&mut self, log: &mut Appender) {
         let pieces = self.bytes.len().div_ceil(Appender::MAX_PIECE);
         for _ in 0..pieces_per_trigger(pieces, self.interval_triggers).min(self.pieces_per_trigger)
         {
@@ -129,23 +137,29 @@ impl Snapshots {
 
 /// Brings a new engine to the end of a log, given the entries from the log's `replay_from`. They
 /// begin with the newest whole snapshot, if there is one. `None` if they are not this program's.
-pub fn recover<'a>(engine: &mut Engine, entries: impl Iterator<Item = &'a [u8]>) -> Option<()> {
-    let records: Vec<_> = entries.flat_map(decode).collect::<Result<_, _>>().ok()?;
-    let ends = |record: &Record| matches!(record, Record::Piece { last: true, .. });
-    let begins = |record: &Record| matches!(record, Record::Piece { first: true, .. });
-    let (whole, newest) = (records.iter().position(ends), records.iter().rposition(ends));
+pub fn recover<'a>(
+    engine: &mut Engine,
+    entries: impl Iterator<Item = &'a [u8]>,
+    bridge: Bridge,
+) -> Option<()> {
+    let entries = entries.map(|entry| decode(entry).collect());
+    let entries: Vec<Vec<_>> = entries.collect::<Result<_, _>>().ok()?;
+    let ends = |entry: &Vec<Record>| matches!(entry[..], [.., Record::Piece { last: true, .. }]);
+    let begins = |entry: &Vec<Record>| matches!(entry[..], [.., Record::Piece { first: true, .. }]);
+    let (whole, newest) = (entries.iter().position(ends), entries.iter().rposition(ends));
     let (mut base, mut since) = (vec![Value::default(); engine.base_values()], 0);
     for end in whole.into_iter().chain(newest.filter(|_| newest != whole)) {
-        since = records[..=end].iter().rposition(begins)?;
+        since = entries[..=end].iter().rposition(begins)?;
         let mut snapshot = Vec::new();
-        for record in &records[since..=end] {
+        for record in entries[since..=end].iter().flatten() {
             if let Record::Piece { bytes, .. } = record {
                 snapshot.extend_from_slice(bytes);
             }
         }
         engine.restore(&snapshot, Base::new(&mut base, false))?;
     }
-    let records = &records[since..];
-    engine.recall_rows(records.iter().copied())?;
-    engine.replay(records.iter().copied())
+    let entries = &entries[since..];
+    engine.recall_rows(entries, bridge)?;
+    engine.recall_dates(entries, bridge);
+    engine.replay(entries.iter().flatten().copied())
 }

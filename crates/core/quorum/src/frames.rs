@@ -31,8 +31,8 @@ pub(crate) struct Control {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Demand {
     /// Read the log back from this index, or else from [`Promise::read_from`].
-    /// `committed` is what the writer knew of before this epoch.
-    Read { from: Option<u64>, committed: Claim },
+    /// `committed` is what the writer knew of before this epoch, and `clock` is for a [`Call::Answer`].
+    Read { from: Option<u64>, committed: Claim, clock: Option<u32> },
     /// This epoch's log begins with the log `adopted`, which has this digest. Its first `settled`
     /// entries were committed before. It was promised in `era`.
     Write { adopted: Rank, digest: Digest, settled: u64, era: EraTag },
@@ -67,13 +67,15 @@ pub(crate) struct Status {
     pub note: Note,
 }
 
-/// What only the instance that stands by is told: the recorder's era.
+/// What a writer is told until it writes. The instance that stands by is told the recorder's era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Call {
     None,
     Rest(EraTag),
     /// The leader is overdue. It has a nonce to echo.
     Alert(u8, EraTag),
+    /// The recorder had seen this reading of the writer's clock before it read its own.
+    Answer(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -81,6 +81,9 @@ pub struct Writer {
     beats: Beats,
     note: Note,
     other_note: Option<Note>,
+    /// Its clock at this trigger, and when it first showed its present request or offer. They serve ages alone.
+    clock: Option<u32>,
+    asked_at: Option<u32>,
     encoder: FrameEncoder,
 }
 
@@ -108,6 +111,8 @@ impl Writer {
             beats: Beats::default(),
             note: Note::default(),
             other_note: None,
+            clock: None,
+            asked_at: None,
             encoder: FrameEncoder::new(),
         }
     }
@@ -153,7 +158,7 @@ impl Writer {
     pub fn stands_by_in(&self) -> Option<EraTag> {
         let latest = self.statuses.iter().flatten().max_by_key(|status| status.promised());
         match latest.filter(|_| self.stands_by())?.call {
-            Call::None => None,
+            Call::None | Call::Answer(_) => None,
             Call::Rest(era) | Call::Alert(_, era) => Some(era),
         }
     }
@@ -163,6 +168,20 @@ impl Writer {
     pub fn clocks(&self) -> [Option<(i64, Option<[u8; 8]>)>; SEATS] {
         core::array::from_fn(|seat| {
             Some((self.statuses[seat].as_ref()?.clock?, self.annexes[seat]))
+        })
+    }
+
+    /// Before each [`sample`](Self::sample), with the low bits of any clock of its own.
+    pub fn set_clock(&mut self, clock: u32) {
+        self.clock = Some(clock);
+    }
+
+    /// For each of those [clocks](Self::clocks), a reading of its own that came earlier.
+    pub fn earlier_readings(&self) -> [Option<u32>; SEATS] {
+        self.statuses.map(|status| match status.filter(|it| it.promised() == self.epoch)? {
+            Status { promise: None, .. } => self.asked_at,
+            Status { call: Call::Answer(clock), .. } => Some(clock),
+            _ => None,
         })
     }
 
@@ -322,7 +341,7 @@ impl Writer {
         let is_outdated = highest > self.epoch || self.is_rolled_back() || self.has_lost_era();
         if is_outdated || self.epoch.counter == 0 || self.out_of_patience() {
             self.blame_restart(is_outdated);
-            self.doubts = false;
+            (self.doubts, self.asked_at) = (false, self.clock);
             self.epoch = highest.next(self.epoch.nonce);
             invariant!(self.epoch > highest, "an election asks for more than any promise");
             self.enter(WriterPhase::Electing);
@@ -362,10 +381,14 @@ impl Writer {
 
     /// Shows each recorder the entries that it lacks, and beats once.
     pub fn show(&mut self, port: &mut impl Port) {
+        if self.stands_by() {
+            self.asked_at = self.clock.filter(|_| !self.is_idle());
+        }
+        let read = |from| Demand::Read { from, committed: self.known, clock: self.asked_at };
         let demand = match self.phase {
             WriterPhase::Electing if self.doubts => Demand::Audit { committed: self.known },
-            WriterPhase::Electing => Demand::Read { from: None, committed: self.known },
-            WriterPhase::Reading => Demand::Read { from: Some(self.len()), committed: self.known },
+            WriterPhase::Electing => read(None),
+            WriterPhase::Reading => read(Some(self.len())),
             _ => {
                 let Adopted { rank, digest, settled, era, .. } = self.adopted;
                 Demand::Write { adopted: rank, digest, settled, era }
@@ -577,7 +600,7 @@ impl Writer {
         if replay_from != self.replay_from && !without!(Coherence) {
             return;
         }
-        self.tail.epoch = self.epoch;
+        (self.tail.epoch, self.asked_at) = (self.epoch, self.clock);
         self.beats.begin(self.echoes());
         self.enter(WriterPhase::Committing);
     }

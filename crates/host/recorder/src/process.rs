@@ -98,9 +98,10 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
         port.cells().warm();
         port.warm();
-        core.set_clock(store.reader().clock());
         port.cells().begin_batch();
-        let requests = core.step(&mut port, &mut store, uptime.read())?;
+        let requests = core.step_with_clock(&mut port, &mut store, uptime.read(), |it| {
+            Some(it.reader().clock())
+        })?;
         port.cells().end_batch();
         if core.is_faulty() {
             return Err(Error::Faulty("its promises or receipts have changed in memory".into()));

@@ -496,11 +496,11 @@ impl Cluster {
             ),
             (Machine::Recorder(it), NodeId::Recorder { zone, seat }) => {
                 let clock = it.dial.at(boot.schedule.reading(now_ns));
-                it.recorder.set_clock(clock);
-                match it.recorder.step(
+                match it.recorder.step_with_clock(
                     &mut boot.port,
                     &mut it.store,
                     Duration::from_nanos(now_ns - boot.lost_ns.unwrap_or(0)),
+                    |_| Some(clock),
                 ) {
                     Ok(requests) => {
                         if self.medium.borrow().has_written() {

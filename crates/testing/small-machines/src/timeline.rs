@@ -16,7 +16,11 @@ pub struct Timeline(Vec<[u64; STEPS.len()]>);
 
 impl Timeline {
     /// Runs a site from the moment of a fault. Also returns the time that has passed.
-    pub fn record(site: &mut Site, field: &mut Field, duration_ns: u64) -> Result<(Self, Range<u64>)> {
+    pub fn record(
+        site: &mut Site,
+        field: &mut Field,
+        duration_ns: u64,
+    ) -> Result<(Self, Range<u64>)> {
         let from_ns = site.cluster.now_ns();
         let mut waiting = site.cluster.nodes();
         waiting.retain(|&it| site.cluster.writer(it).is_some_and(|it| it.stands_by()));
@@ -26,7 +30,8 @@ impl Timeline {
             waiting.retain(|&node| {
                 let Some(writer) = site.cluster.writer(node) else { return false };
                 let (is_promised, has_started) = (!writer.stands_by(), writer.committed() > 0);
-                let steps = [is_promised || writer.alerted_in().is_some(), is_promised, has_started];
+                let steps =
+                    [is_promised || writer.alerted_in().is_some(), is_promised, has_started];
                 for (time, is_done) in elections.entry(node).or_default().iter_mut().zip(steps) {
                     *time = if is_done { *time } else { now_ns + STEP_NS };
                 }
@@ -41,7 +46,8 @@ impl Timeline {
                 let lamp = field.lamps.iter().find(|it| it.output == stream.output)?;
                 let made_ns = site.cluster.saved().made_ns(stream.output);
                 let tick = made_ns.partition_point(|&it| it + STEP_NS < started);
-                let saved = *site.cluster.saved().outputs[stream.output as usize].times_ns.get(tick)?;
+                let saved =
+                    *site.cluster.saved().outputs[stream.output as usize].times_ns.get(tick)?;
                 let shown = lamp.values.iter().find(|it| it.tick >= tick as u64)?.at_ns;
                 let times = [alerted, promised, started, *made_ns.get(tick)?, saved, shown];
                 Some(times.map(|ns| ns.saturating_sub(from_ns) / MILLISECOND))

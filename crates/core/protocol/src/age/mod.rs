@@ -4,12 +4,14 @@
 //! `link::ages` carries them between controllers, and `entry::ages` to the recorders.
 
 mod arrival;
+mod bridge;
 mod echo;
 mod peer;
 mod slips;
 mod thaw;
 
 pub use arrival::Arrival;
+pub(crate) use bridge::Bridge;
 pub(crate) use echo::HORIZON_MS;
 pub use echo::{Code, Dial, Echo, MAX_DRIFT_PPM, RECENT_MS, elapsed_ms};
 pub(crate) use peer::{Peer, RollCall};
@@ -18,6 +20,9 @@ pub use thaw::Lead;
 pub(crate) use thaw::Leads;
 
 use core::time::Duration;
+
+/// A row is dated a second time only if that gains more than this.
+pub(crate) const WORTH_TELLING_MS: i64 = 20;
 
 /// A time on a node's own clock, in milliseconds, no later than some event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,6 +78,15 @@ impl Stamps {
     pub fn lagging(oldest: Stamp, lag_ms: u16) -> Self {
         let lag_ms = if oldest == Stamp::UNKNOWN { 0 } else { lag_ms.into() };
         Self { same_tick: Stamp(oldest.0 + lag_ms), oldest }
+    }
+
+    /// The better of two bounds for one row.
+    #[inline(always)]
+    pub fn or_later(self, other: Self) -> Self {
+        Self {
+            same_tick: self.same_tick.max(other.same_tick),
+            oldest: self.oldest.max(other.oldest),
+        }
     }
 
     /// Takes in a row that is used in its own tick.

@@ -3,7 +3,7 @@
 //! The first samples of a clock cannot show a freeze of the controller's own, yet their echo would date readings
 //! from before that freeze as new. So such an echo waits for a [`RollCall`] of the recorders, whose clocks would show it.
 
-use super::{Code, Dial, Echo, Lead, RECENT_MS, Slips, Stamp};
+use super::{Code, Dial, Echo, Lead, RECENT_MS, Slips, Stamp, WORTH_TELLING_MS};
 use core::time::Duration;
 use quorum::SEATS;
 
@@ -69,6 +69,15 @@ impl Peer {
             }
         }
         self.echo != last
+    }
+
+    /// Whether its echo is nearly as good as the best that has been heard, and of the same boot.
+    #[inline]
+    pub fn is_believed(&self) -> bool {
+        self.echo.zip(self.heard).is_some_and(|(echo, best)| {
+            echo == best
+                || echo.translate(best.writer).abs_diff(best.reader) <= WORTH_TELLING_MS as u64
+        })
     }
 
     /// For a controller whose dial has changed.

@@ -42,7 +42,11 @@ impl RecorderImage {
         let Logged { controller, program, start } = &self.programs[log];
         let mut engine = Engine::new(*controller, &without_code(program), None);
         engine.start_at(start);
-        crate::snapshots::recover(&mut engine, replay.iter().map(|entry| &entry.payload[..]))?;
+        crate::snapshots::recover(
+            &mut engine,
+            replay.iter().map(|entry| &entry.payload[..]),
+            Default::default(),
+        )?;
         Some(engine.ledgers().collect())
     }
 

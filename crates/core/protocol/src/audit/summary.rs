@@ -52,7 +52,7 @@ impl Summary {
         engine.start_at(start);
         // What it has by now rests on an earlier plan, and not on this.
         let given = engine.extents();
-        snapshots::recover(&mut engine, payloads())?;
+        snapshots::recover(&mut engine, payloads(), Default::default())?;
         let mut extents = engine.extents();
         for record in payloads().flat_map(decode) {
             if let Ok(Record::Stop { output, tick, .. }) = record {

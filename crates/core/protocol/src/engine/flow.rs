@@ -219,9 +219,8 @@ impl Engine {
         let got = self.rings[buffer].head();
         let (mut needed, mut limit, mut due) = (got, Tick::MAX, Tick::MAX);
         for reader in &self.readers[buffer] {
-            let next = self.next_row(reader);
-            needed = needed.min(next);
-            limit = limit.min(next + Tick::from(reader.window));
+            needed = needed.min(self.next_row(reader));
+            limit = limit.min(self.limit_of(reader));
             due = due.min(self.due_of(reader));
         }
         self.rings[buffer].forget_below(needed);
@@ -322,17 +321,23 @@ impl Engine {
         least.map(|(limit, consumer)| (limit + self.stretch(buffer), consumer))
     }
 
-    /// The same for the consumers on this controller. A replay is no reason to hold a sensor back.
+    /// The same for the consumers on this controller.
     #[inline(always)]
     pub(super) fn local_limit(&self, buffer: usize) -> Option<(Tick, BufferRef)> {
         let mut least: Option<(Tick, BufferRef)> = None;
         for reader in &self.readers[buffer] {
-            let limit = self.made(reader.stage as usize) + Tick::from(reader.window - reader.delay);
+            let limit = self.limit_of(reader);
             if least.is_none_or(|(least, _)| limit < least) {
                 least = Some((limit, self.local(reader.stage as usize)));
             }
         }
         least
+    }
+
+    /// The first row outside a reader's window. A replay is no reason to hold a producer back.
+    #[inline(always)]
+    fn limit_of(&self, reader: &Reader) -> Tick {
+        self.made(reader.stage as usize) + Tick::from(reader.window - reader.delay)
     }
 
     /// A row that moves on whenever the buffer's slowest consumer does.

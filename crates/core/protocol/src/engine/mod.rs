@@ -7,6 +7,7 @@
 
 mod base;
 mod commands;
+mod dates;
 mod digests;
 mod extent;
 mod flow;
@@ -24,6 +25,7 @@ mod surplus;
 mod trains;
 
 pub use base::Base;
+pub use dates::DATED_ROWS;
 pub use digests::{Choices, DIGEST_BYTES, RowDigest};
 pub use extent::Extent;
 pub use flow::Ack;
@@ -238,6 +240,7 @@ impl Engine {
     /// Fires all that can fire, and returns whether anything did.
     #[inline]
     pub fn advance(&mut self, log: &mut Appender) -> bool {
+        self.pass_on_late_stamps();
         for sweep in 0..MAX_SWEEPS {
             let mut fired = self.latch_scans(log);
             for maker in 0..self.makers.len() {
@@ -290,12 +293,11 @@ impl Engine {
             Source::Sensor(sensor) => {
                 let is_read_twice = sensor.backlog.is_empty() && self.flows[buffer].was_made(head);
                 assert!(!is_read_twice, "a tick that was latched once comes only from the log");
-                let read_at = sensor.read_at(self.now).filter(|&time| time >= self.thawed);
-                let stamps = Stamps::lagging(
-                    read_at.map_or(Stamp::UNKNOWN, Stamp::at),
-                    sensor.lag_ms.unwrap_or(0),
-                );
-                let value = sensor.latch(head, command, log);
+                let read_at = sensor.read_at(head, self.now).filter(|&time| time >= self.thawed);
+                // The lag is that of the present offer, and says nothing of a row from the log.
+                let lag_ms = sensor.lag_ms.filter(|_| sensor.backlog.is_empty()).unwrap_or(0);
+                let stamps = Stamps::lagging(read_at.map_or(Stamp::UNKNOWN, Stamp::at), lag_ms);
+                let value = sensor.latch((head, stamps.oldest), command, log);
                 self.rings.push_labelled(buffer, Label { stamps, needs: sensor.needs() })[0] =
                     value;
             }

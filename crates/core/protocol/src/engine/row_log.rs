@@ -5,13 +5,17 @@
 //! time: a row that is not logged is made again as usual.
 //!
 //! ```text
-//!   one trigger's batch | buffer, tick, row | buffer, tick, row | ..     cut into `Record::Rows`
+//!   one trigger's batch | buffer, tick, row | buffers + buffer, tick, step, lag | ..     cut into `Record::Rows`
 //! ```
+//!
+//! The second kind of item [dates](super::dates) a row. `step` leads to its `same_tick` from the time before in the
+//! entry. `lag` is one more than the time from its `oldest` to that, or else zero.
 
-use super::{Engine, Source};
+use super::{DATED_ROWS, Engine, Source};
+use crate::age::{Bridge, Code, Stamp, Stamps};
 use crate::appender::Appender;
 use crate::entry::Record;
-use crate::ring::Tick;
+use crate::ring::{Rings, Tick};
 use crate::rows::{longest_row, put_row, take_row};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -20,12 +24,47 @@ use port::bytes::{MAX_VARINT, Put, Take};
 
 /// A batch holds this many ticks, so that the log catches up with a stage that has made up time.
 const TICKS_PER_BATCH: usize = 2;
+const LONGEST_DATE: usize = 4 * MAX_VARINT;
+/// The most that the dates of a snapshot's rows take. The oldest rows go without.
+const SNAPSHOT_DATES: usize = 4 * Appender::MAX_PIECE;
 
 #[derive(Clone, Debug, Default)]
 pub struct RowLog {
     /// Each stage that exports, and its first row that this boot has not logged.
     stages: Box<[(usize, Tick)]>,
-    batch: Vec<u8>,
+    batch: Batch,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Batch {
+    bytes: Vec<u8>,
+    /// Of the last item.
+    tick: Tick,
+    time: Code,
+}
+
+impl Batch {
+    #[inline]
+    fn begin(&mut self, log: &mut Appender) {
+        self.bytes.clear();
+        (self.tick, self.time) = (0, log.date_inputs());
+    }
+
+    #[inline]
+    fn put_head(&mut self, kind: usize, tick: Tick) {
+        self.bytes.put(kind);
+        self.bytes.put(tick - core::mem::replace(&mut self.tick, tick));
+    }
+
+    #[inline]
+    fn put_date(&mut self, rings: &Rings, (buffer, tick): (usize, Tick), log: &Appender) {
+        let Stamps { same_tick, oldest } = rings.stamps(buffer, tick);
+        if let Some(time) = log.ages.code(same_tick) {
+            self.put_head(rings.len() + buffer, tick);
+            self.bytes.put(time - core::mem::replace(&mut self.time, time));
+            self.bytes.put(log.ages.code(oldest).map_or(0, |oldest| (time - oldest) as u64 + 1));
+        }
+    }
 }
 
 fn exporting_stages(program: &Program) -> impl Iterator<Item = (usize, &program::Buffer)> {
@@ -42,43 +81,78 @@ impl RowLog {
     pub fn new(program: &Program, engine: &Engine) -> Self {
         let stages = exporting_stages(program).map(|(at, _)| (at, engine.rings[at].head()));
         let stages: Box<[_]> = stages.collect();
-        let room = Self::tick_bytes(program) + stages.len() * MAX_VARINT;
-        Self { stages, batch: Vec::with_capacity(TICKS_PER_BATCH * room) }
+        let room = Self::tick_bytes(program) + stages.len() * (MAX_VARINT + LONGEST_DATE);
+        let bytes = Vec::with_capacity(SNAPSHOT_DATES.max(TICKS_PER_BATCH * room));
+        Self { stages, batch: Batch { bytes, ..Batch::default() } }
     }
 
     /// Ends the trigger's entry with the rows that are new.
     #[inline]
     pub fn append(&mut self, engine: &Engine, log: &mut Appender) {
-        let (rings, mut last_tick) = (&engine.rings, 0);
-        self.batch.clear();
+        let rings = &engine.rings;
+        self.batch.begin(log);
         for (buffer, next) in &mut self.stages {
             let ring = &rings[*buffer];
             *next = ring.tail().max(*next);
             for tick in (*next..ring.head()).take(TICKS_PER_BATCH) {
-                self.batch.put(*buffer);
-                self.batch.put(tick - core::mem::replace(&mut last_tick, tick));
+                self.batch.put_head(*buffer, tick);
                 let before = || (tick > ring.tail()).then(|| rings.row(*buffer, tick - 1));
-                put_row(&mut self.batch, (ring.width(), |at| at), rings.row(*buffer, tick), before);
+                put_row(
+                    &mut self.batch.bytes,
+                    (ring.width(), |at| at),
+                    rings.row(*buffer, tick),
+                    before,
+                );
+                self.batch.put_date(rings, (*buffer, tick), log);
                 *next += 1;
             }
         }
-        log.rows(&self.batch);
+        log.rows(&self.batch.bytes);
+    }
+
+    /// For a snapshot that has just begun. A restart reads nothing from before that.
+    pub fn date_snapshot(&mut self, engine: &Engine, log: &mut Appender) {
+        if !log.has_room() {
+            return;
+        }
+        log.repeat_echoes();
+        self.batch.begin(log);
+        for back in 1..=DATED_ROWS {
+            for &buffer in &engine.makers {
+                let (ring, room) = (&engine.rings[buffer], SNAPSHOT_DATES - self.batch.bytes.len());
+                if (back == 1 || ring.head() - back >= ring.tail()) && room >= LONGEST_DATE {
+                    self.batch.put_date(&engine.rings, (buffer, ring.head() - back), log);
+                }
+            }
+        }
+        log.rows(&self.batch.bytes);
+        log.flush();
     }
 }
 
 impl Engine {
     /// Takes the records that follow the restored snapshot. `None` if a batch is not this program's.
-    pub fn recall_rows<'a>(&mut self, records: impl Iterator<Item = Record<'a>>) -> Option<()> {
+    pub fn recall_rows(&mut self, entries: &[Vec<Record>], mut bridge: Bridge) -> Option<()> {
         let heads = Vec::from_iter(self.rings.iter().map(|ring| ring.head()));
-        let mut batch = Vec::new();
-        for record in records {
-            let Record::Rows { first, last, bytes } = record else { continue };
-            if first {
-                batch.clear();
-            }
-            batch.extend_from_slice(bytes);
-            if last {
-                self.push_batch(&batch)?;
+        let (mut batch, mut first_time) = (Vec::new(), 0);
+        for entry in entries {
+            let mut time = 0;
+            for &record in entry {
+                match record {
+                    Record::Echo { seat, echo } => bridge.note_echo(seat, echo),
+                    Record::Born(born) => time = born.unwrap_or(0),
+                    Record::Read(read) => time = read,
+                    Record::Rows { first, last, bytes } => {
+                        if first {
+                            (batch, first_time) = (Vec::new(), time);
+                        }
+                        batch.extend_from_slice(bytes);
+                        if last {
+                            self.push_batch(&batch, first_time, &bridge)?;
+                        }
+                    }
+                    _ => {}
+                }
             }
         }
         for (buffer, head) in heads.into_iter().enumerate() {
@@ -90,11 +164,24 @@ impl Engine {
         Some(())
     }
 
-    fn push_batch(&mut self, mut bytes: &[u8]) -> Option<()> {
+    fn push_batch(&mut self, mut bytes: &[u8], mut time: Code, bridge: &Bridge) -> Option<()> {
         let mut tick: Tick = 0;
         while !bytes.is_empty() {
             let buffer: usize = bytes.number()?;
             tick = tick.checked_add(bytes.number()?)?;
+            if let Some(dated) = buffer.checked_sub(self.rings.len()) {
+                self.rings.get(dated)?;
+                time = time.checked_add(bytes.number()?)?;
+                let lag = bytes.number::<u64>()?.checked_sub(1);
+                let oldest =
+                    lag.map_or(Stamp::UNKNOWN, |it| bridge.stamp(time.wrapping_sub_unsigned(it)));
+                self.rings.stamp_late(
+                    dated,
+                    tick,
+                    Stamps { same_tick: bridge.stamp(time), oldest },
+                );
+                continue;
+            }
             let Source::Stage(_) = self.sources.get(buffer)? else { return None };
             let ring = &self.rings[buffer];
             let width = ring.width();

@@ -133,6 +133,7 @@ impl Engine {
         let Some(total) = bytes(self, cohort).filter(|&total| log.has_room_for(total)) else {
             return false;
         };
+        log.date_inputs();
         log.keep_together(total);
         for variable in cohort.chunk_by(|_, next| next.continues) {
             log.keep_together(bytes(self, variable).unwrap_or(0));
@@ -140,6 +141,7 @@ impl Engine {
                 self.make_row(input.buffer, log);
             }
         }
+        log.date_inputs();
         true
     }
 }

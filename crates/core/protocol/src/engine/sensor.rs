@@ -3,6 +3,7 @@
 
 use super::commands::{Progress, Refusal};
 use super::trains::Trains;
+use crate::age::Stamp;
 use crate::appender::Appender;
 use crate::command::Command;
 use crate::entry::{MAX_RECORD, Record};
@@ -38,6 +39,8 @@ pub struct Sensor {
     pulse: Option<(u64, Option<Duration>)>,
     /// Logged values for the rows from the ring's head: from before a restart, or the end of a pulse.
     pub(super) backlog: VecDeque<u64>,
+    /// When an earlier boot read some of those, by their ticks.
+    pub(super) dates: VecDeque<(Tick, Stamp)>,
     /// The log entry of each row at the ring's head that is not committed yet.
     pending: VecDeque<u64>,
     /// Triggers until the last commit that took over a trigger is forgotten.
@@ -77,6 +80,7 @@ impl Sensor {
             refusals: [None; 2],
             pulse: None,
             backlog: VecDeque::new(),
+            dates: VecDeque::new(),
             pending: VecDeque::with_capacity(capacity as usize),
             wary: 0,
             offer: None,
@@ -125,13 +129,16 @@ impl Sensor {
         Some(Reading { bits, is_substitute: false })
     }
 
-    /// A time no later than the reading that the next latch takes. None if it comes from the log.
-    pub(super) fn read_at(&self, now: Duration) -> Option<Duration> {
+    /// A time no later than the reading that the latch of `tick` takes, if one is known.
+    pub(super) fn read_at(&mut self, tick: Tick, now: Duration) -> Option<Duration> {
         if let Some((_, offered_at)) = self.pulse {
             return offered_at;
         }
+        if !self.backlog.is_empty() {
+            return self.dates.pop_front_if(|it| it.0 == tick)?.1.time();
+        }
         let offered_at = self.offered_at.filter(|_| self.substitute.is_none());
-        self.backlog.is_empty().then(|| offered_at.map_or(now, |time| time.min(now)))
+        Some(offered_at.map_or(now, |time| time.min(now)))
     }
 
     /// Whether its next row is latched only with the rest of its driver's scan.
@@ -160,24 +167,21 @@ impl Sensor {
     /// The value of the ring's next row, `tick`.
     pub(super) fn latch(
         &mut self,
-        tick: Tick,
+        (tick, read): (Tick, Stamp),
         command: Option<Command>,
         log: &mut Appender,
     ) -> Value {
         if let Some(command) = command {
-            return self.latch_command(tick as u64, &command, log);
+            return self.latch_command((tick as u64, read), &command, log);
         }
         self.pending.extend(self.pulse.take().map(|it| it.0).filter(|&it| it >= log.committed()));
         let bits = self.backlog.pop_front().unwrap_or_else(|| {
             let Reading { bits, is_substitute } = self.reading(tick).expect("there is no obstacle");
             let tick = tick as u64;
-            let entry = log.record(Record::Input {
-                input: self.input,
-                tick,
-                bits,
-                set: None,
-                is_substitute,
-            });
+            let entry = log.input(
+                Record::Input { input: self.input, tick, bits, set: None, is_substitute },
+                read,
+            );
             assert!(self.pending.back() <= Some(&entry), "ticks are committed in order");
             self.pending.push_back(entry);
             self.trains.iter_mut().for_each(|it| it.ledger.latch(bits));
@@ -194,17 +198,22 @@ impl Sensor {
 
     /// A pulse's end goes into the same entry, so no log ends with a pulse as its input's last value.
     #[cold]
-    fn latch_command(&mut self, tick: u64, command: &Command, log: &mut Appender) -> Value {
+    fn latch_command(
+        &mut self,
+        (tick, read): (u64, Stamp),
+        command: &Command,
+        log: &mut Appender,
+    ) -> Value {
         let (input, setting) = (self.input, command.setting);
         let record =
             |tick, bits, set| Record::Input { input, tick, bits, set, is_substitute: false };
         if setting.is_pulse {
             log.keep_together(PULSE_BYTES);
         }
-        let entry = log.record(record(tick, setting.bits, Some(command.set_id())));
+        let entry = log.input(record(tick, setting.bits, Some(command.set_id())), read);
         self.pending.push_back(entry);
         if setting.is_pulse {
-            let end = log.record(record(tick + 1, self.held, None));
+            let end = log.input(record(tick + 1, self.held, None), read);
             assert_eq!(end, entry, "a pulse and its end are one entry");
             self.backlog.push_back(self.held);
             self.pulse = Some((entry, self.offered_at));

@@ -156,6 +156,7 @@ impl Engine {
                     sensors.get_mut(&input)?.0.replay_ledger(change)?
                 }
                 Record::Born(_)
+                | Record::Read(_)
                 | Record::Refusal(_)
                 | Record::Obsolete
                 | Record::Echo { .. }

@@ -1,5 +1,6 @@
 //! One firing of one stage.
 
+use super::DATED_ROWS;
 use crate::age::{Stamp, Stamps};
 use crate::ring::{Label, Rings, Tick};
 use alloc::boxed::Box;
@@ -162,6 +163,24 @@ impl Stage {
         self.routine
             .finish(registers, rings.push_labelled(own, Label { stamps, needs: self.needs }));
         true
+    }
+
+    /// Dates its last rows again, by what is now known of the rows behind them.
+    #[cold]
+    pub fn stamp_late(&mut self, own: usize, rings: &mut Rings, now: Stamp) {
+        let head = rings[own].head();
+        let reads = |delay| self.reads.iter().filter(move |it| it.delay == delay && it.loads > 0);
+        for tick in (head - DATED_ROWS).max(self.first + 1)..head {
+            // A row that reads nothing of its own tick is as old as its firing.
+            let fired = reads(0).next().map_or(rings.stamps(own, tick).same_tick, |_| now);
+            let mut stamps = Stamps::of(fired);
+            reads(0).for_each(|it| stamps.include(rings.stamps(it.buffer as usize, tick)));
+            for buffer in reads(1).map(|it| it.buffer as usize).chain(self.previous.map(|_| own)) {
+                stamps.include_previous(rings.stamps(buffer, tick - 1).same_tick);
+            }
+            rings.stamp_late(own, tick, stamps);
+        }
+        self.previous = self.previous.map(|it| it.max(rings.stamps(own, head - 1).same_tick));
     }
 
     #[cold]

@@ -87,6 +87,19 @@ impl LogAges {
         Leads::new(self.recorders.each_ref().map(|it| &it.lead))
     }
 
+    /// A time as the log has it, which allows for any short freeze since.
+    #[inline]
+    pub fn code(&self, stamp: Stamp) -> Option<Code> {
+        let slips = self.recorders.iter().map(|it| &it.lead.slips);
+        self.dial.code(stamp.earlier_by(Slips::most_since(slips, stamp)))
+    }
+
+    /// For a reader that begins here.
+    pub fn repeat_echoes(&mut self, entry: &mut Encoder) {
+        self.untold = [true; SEATS];
+        self.tell(entry);
+    }
+
     /// Dates the outputs that come next in `entry`. Echoes go only with outputs, or each one's
     /// receipt could call for another.
     #[inline]

@@ -7,6 +7,8 @@
 //!
 //! `step` leads to the row's `same_tick` from the one before in the cell, and `gap` from there to
 //! its `oldest`. A row that there is no room for has no known age.
+//!
+//! Rows do not wait for the roll call that a new reader's clock needs. Their stamps follow them, in the next few cells.
 
 use super::{ExportAt, Links};
 use crate::age::{Arrival, Code, Dial, HORIZON_MS, Peer, Stamp, Stamps};
@@ -23,8 +25,10 @@ use port::cache::warm;
 
 /// A code has 48 bits.
 pub const CLOCK_BYTES: usize = 7;
-/// Room for the stamps of a run: about ten rows, which is a window and a lead.
+/// The least room for the stamps of a run: about ten rows.
 pub const STAMPS_BYTES: usize = 40;
+/// At so many triggers the late stamps are shown, since a reader may miss a cell.
+const REPEATS: u8 = 3;
 const LONGEST_ROW: usize = 4 + 8;
 /// In place of a gap, which is never negative.
 const NO_STAMPS: u32 = 0;
@@ -39,10 +43,12 @@ pub struct LinkAges {
     since: (Stamp, Duration),
     /// One for each controller that reads this one.
     readers: Box<[Peer]>,
+    /// For each of those, one more than the triggers at which it is still to be shown late stamps.
+    repeats: Box<[u8]>,
     /// Whether one of those has shown that its own clock has stood still.
     pub has_thawed: bool,
-    /// For each incoming cell, a position in `readers`.
-    incoming: Box<[u32]>,
+    /// For each incoming cell, a position in `readers`, and the clock in its last sample.
+    incoming: Box<[(u32, Code)]>,
     outgoing: Box<[Outgoing]>,
 }
 
@@ -71,9 +77,10 @@ impl LinkAges {
             dial,
             now: Stamp::UNKNOWN,
             since: (Stamp::UNKNOWN, Duration::ZERO),
-            incoming: heard().map(position).collect(),
+            incoming: heard().map(|reader| (position(reader), 0)).collect(),
             outgoing: outgoing.collect(),
             readers: vec![Peer::default(); readers.len()].into(),
+            repeats: vec![0; readers.len()].into(),
             has_thawed: false,
         }
     }
@@ -90,6 +97,7 @@ impl LinkAges {
     pub fn forget(&mut self) {
         (self.dial, self.has_thawed) = (self.dial.next(), false);
         self.readers.iter_mut().for_each(Peer::forget_echoes);
+        self.incoming.iter_mut().for_each(|(_, clock)| *clock = 0);
     }
 
     #[inline]
@@ -112,6 +120,12 @@ impl LinkAges {
         out.put(shown.clock);
     }
 
+    /// A dead leader's last sample must not displace the clock in its standby's invitation.
+    #[inline(always)]
+    pub fn is_news(&mut self, link: usize, theirs: Code) -> bool {
+        core::mem::replace(&mut self.incoming[link].1, theirs) != theirs
+    }
+
     #[inline(always)]
     pub fn hear_clock(
         &mut self,
@@ -122,24 +136,33 @@ impl LinkAges {
     ) {
         let (last, now) = self.since;
         let arrived = arrival.and_then(|it| it.time(last, now));
-        let reader = &mut self.readers[self.incoming[link] as usize];
+        let reader = &mut self.readers[self.incoming[link].0 as usize];
         self.has_thawed |= reader.hear(theirs, self.dial, (arrived, now), clock);
     }
 
     /// Call it before rows are shown.
     #[inline]
     pub fn follow(&mut self, log: &mut LogAges) {
-        self.readers.iter_mut().for_each(|reader| _ = reader.believe(&mut log.calls));
+        for (reader, repeats) in self.readers.iter_mut().zip(&mut self.repeats) {
+            reader.believe(&mut log.calls);
+            *repeats = if reader.is_believed() { repeats.saturating_sub(1) } else { REPEATS + 1 };
+        }
     }
 
-    /// `last` is the code before, in this cell.
+    /// Whether a cell's reader may have rows that it has no stamps for, and can now be told those.
+    #[inline(always)]
+    pub fn owes_stamps(&self, link: usize) -> bool {
+        (1..=REPEATS).contains(&self.repeats[self.outgoing[link].reader as usize])
+    }
+
+    /// Puts as many as fit before `end`. `last` is the code before, in this cell.
     #[inline(always)]
     pub fn put_stamps(
         &self,
         link: usize,
         (rings, buffer, rows): (&Rings, usize, Range<Tick>),
         last: &mut Code,
-        out: &mut Pen,
+        (out, end): (&mut Pen, usize),
     ) {
         let (count_at, mut count) = (out.at, 0);
         out.at += 1;
@@ -150,11 +173,11 @@ impl LinkAges {
                 Some(echo.translate(self.dial.code(stamp.earlier_by(slip))?))
             };
             for tick in rows.rev() {
-                if out.at + LONGEST_ROW > count_at + STAMPS_BYTES {
+                if out.at + LONGEST_ROW > end {
                     break;
                 }
                 count += 1;
-                let Stamps { same_tick, oldest } = rings.label(buffer, tick).stamps;
+                let Stamps { same_tick, oldest } = rings.stamps(buffer, tick);
                 let Some(code) = translate(same_tick) else {
                     out.put(NO_STAMPS);
                     continue;
@@ -167,7 +190,7 @@ impl LinkAges {
         out.bytes[count_at] = count;
     }
 
-    /// Stamps the rows from `new` on, of a run that ended before `end`.
+    /// Stamps the rows from `new` on, of a run that ended before `end`, and earlier rows a second time.
     #[inline(always)]
     pub fn take_stamps(
         &self,
@@ -183,10 +206,12 @@ impl LinkAges {
                 continue;
             }
             *last += bytes.number::<Code>()?;
-            if taken.contains(&tick) {
-                let stamp = |gap: u32| self.dial.stamp(*last - Code::from(gap), self.now);
-                let oldest = gap.checked_sub(NO_GAP).map_or(Stamp::UNKNOWN, stamp);
-                rings.restamp(mirror, tick, Stamps { same_tick: stamp(0), oldest });
+            let stamp = |gap: u32| self.dial.stamp(*last - Code::from(gap), self.now);
+            let oldest = gap.checked_sub(NO_GAP).map_or(Stamp::UNKNOWN, stamp);
+            let stamps = Stamps { same_tick: stamp(0), oldest };
+            match taken.contains(&tick) {
+                true => rings.restamp(mirror, tick, stamps),
+                false => rings.stamp_late(mirror, tick, stamps),
             }
         }
         Some(())

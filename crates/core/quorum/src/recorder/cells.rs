@@ -53,8 +53,10 @@ struct LogCells {
     /// The starting writer's demand, until it is met: where to read back from.
     read_from: Option<Option<u64>>,
     read_back: RunCells,
-    /// The clock in the status, and the log's rank and promise then. It moves only when the status does anyway.
-    clock: Option<(i64, (Rank, crate::Epoch))>,
+    /// The clock in the demand of a starting writer, with its epoch.
+    asked_at: Option<(Epoch, u32)>,
+    /// The clock in the status, and the rank, promise and call then. It moves only when the status does anyway.
+    clock: Option<(i64, (Rank, Epoch, Call))>,
     /// Each peer's latest word on the log.
     heard: [(Starts, Holding); 2],
 }
@@ -68,6 +70,7 @@ impl Cells {
             revisit: false,
             read_from: None,
             read_back: RunCells::default(),
+            asked_at: None,
             clock: None,
             heard: Default::default(),
         };
@@ -336,7 +339,8 @@ impl LogCells {
             replica.promise(epoch);
             match demand {
                 Demand::Audit { .. } => return Some(Lack::OtherHistory),
-                Demand::Read { from, committed } => {
+                Demand::Read { from, committed, clock } => {
+                    self.asked_at = clock.map(|clock| (epoch, clock));
                     self.election.iter_mut().for_each(|election| election.hear_read(from));
                     (self.read_from, self.watched) = (Some(from), (0, 0));
                     return settled_part(committed, replica).map(Lack::Unsure);
@@ -411,13 +415,19 @@ impl LogCells {
             (None, _) => self.read_back.keep(port, cells, 0),
         }
         let (starts, echo) = (ledger.disk.starts, self.election.as_ref().map_or(0, |it| it.echo()));
-        if self.clock.is_none_or(|(_, shown)| shown != (rank, meta.promised)) {
-            self.clock = ledger.clock.map(|clock| (clock, (rank, meta.promised)));
+        let call = match (promise, self.asked_at) {
+            (Some(Promise { epoch, gathered: 0, .. }), Some((asker, clock))) if asker == epoch => {
+                Call::Answer(clock)
+            }
+            _ => Call::None,
+        };
+        if self.clock.is_none_or(|(_, shown)| shown != (rank, meta.promised, call)) {
+            self.clock = ledger.clock.map(|clock| (clock, (rank, meta.promised, call)));
         }
         let clock = self.clock.map(|(clock, _)| clock);
         let note = self.election.as_ref().map(|it| it.others_note()).unwrap_or_default();
         let digest = replica.ranked().digest;
-        let status = Status { call: Call::None, starts, rank, digest, promise, clock, echo, note };
+        let status = Status { call, starts, rank, digest, promise, clock, echo, note };
         // A receipt's annex takes the room of the promise that it lacks.
         let mut annex = Pen { bytes: &mut [0; Receipt::BYTES], at: 0 };
         if promise.is_none() {

@@ -27,8 +27,10 @@ const TRIAL: Duration = Duration::from_secs(1);
 const MAX_BACK_OFF: u32 = 1 << 10;
 /// So many new boots of a leader, none of which has lasted, are a crash loop.
 const CRASH_LOOP: u8 = 2;
-/// Any more between two looks is the observer's own lateness, which may have held up the beats too.
-const LONGEST_STEP: Duration = Duration::from_millis(10);
+/// Any more between two looks may be the observer's own stall, which has held up the beats too.
+const QUICK_STEP: Duration = Duration::from_millis(10);
+/// Unless the step before took as long, as on a slow disk. This is the slowest that is supported.
+const SLOWEST_STEP: Duration = Duration::from_millis(100);
 
 /// The longest that a writer which was running can be silent and not count as gone, if its beats
 /// come at most `gap` apart. Only a leader that has just taken over, or whose standby lacks some of
@@ -60,6 +62,8 @@ pub(super) enum Expecting {
 pub(super) struct Detector {
     gap: Duration,
     silence: Duration,
+    /// The observer's last two steps, the latest first.
+    steps: [Duration; 2],
     /// Of the present span of `MEMORY`, and the longest silence in the one before.
     recent: Span,
     earlier: Duration,
@@ -88,22 +92,34 @@ impl Span {
 
 impl Detector {
     pub fn new(gap: Duration) -> Self {
-        let (silence, earlier, recent, trial) = Default::default();
-        Self { gap, silence, recent, earlier, trial, has_lasted: true, back_off: 1, reboots: 0 }
+        let (silence, steps, earlier, recent, trial) = Default::default();
+        Self {
+            gap,
+            silence,
+            steps,
+            recent,
+            earlier,
+            trial,
+            has_lasted: true,
+            back_off: 1,
+            reboots: 0,
+        }
     }
 
-    /// What counts of the time since the observer's last look.
-    pub fn on_time(elapsed: Duration) -> Duration {
-        elapsed.min(LONGEST_STEP)
+    /// What counts of the observer's last step.
+    #[inline]
+    pub fn step(&self) -> Duration {
+        self.steps[0].min(self.steps[1].clamp(QUICK_STEP, SLOWEST_STEP))
     }
 
     /// The observer looks again. If it `has_heard` anything, the time since its last look was no silence.
     #[inline]
     pub fn look(&mut self, elapsed: Duration, has_heard: bool) {
+        self.steps = [elapsed, self.steps[0]];
         self.recent.length += elapsed;
         self.trial.length += elapsed;
         if !has_heard {
-            self.silence += Self::on_time(elapsed);
+            self.silence += self.step();
         }
     }
 
@@ -161,7 +177,7 @@ impl Detector {
         }
         let patience = match expecting {
             Expecting::Beat => self.learnt(),
-            Expecting::Answer => self.gap + MOST_LEARNT,
+            Expecting::Answer => self.gap + MOST_LEARNT.max(2 * self.step()),
             Expecting::Start => 2 * longest_time_out(self.gap),
         };
         match silence.saturating_sub(patience * self.back_off) {

@@ -216,9 +216,9 @@ impl Election {
         let has_arrived = port.changed(link.entries.start);
         let has_beaten = (has_arrived || self.beat == Beat::None) && self.hear(port, link);
         self.detector.look(elapsed, has_beaten);
-        let verdict = self.judge(elapsed);
+        let verdict = self.judge();
         let is_supported = peers.iter().any(|it| it.suspects);
-        self.suspect(verdict >= Verdict::Overdue, is_supported, elapsed);
+        self.suspect(verdict >= Verdict::Overdue, is_supported);
         // A promise is never below the epoch of the log, so this word cannot be an old one.
         let has_elected = |it: &Holding| it.rank.epoch == self.promised && it.leader != self.leader;
         if verdict == Verdict::Gone && is_supported && self.alert.is_answered()
@@ -230,11 +230,11 @@ impl Election {
     }
 
     #[inline]
-    fn judge(&mut self, elapsed: Duration) -> Verdict {
+    fn judge(&mut self) -> Verdict {
         let (own, others) = (self.notes[self.leader as usize], self.others_note());
         let is_outdone = others.outdoes(&own);
         self.outdone =
-            if is_outdone { self.outdone + Detector::on_time(elapsed) } else { Duration::ZERO };
+            if is_outdone { self.outdone + self.detector.step() } else { Duration::ZERO };
         let expecting = match self.beat {
             Beat::Resign(_) => return Verdict::Gone,
             _ if others.lacks > own.lacks => Expecting::Start,
@@ -248,10 +248,10 @@ impl Election {
 
     /// An echo grows old. A recorder that is alone in its suspicion then asks for no other.
     #[inline]
-    fn suspect(&mut self, suspects: bool, is_supported: bool, elapsed: Duration) {
+    fn suspect(&mut self, suspects: bool, is_supported: bool) {
         let suspected = core::mem::replace(&mut self.suspects, suspects);
         if self.alert.is_answered() {
-            self.alert.answered += Detector::on_time(elapsed);
+            self.alert.answered += self.detector.step();
         }
         let is_old = || self.detector.judge(self.alert.answered, Expecting::Start) > Verdict::Alive;
         self.alert.is_raised &= suspects && !is_old();

@@ -165,11 +165,6 @@ impl Recorder {
         Self { is_intact: true, ..self }
     }
 
-    /// Before each step, for statuses to show, so that writers can tell it the ages of their values.
-    pub fn set_clock(&mut self, clock: i64) {
-        self.ledger.clock = Some(clock);
-    }
-
     pub fn phase(&self) -> RecorderPhase {
         match &self.start {
             _ if self.stopped => RecorderPhase::Stopped,
@@ -217,6 +212,18 @@ impl Recorder {
         store: &mut S,
         now: Duration,
     ) -> Result<Vec<Request>, S::Error> {
+        self.step_with_clock(port, store, now, |_| None)
+    }
+
+    /// The same with a `clock` for statuses to show, by which writers tell ages. It is read after the
+    /// writers' cells, so it is later than all that a status answers.
+    pub fn step_with_clock<S: Store>(
+        &mut self,
+        port: &mut impl Port,
+        store: &mut S,
+        now: Duration,
+        clock: impl FnOnce(&S) -> Option<i64>,
+    ) -> Result<Vec<Request>, S::Error> {
         self.unless_stopped(|this| {
             let now = this.keep_time(now);
             this.take_replies(store)?;
@@ -231,6 +238,7 @@ impl Recorder {
                     this.doubt();
                 }
             }
+            this.ledger.clock = clock(store);
             this.has_read_cells = matches!(this.membership.stage, Stage::Starting | Stage::Closed);
             if this.has_read_cells {
                 this.cells.sample_claims(port, &mut this.heard_claims);

@@ -27,7 +27,7 @@ fn the_largest_of_everything_fits() {
     let digest = Digest(most);
     let before = Prefix { length: most, digest };
     let committed = Claim { epoch, length: most, digest: Some(digest) };
-    let read = Demand::Read { from: Some(most), committed };
+    let read = Demand::Read { from: Some(most), committed, clock: Some(u32::MAX) };
     let lamps = crate::Lamps {
         epoch: crate::Lamps::LAST_EPOCH,
         streams: most,

@@ -231,3 +231,45 @@ fn a_takeover_keeps_the_last_streams_age_within_bounds_on_quick_and_slow_disks()
         assert!(peaks.iter().all(|&(mean, _)| mean <= most));
     }
 }
+
+#[test]
+fn the_readings_that_wait_in_a_log_keep_their_ages_through_a_takeover() {
+    for seed in 0..20 {
+        let (mut cluster, graph) = start_with(seed, true);
+        cluster.run_for(3 * SECOND + 21 * seed * MILLISECOND).unwrap();
+        // The first controller rides on, so its standby finds rows that nobody has read.
+        let readers = [NodeId::Controller(1), NodeId::Standby(1)];
+        readers.into_iter().for_each(|it| cluster.kill(it));
+        cluster.run_for(300 * MILLISECOND).unwrap();
+        cluster.kill(NodeId::Controller(0));
+        cluster.run_for(300 * MILLISECOND).unwrap();
+        let saved = cluster.saved().outputs[1].ages.len();
+        cluster.start(readers[0]);
+        cluster.run_for(SECOND).unwrap();
+        check::ages_are_never_understated(&cluster, &graph).unwrap();
+        let ages = &cluster.saved().outputs[1].ages[saved..];
+        assert!(ages[2..].iter().all(|it| it.age_ms.is_some()), "seed {seed}: {ages:?}");
+    }
+}
+
+/// `THAW_SEEDS` asks for more than CI runs.
+#[test]
+fn a_freeze_of_any_node_around_a_takeover_makes_no_age_too_low() {
+    let is_too_low = |&seed: &u64| {
+        let ((mut cluster, graph), mut random) =
+            (start_with(seed, true), SmallRng::seed_from_u64(seed));
+        let (nodes, leader) = (cluster.nodes(), NodeId::Controller(seed as u32 % 2));
+        let frozen = nodes[random.random_range(0..nodes.len())];
+        let mut span = |most: u64| random.random_range(0..most) * MILLISECOND;
+        cluster.run_for(2 * SECOND + span(400)).unwrap();
+        if frozen != leader {
+            cluster.kill(leader);
+        }
+        cluster.run_for(span(130)).unwrap();
+        freeze(&mut cluster, frozen, 20 * MILLISECOND + span(500));
+        cluster.run_for(SECOND).unwrap();
+        check::ages_are_never_understated(&cluster, &graph).is_err()
+    };
+    let seeds = std::env::var("THAW_SEEDS").map_or(150, |it| it.parse().unwrap());
+    assert_eq!(Vec::from_iter((0..seeds).filter(is_too_low)), [0; 0]);
+}
