@@ -409,6 +409,7 @@ impl Receivers {
     ) {
         let link = self.cells.iter().position(|it| it.0 as usize == cell).expect("it is a link's");
         self.cells[link].1 = true;
+        ages.renew_clocks();
         for &(buffer, export) in &self.acks[link] {
             ages.hear_clock(link, theirs, None, &clock);
             engine.rewind(buffer as usize, export as usize);

@@ -3,7 +3,7 @@
 //! Another node's clock is dated by that moment, and not by the trigger that samples it. Otherwise the wait for the trigger
 //! would count as delay, and would make ages seem up to a tick older on every leg.
 
-use super::Stamp;
+use super::{RECENT_MS, Stamp};
 use core::time::Duration;
 use port::bytes::{Put, Take};
 
@@ -36,6 +36,15 @@ impl Arrival {
     pub fn earliest(self, now: Duration) -> Duration {
         let ago = self.0.map(|reading| (now.as_micros() as u32).wrapping_sub(reading) as i32);
         now.saturating_sub(Duration::from_micros(ago[0].max(ago[1]).max(0) as u64))
+    }
+
+    /// Whether the sample has been in its cell for longer than an echo is trusted.
+    #[inline]
+    pub fn has_waited(self, now: Duration) -> bool {
+        let ago_ms = |reading| i64::from((now.as_micros() as u32).wrapping_sub(reading) / 1_000);
+        // A sample that has come since `now` seems to have waited for nearly the whole range.
+        let waits = RECENT_MS..i64::from(u32::MAX / 1_000) - RECENT_MS;
+        self.0.into_iter().all(|reading| waits.contains(&ago_ms(reading)))
     }
 
     /// None unless both readings lie between the `last` trigger and `now`.

@@ -120,6 +120,11 @@ impl LinkAges {
         out.put(shown.clock);
     }
 
+    /// Has every cell show the present time, for a reader that has had none.
+    pub fn renew_clocks(&mut self) {
+        self.outgoing.iter_mut().for_each(|it| it.got = Tick::MIN);
+    }
+
     /// A dead leader's last sample must not displace the clock in its standby's invitation.
     #[inline(always)]
     pub fn is_news(&mut self, link: usize, theirs: Code) -> bool {
@@ -135,6 +140,10 @@ impl LinkAges {
         clock: impl Fn() -> Duration,
     ) {
         let (last, now) = self.since;
+        // Its echo would be true, but so late that no lamp could use it. The next sample's would then wait for a roll call.
+        if arrival.is_some_and(|it| it.has_waited(now)) {
+            return;
+        }
         let arrived = arrival.and_then(|it| it.time(last, now));
         let reader = &mut self.readers[self.incoming[link].0 as usize];
         self.has_thawed |= reader.hear(theirs, self.dial, (arrived, now), clock);
