@@ -328,13 +328,14 @@ impl Controller {
         match event {
             Some(Event::Started) => {
                 port.enter_era(self.log.writer.era());
-                let routes = Routes::start(&self.image.routes, self.log.writer.epoch(), port);
+                let mut routes = Routes::start(&self.image.routes, self.log.writer.epoch(), port);
                 let mut running = self.recover(now);
                 self.io.start(&mut running.engine, &self.log.writer, now);
-                self.running = Some((running, routes));
                 if self.log.writer.has_taken_over() {
+                    routes.answer_standing_invitations();
                     self.summary.took_over_ms = Some(now.as_millis() as u64);
                 }
+                self.running = Some((running, routes));
             }
             Some(Event::Superseded) => {
                 let lacks_more = others.is_some_and(|it| it.lacks < self.io.note().lacks);
@@ -401,10 +402,15 @@ impl Controller {
     #[inline]
     fn invite_if_alerted(&mut self, port: &mut impl Port, now: Duration) {
         let era = self.log.writer.alerted_in();
-        if let (Some(era), false) = (era, core::mem::replace(&mut self.has_invited, era.is_some()))
-        {
-            port.enter_era(era);
-            self.image.routes.invite(Dial::new(self.nonce).at(now), port);
+        match (era, core::mem::replace(&mut self.has_invited, era.is_some())) {
+            (Some(era), false) => {
+                port.enter_era(era);
+                self.image.routes.invite(Dial::new(self.nonce).at(now), port);
+            }
+            (None, true) if self.log.writer.stands_by() && !self.io.probes => {
+                self.image.routes.withdraw(port)
+            }
+            _ => {}
         }
     }
 

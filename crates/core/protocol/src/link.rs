@@ -139,10 +139,10 @@ impl Acks {
         let mut out = Pen { bytes: &mut self.bytes, at: 0 };
         let places = self.bounds[1..].iter_mut().zip(&mut self.got);
         for (&mirror, (end, shown)) in self.mirrors.iter().zip(places) {
-            let Ack { got, limit, due, released } = engine.ack(mirror as usize);
+            let Ack { got, limit, due, released, replays } = engine.ack(mirror as usize);
             out.put(got);
             out.put(limit - got);
-            out.put(limit - due);
+            out.put((limit - due) << 1 | Tick::from(replays));
             out.put(got - released);
             (*end, *shown) = (out.at as u32, got);
         }
@@ -459,9 +459,10 @@ fn apply(
     for &(buffer, export) in acks {
         let got: Tick = bytes.number()?;
         let limit = got + bytes.number::<Tick>()?;
-        let due = limit - bytes.number::<Tick>()?;
+        let (due, replays) = bytes.number().map(|it: Tick| (limit - (it >> 1), it & 1 == 1))?;
         let released = got - bytes.number::<Tick>()?;
-        engine.acknowledged(buffer as usize, export as usize, Ack { got, limit, due, released });
+        let ack = Ack { got, limit, due, released, replays };
+        engine.acknowledged(buffer as usize, export as usize, ack);
     }
     let mut last_stamp = 0;
     let mut rows_left = take_runs(mirrors, engine, (ages, &mut last_stamp), bytes)?;

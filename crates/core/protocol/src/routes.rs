@@ -82,8 +82,8 @@ pub struct Routes {
     is_first_trigger: bool,
     /// This trigger's invitations: a home's incoming cell, and the clock of the instance that invites.
     invitations: Vec<(usize, Code)>,
-    /// For each neighbour, the clock in its last invitation. That stays in its cell if no election
-    /// follows, and a medium carries every cell again from time to time.
+    /// For each neighbour, the clock in its last invitation. That stays in its cell if the instance
+    /// dies, and a medium carries every cell again from time to time.
     answered: Box<[Option<Code>]>,
 }
 
@@ -91,6 +91,11 @@ impl RouteWiring {
     /// An invitation is the epoch counter 0, and a reading of the instance's clock.
     pub fn invite(&self, clock: Code, port: &mut impl Port) {
         self.show(0, Some(clock), port);
+    }
+
+    /// For an instance that has not been elected after all.
+    pub fn withdraw(&self, port: &mut impl Port) {
+        self.show(0, None, port);
     }
 
     /// A ping is a negative number, after the counter of a leader's epoch or else 0.
@@ -139,6 +144,12 @@ impl Routes {
         routes
     }
 
+    /// For a start that follows an election, in which neighbours have probably lost their leaders too. Their standbys' clocks
+    /// are then heard before those have started.
+    pub fn answer_standing_invitations(&mut self) {
+        self.answered.fill(None);
+    }
+
     #[inline]
     pub fn warm(&self) {
         warm(&self.watched);
@@ -156,11 +167,13 @@ impl Routes {
             self.invitations.clear();
         }
         // A neighbour that starts at the same time has not announced itself yet.
-        if core::mem::take(&mut self.is_first_trigger) {
+        let is_first_trigger = core::mem::take(&mut self.is_first_trigger);
+        if is_first_trigger {
             wiring.neighbours.iter().for_each(|neighbour| self.write_both(neighbour));
         }
         for at in 0..self.watched.len() {
-            if self.watched[at].iter().any(|&cell| port.changed(cell as usize)) {
+            if is_first_trigger || self.watched[at].iter().any(|&cell| port.changed(cell as usize))
+            {
                 self.hear(at, &wiring.neighbours[at], port);
             }
         }
@@ -324,5 +337,20 @@ mod tests {
         }
         let mut restarted = Routes::start(&own, Epoch::default(), &mut port);
         assert_eq!(restarted.follow(&own, &mut port).invitations(), []);
+    }
+
+    #[test]
+    fn an_elected_instance_answers_an_invitation_from_before_its_start_unless_that_is_withdrawn() {
+        let neighbour = Neighbour { announces: [0, 1], outgoing: vec![], incoming: vec![[2, 3]] };
+        let own = RouteWiring { announce: vec![], neighbours: vec![neighbour] };
+        let standby = RouteWiring { announce: vec![1], neighbours: vec![] };
+        let mut port = Repeating::default();
+        standby.invite(500, &mut port);
+        for expected in [&[(2, 500)][..], &[]] {
+            let mut routes = Routes::start(&own, Epoch::default(), &mut port);
+            routes.answer_standing_invitations();
+            assert_eq!(routes.follow(&own, &mut port).invitations(), expected);
+            standby.withdraw(&mut port);
+        }
     }
 }

@@ -71,13 +71,15 @@ impl Peer {
         self.echo != last
     }
 
-    /// Whether its echo is nearly as good as the best that has been heard, and of the same boot.
+    /// Whether times that were told by the `last` echo are worth telling again. So they are to a boot that has hardly been heard,
+    /// since it may not have sampled any.
     #[inline]
-    pub fn is_believed(&self) -> bool {
-        self.echo.zip(self.heard).is_some_and(|(echo, best)| {
-            echo == best
-                || echo.translate(best.writer).abs_diff(best.reader) <= WORTH_TELLING_MS as u64
-        })
+    pub fn has_news_since(&self, last: Option<Echo>) -> bool {
+        let is_alike = |(echo, last): (Echo, Echo)| {
+            echo == last
+                || last.translate(echo.writer).abs_diff(echo.reader) <= WORTH_TELLING_MS as u64
+        };
+        self.echo.is_some() && (self.lead.is_new() || !self.echo.zip(last).is_some_and(is_alike))
     }
 
     /// For a controller whose dial has changed.

@@ -105,6 +105,10 @@ fn carry(link: &Link, from: &mut Engine, to: &mut Engine) -> bool {
     }
     let got: Tick = to.rings()[link.mirror].head();
     let is_news = got > from.wanted(link.buffer, link.export);
-    from.acknowledged(link.buffer, link.export, Ack { got, limit: got, due: got, released: got });
+    from.acknowledged(
+        link.buffer,
+        link.export,
+        Ack { got, limit: got, due: got, released: got, replays: false },
+    );
     is_news
 }

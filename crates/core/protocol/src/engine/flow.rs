@@ -33,6 +33,8 @@ pub struct Ack {
     pub due: Tick,
     /// A committed snapshot covers every row below. It never moves back.
     pub released: Tick,
+    /// Whether a reader replays, and so has its window further on than its next row.
+    pub replays: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -218,7 +220,10 @@ impl Engine {
         };
         let got = self.rings[buffer].head();
         let (mut needed, mut limit, mut due) = (got, Tick::MAX, Tick::MAX);
+        let mut replays = false;
         for reader in &self.readers[buffer] {
+            let stage = reader.stage as usize;
+            replays |= self.flows[stage].was_made(self.rings[stage].head());
             needed = needed.min(self.next_row(reader));
             limit = limit.min(self.limit_of(reader));
             due = due.min(self.due_of(reader));
@@ -227,7 +232,7 @@ impl Engine {
         self.consumed = self.consumed.max(self.rings[buffer].tail() - mirror.in_snapshot);
         assert!(mirror.released <= mirror.in_snapshot, "a snapshot never needs a released row");
         assert!(mirror.released <= got, "a mirror releases only rows that it has had");
-        Ack { got, limit, due, released: mirror.released }
+        Ack { got, limit, due, released: mirror.released, replays }
     }
 
     /// Passes the extent of a replay from readers to what they read. Returns whether a replay grew,

@@ -22,7 +22,9 @@ pub struct Queue {
 impl Queue {
     #[inline]
     pub fn note(&mut self, ack: Ack) {
-        self.most_room = self.most_room.max(ack.limit - ack.got);
+        if !ack.replays {
+            self.most_room = self.most_room.max(ack.limit - ack.got);
+        }
     }
 
     /// The rows that it has and its readers have not taken.

@@ -43,7 +43,7 @@ pub struct LinkAges {
     since: (Stamp, Duration),
     /// One for each controller that reads this one.
     readers: Box<[Peer]>,
-    /// For each of those, one more than the triggers at which it is still to be shown late stamps.
+    /// For each of those, the triggers at which it is still to be shown late stamps.
     repeats: Box<[u8]>,
     /// Whether one of those has shown that its own clock has stood still.
     pub has_thawed: bool,
@@ -153,15 +153,17 @@ impl LinkAges {
     #[inline]
     pub fn follow(&mut self, log: &mut LogAges) {
         for (reader, repeats) in self.readers.iter_mut().zip(&mut self.repeats) {
+            let last = reader.echo;
             reader.believe(&mut log.calls);
-            *repeats = if reader.is_believed() { repeats.saturating_sub(1) } else { REPEATS + 1 };
+            *repeats =
+                if reader.has_news_since(last) { REPEATS } else { repeats.saturating_sub(1) };
         }
     }
 
     /// Whether a cell's reader may have rows that it has no stamps for, and can now be told those.
     #[inline(always)]
     pub fn owes_stamps(&self, link: usize) -> bool {
-        (1..=REPEATS).contains(&self.repeats[self.outgoing[link].reader as usize])
+        self.repeats[self.outgoing[link].reader as usize] > 0
     }
 
     /// Puts as many as fit before `end`. `last` is the code before, in this cell.
