@@ -357,6 +357,7 @@ impl LogCells {
         self.watched = (0, 0);
         let cells = &self.link.entries;
         let (run, entries) = port.sample(cells.start).and_then(Run::decode)?;
+        self.election.iter_mut().for_each(|election| _ = election.hear_run(&run));
         let offer = offer.filter(|offer| offer.epoch == run.epoch)?;
         if run.rest == Rest::WithPeers {
             return (replica.gathered().length <= run.before.length).then_some(Lack::Dropped);

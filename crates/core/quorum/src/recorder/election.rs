@@ -141,9 +141,16 @@ impl Election {
     #[inline]
     fn hear(&mut self, port: &mut impl Port, link: &Link) -> bool {
         let run = port.sample(link.entries.start).and_then(decode::<Run>);
-        let Some(Run { beat, .. }) = run.filter(|it| it.epoch == self.promised) else {
+        run.is_some_and(|run| self.hear_run(&run))
+    }
+
+    /// The same for a sample of the leader's first entry cell. Whoever samples that must pass it on, since the cell then
+    /// no longer counts as changed.
+    #[inline]
+    pub fn hear_run(&mut self, &Run { epoch, beat, .. }: &Run) -> bool {
+        if epoch != self.promised {
             return false;
-        };
+        }
         match (core::mem::replace(&mut self.beat, beat), beat) {
             (last, _) if last == beat => return false,
             (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(),

@@ -43,6 +43,14 @@ fn a_leader_that_is_idle_misses_a_trigger_or_has_lost_one_recorder_stays() {
 }
 
 #[test]
+fn a_beat_that_arrives_in_the_middle_of_a_recorders_step_is_heard() {
+    let mut zone = running();
+    zone.entries_are_late = true;
+    zone.run(50);
+    assert_eq!(events(&zone, STANDBY), []);
+}
+
+#[test]
 fn a_standby_costs_no_cell_while_it_waits() {
     let mut zone = running();
     zone.writes.clear();

@@ -40,10 +40,16 @@ struct View<'a> {
     wires: &'a Wires,
     cells: &'a mut [Cell],
     writes: &'a mut Vec<(usize, Vec<u8>)>,
+    /// A cell that changes only after the first look at it.
+    late: std::cell::Cell<Option<usize>>,
 }
 
 impl Port for View<'_> {
     fn changed(&self, cell: usize) -> bool {
+        if self.late.get() == Some(cell) {
+            self.late.set(None);
+            return false;
+        }
         self.seen[cell] != self.cells[cell].version
     }
 
@@ -128,6 +134,8 @@ pub struct Zone {
     pub disks: [Disk; SEATS],
     /// Nothing passes from the first of a pair to the second.
     pub cuts: Vec<(End, End)>,
+    /// Whether the first log's entries reach each recorder in the middle of its steps.
+    pub entries_are_late: bool,
     pub now: Duration,
     /// By log: the name of each entry that was called committed.
     pub committed: Vec<Vec<Option<[u8; NAME_BYTES]>>>,
@@ -158,6 +166,7 @@ impl Zone {
             processes: Default::default(),
             disks: from_fn(|_| Disk::holding(MemoryStore::whole())),
             cuts: Vec::new(),
+            entries_are_late: false,
             now: Duration::ZERO,
             committed: vec![Vec::new(); logs],
             writers_claims: vec![Claim::default(); logs],
@@ -301,7 +310,8 @@ impl Zone {
             controller;
         let names: Vec<_> = (0..self.load.entries).map(|_| self.fresh()).collect();
         let (wires, cells, writes) = (&self.wires, &mut self.cells[..], &mut self.writes);
-        let mut port = View { end: End::Writer(*place), seen, wires, cells, writes };
+        let mut port =
+            View { end: End::Writer(*place), seen, wires, cells, writes, late: None.into() };
         let event = writer.sample(&mut port);
         events.extend(event);
         self.writers_claims[*log] = self.writers_claims[*log].raised(writer.claim());
@@ -330,7 +340,9 @@ impl Zone {
             return;
         };
         let (wires, cells, writes) = (&self.wires, &mut self.cells[..], &mut self.writes);
-        let mut port = View { end: End::Recorder(seat), seen, wires, cells, writes };
+        let late =
+            self.entries_are_late.then(|| wires.recorders[seat].logs[0].entries.start).into();
+        let mut port = View { end: End::Recorder(seat), seen, wires, cells, writes, late };
         let requests = recorder.step(&mut port, &mut self.disks[seat], self.now);
         self.messages.extend(requests.into_iter().flatten().map(Message::Request));
         for log in 0..self.served.len() {
