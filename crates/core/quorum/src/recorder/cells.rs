@@ -3,6 +3,7 @@
 
 use super::alarmist::LaterStarts;
 use super::catch_up::CatchUp;
+use super::detector::Unrest;
 use super::election::Election;
 use super::replica::{Offer, Replica};
 use super::{HeardClaims, Ledger};
@@ -38,6 +39,7 @@ pub(super) struct Cells {
     sample_all_peers: bool,
     /// When the logs that have a standby last counted their votes. None if there is no such log.
     elected_at: Option<Duration>,
+    unrest: Unrest,
     encoder: FrameEncoder,
 }
 
@@ -82,6 +84,7 @@ impl Cells {
         Self {
             logs,
             elected_at: (!wiring.standbys.is_empty()).then_some(Duration::ZERO),
+            unrest: Unrest::default(),
             peers: wiring.peers.clone(),
             shown_starts: None,
             sample_all_peers: false,
@@ -186,8 +189,10 @@ impl Cells {
         let Some(last) = &mut self.elected_at else { return };
         let elapsed = now.saturating_sub(core::mem::replace(last, now));
         let era = ledger.lineage().opened;
+        let (allowance, mut was_late) = (self.unrest.allowance(), false);
         for (log, cells) in self.logs.iter_mut().enumerate() {
             let Some(election) = &mut cells.election else { continue };
+            was_late |= election.share(allowance);
             let peers = cells.heard.map(|(_, holding)| holding);
             let promised = ledger.replicas[log].meta().promised;
             cells.revisit |= election.follow(promised, era, &mut cells.link);
@@ -197,6 +202,7 @@ impl Cells {
                 cells.revisit |= election.follow(winner, era, &mut cells.link);
             }
         }
+        self.unrest.pass(elapsed, was_late);
     }
 
     /// Shows the touched logs, which must be on disk.

@@ -9,6 +9,9 @@
 //! longer silence that ends shows a machine that stalls, or a route that loses beats. The next such
 //! silence may well be longer, so patience grows by a multiple of the excess, up to a cap.
 //!
+//! A machine's own past is a poor guide to its next stall, though. So a recorder also counts how often any of its zone's
+//! writers is late, as the [`Unrest`]. Where that is common, every writer gets the cap.
+//!
 //! No cap suits every machine. So the time-out also doubles with each leader that does not last,
 //! until one does. A leader that keeps restarting is gone whatever the time-out, which its pauses might never reach.
 
@@ -18,6 +21,11 @@ use core::time::Duration;
 const GRACE: Duration = Duration::from_millis(20);
 /// The most that patience grows by.
 const MOST_LEARNT: Duration = Duration::from_millis(80);
+/// The observer's own steps blur a silence by about this much, so no smaller excess counts.
+const BLUR: Duration = Duration::from_millis(5);
+/// So many seconds with a late beat, of the last 64, may be one mishap. Each further one adds a share of the cap.
+const MISHAP_SECONDS: u32 = 2;
+const SHARES: u32 = 4;
 /// Stalls have a long tail: of those over some length, about one in 30 is four times as long.
 const TIMES_THE_EXCESS: u32 = 4;
 /// A silence counts for at least this long, and at most twice as long.
@@ -58,9 +66,39 @@ pub(super) enum Expecting {
     Start,
 }
 
+/// In which of the last 64 seconds a recorder has heard a late beat, from any writer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Unrest {
+    /// The lowest bit is for the present second.
+    late_seconds: u64,
+    in_second: Duration,
+}
+
+impl Unrest {
+    /// Takes the time since the last call, and whether a beat was late in it.
+    #[inline]
+    pub fn pass(&mut self, elapsed: Duration, was_late: bool) {
+        self.in_second += elapsed;
+        if self.in_second >= Duration::from_secs(1) {
+            (self.late_seconds, self.in_second) = (self.late_seconds << 1, Duration::ZERO);
+        }
+        self.late_seconds |= u64::from(was_late);
+    }
+
+    /// The least that patience grows by.
+    #[inline]
+    pub fn allowance(self) -> Duration {
+        MOST_LEARNT * self.late_seconds.count_ones().saturating_sub(MISHAP_SECONDS).min(SHARES)
+            / SHARES
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Detector {
     gap: Duration,
+    /// The [`Unrest::allowance`], and whether a beat has been late since that was last told.
+    allowance: Duration,
+    was_late: bool,
     silence: Duration,
     /// The observer's last two steps, the latest first.
     steps: [Duration; 2],
@@ -95,6 +133,8 @@ impl Detector {
         let (silence, steps, earlier, recent, trial) = Default::default();
         Self {
             gap,
+            allowance: Duration::ZERO,
+            was_late: false,
             silence,
             steps,
             recent,
@@ -104,6 +144,13 @@ impl Detector {
             back_off: 1,
             reboots: 0,
         }
+    }
+
+    /// Takes the [`Unrest::allowance`], and returns whether a beat has been late since the last call.
+    #[inline]
+    pub fn share(&mut self, allowance: Duration) -> bool {
+        self.allowance = allowance;
+        core::mem::take(&mut self.was_late)
     }
 
     /// What counts of the observer's last step.
@@ -127,7 +174,10 @@ impl Detector {
     #[inline]
     pub fn hear_beat(&mut self) {
         let silence = core::mem::take(&mut self.silence);
-        self.earlier = self.recent.add(silence, MEMORY).unwrap_or(self.earlier);
+        let is_late = silence > self.gap + BLUR;
+        self.was_late |= is_late;
+        let lesson = if is_late { silence } else { Duration::ZERO };
+        self.earlier = self.recent.add(lesson, MEMORY).unwrap_or(self.earlier);
         if let Some(longest) = self.trial.add(silence, TRIAL) {
             (self.has_lasted, self.reboots) = (true, 0);
             while self.back_off > 1 && longest < self.learnt() * (self.back_off / 2) {
@@ -180,16 +230,18 @@ impl Detector {
             Expecting::Answer => self.gap + MOST_LEARNT.max(2 * self.step()),
             Expecting::Start => 2 * longest_time_out(self.gap),
         };
-        match silence.saturating_sub(patience * self.back_off) {
+        // Where machines stall, an alert and its echo take longer too.
+        let head_start = self.allowance / 4;
+        match (silence + head_start).saturating_sub(patience * self.back_off) {
             Duration::ZERO => Verdict::Alive,
-            late if late < GRACE => Verdict::Overdue,
+            late if late < GRACE + head_start => Verdict::Overdue,
             _ => Verdict::Gone,
         }
     }
 
     fn learnt(&self) -> Duration {
         let excess = self.earlier.max(self.recent.longest).saturating_sub(self.gap);
-        self.gap + MOST_LEARNT.min(TIMES_THE_EXCESS * excess)
+        self.gap + (TIMES_THE_EXCESS * excess).clamp(self.allowance, MOST_LEARNT)
     }
 }
 
@@ -219,8 +271,23 @@ mod tests {
     #[test]
     fn gaps_that_the_plan_expects_teach_nothing() {
         let mut detector = detector();
-        beat(&mut detector, 1_000, 28);
+        beat(&mut detector, 1_000, 32);
         assert_eq!(limits_ms(&detector), [29, 48]);
+        assert!(!detector.share(Duration::ZERO));
+    }
+
+    #[test]
+    fn late_beats_in_several_seconds_give_every_writer_the_cap_and_an_earlier_alert_for_a_minute() {
+        let (mut unrest, mut detector) = (Unrest::default(), detector());
+        let mut limits_after = |seconds, was_late| {
+            (0..500 * seconds).for_each(|_| unrest.pass(STEP, was_late));
+            detector.share(unrest.allowance());
+            limits_ms(&detector)
+        };
+        assert_eq!(limits_after(1, true), [29, 48]);
+        assert_eq!(limits_after(5, true), [89, 128]);
+        assert_eq!(limits_after(50, false), [89, 128]);
+        assert_eq!(limits_after(14, false), [29, 48]);
     }
 
     #[test]

@@ -114,6 +114,12 @@ impl Election {
         self.suspects
     }
 
+    /// As [`Detector::share`].
+    #[inline]
+    pub fn share(&mut self, allowance: Duration) -> bool {
+        self.detector.share(allowance)
+    }
+
     /// Makes `link` that of the instance whose epoch is promised. Returns whether it is a new epoch.
     #[inline]
     pub fn follow(&mut self, promised: Epoch, era: Epoch, link: &mut Link) -> bool {

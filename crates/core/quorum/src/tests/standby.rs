@@ -179,6 +179,20 @@ fn a_leader_that_has_stalled_before_may_stall_for_longer_but_not_for_ever() {
 }
 
 #[test]
+fn where_other_leaders_are_often_late_a_leaders_first_long_stall_costs_no_takeover() {
+    let mut zone = Zone::wired(Wires::with_standbys(2, 1, Limits::default()));
+    (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
+    (0..4).rev().for_each(|writer| drop(zone.boot_controller(writer)));
+    for _ in 0..7 {
+        zone.run(50);
+        pause(&mut zone, 1, 1);
+    }
+    pause(&mut zone, 0, 5);
+    zone.run(20);
+    assert_eq!([0, 2].map(|writer| events(&zone, writer).len()), [1, 0]);
+}
+
+#[test]
 fn a_recorder_that_cannot_hear_its_peers_lets_no_instance_outbid_the_other() {
     for (seat, triggers) in (0..SEATS).flat_map(|seat| (3..8).map(move |it| (seat, it))) {
         let mut zone = running();
