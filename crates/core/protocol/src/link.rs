@@ -48,6 +48,8 @@ const CHECK_BYTES: usize = size_of::<u32>();
 /// A cell with instalments is carried twice. A controller that shows rows in more cells than this is a hub or sends bulk
 /// data, and that would cost its machine more than the trigger that it saves. See journal/gate.md.
 const MOST_GATED_CELLS: usize = 32;
+/// What the runs leave free in a cell, even if it has no instalments.
+const LEAST_ENDING: usize = gate::COUNTS_BYTES + port::annex::room(Arrival::BYTES);
 const MEMO_BYTES: usize = 32;
 pub const ACK_BYTES: usize = 4 * MAX_VARINT;
 
@@ -251,16 +253,14 @@ impl Senders {
                 link,
                 last_stamp: 0,
             };
-            let needs = runs.put(&mut out, bytes - gate::COUNTS_BYTES, None, committed);
-            let needs = needs.filter(|_| self.has_instalments);
             let pongs = port.pongs(cell);
             let room = bytes - pongs.map_or(0, |it| size_of_val(&it));
+            let needs = runs.put(&mut out, room - LEAST_ENDING, None, committed);
+            let needs = needs.filter(|_| self.has_instalments);
             let awaited = log.tips.put_instalments((&mut out, room), needs, |out, [from, to]| {
                 runs.put(out, out.at + bytes, Some(from), to).is_some()
             });
-            if let Some(pongs) = pongs.filter(|_| out.at <= room) {
-                pongs.into_iter().for_each(|pong| out.put_array(pong));
-            }
+            pongs.into_iter().flatten().for_each(|pong| out.put_array(pong));
             gate::show(port, cell, out.written(), awaited);
         }
     }

@@ -192,7 +192,7 @@ impl Port for Annotated<'_> {
 #[test]
 fn a_status_that_is_rejected_gives_the_last_clock_no_later_arrival() {
     let mut zone = Zone::running(1, 1);
-    zone.processes.iter_mut().flatten().for_each(|it| it.recorder.set_clock(500));
+    zone.clock = Some(500);
     zone.run(2);
     let mut writer = zone.writer(0).clone();
     for (is_damaged, annex) in [(false, [1; 8]), (true, [2; 8])] {

@@ -137,6 +137,8 @@ pub struct Zone {
     /// Whether the first log's entries reach each recorder in the middle of its steps.
     pub entries_are_late: bool,
     pub now: Duration,
+    /// What the recorders show as their clock.
+    pub clock: Option<i64>,
     /// By log: the name of each entry that was called committed.
     pub committed: Vec<Vec<Option<[u8; NAME_BYTES]>>>,
     writers_claims: Vec<Claim>,
@@ -168,6 +170,7 @@ impl Zone {
             cuts: Vec::new(),
             entries_are_late: false,
             now: Duration::ZERO,
+            clock: None,
             committed: vec![Vec::new(); logs],
             writers_claims: vec![Claim::default(); logs],
             served: vec![0; logs],
@@ -343,7 +346,8 @@ impl Zone {
         let late =
             self.entries_are_late.then(|| wires.recorders[seat].logs[0].entries.start).into();
         let mut port = View { end: End::Recorder(seat), seen, wires, cells, writes, late };
-        let requests = recorder.step(&mut port, &mut self.disks[seat], self.now);
+        let requests =
+            recorder.step_with_clock(&mut port, &mut self.disks[seat], self.now, |_| self.clock);
         self.messages.extend(requests.into_iter().flatten().map(Message::Request));
         for log in 0..self.served.len() {
             let Some(length) = recorder.servable(log) else {
