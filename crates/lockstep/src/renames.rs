@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::discriminant;
 use trace::{Column, Kind};
 
-const IN_TWO_STEPS: &str = "Make this in two changes, the first to names that are not in use, and bring the drivers up to date at each";
+const IN_TWO_STEPS: &str = "Make this in two changes, the first to names that are not in use, and bring the drivers and the links up to date at each";
 
 /// `field` is what the new plan, of `graph`, declares.
 pub fn check(
@@ -59,12 +59,18 @@ pub fn check(
     let mut dropped = Vec::from_iter(dropped.into_values());
     dropped.sort_by_key(|it| &it.name);
     let names = HashSet::<_>::from_iter(manifest.streams.iter().map(|it| &it.column.name));
+    let linked = linked_outputs(earlier);
     for (new, old) in graph.outputs.iter().map(|it| &it.column).zip(&streams) {
         if let Some(old) = old.map(|it| &manifest.streams[it].column) {
             let (was, now) = (&old.name, &new.name);
             if was != now && names.contains(now) && earlier.safe_row(now).is_some() {
                 refuse!(
                     "`{was}` is renamed to `{now}`, which drivers know as another lamp, so that lamp would show it. {IN_TWO_STEPS}"
+                );
+            }
+            if was != now && linked.contains(now) {
+                refuse!(
+                    "`{was}` is renamed to `{now}`, which a link knows as another output, so that link's input would show it. {IN_TWO_STEPS}"
                 );
             }
             check_safe_value(fields, [old, new], "takes")?;
@@ -78,7 +84,12 @@ pub fn check(
     Ok(())
 }
 
-/// Safe values and drivers give a constructor by its name, which must not pass to another. `renamed` has
+/// The other end of a link is another area's, or has that output's last ticks, so it goes by the name alone.
+fn linked_outputs(field: &FieldSettings) -> HashSet<&String> {
+    field.links.outgoing().map(|it| &it.output.signal).collect()
+}
+
+/// Safe values, drivers and links give a constructor by its name, which must not pass to another. `renamed` has
 /// the new name for each old one.
 pub fn check_constructors(
     renamed: &BTreeMap<String, String>,
@@ -89,7 +100,10 @@ pub fn check_constructors(
         let is_safe = |it: &Column| field.safe_row(&it.name).is_some();
         let inputs =
             model.inputs().into_iter().filter(|it| field.is_field(&it.name) || is_safe(it));
-        Vec::from_iter(inputs.chain(model.outputs().into_iter().filter(is_safe)))
+        let linked = linked_outputs(field);
+        let outputs =
+            model.outputs().into_iter().filter(|it| is_safe(it) || linked.contains(&it.name));
+        Vec::from_iter(inputs.chain(outputs))
     };
     let (old, new) = (declared(old, earlier), declared(new, field));
     let has = |column: &Column, name| matches!(&column.kind, Kind::Enum(all) if all.contains(name));
@@ -106,7 +120,7 @@ pub fn check_constructors(
             && let Some(Column { name, .. }) = others.iter().find(means_another)
         {
             refuse!(
-                "`{word}` would mean another constructor of `{name}` to safe values and drivers, since `{was}` \
+                "`{word}` would mean another constructor of `{name}` to safe values, drivers and links, since `{was}` \
                  is renamed to `{now}`. {IN_TWO_STEPS}"
             );
         }

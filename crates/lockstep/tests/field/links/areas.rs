@@ -1,6 +1,8 @@
 //! Each area is a deployment of its own.
 
-use super::{DECLARED, FILES, MODEL, await_value, heard, host, link_states, sandbox};
+use super::{
+    DECLARED, FILES, LINKS, MODEL, PLACEMENT, SAFE, await_value, heard, host, link_states, sandbox,
+};
 use crate::support::{Background, Sandbox, eventually, until_met};
 use serde_json::Value;
 use std::io::{Read, Write};
@@ -160,4 +162,32 @@ fn a_link_whose_ends_differ_in_type_falls_alone() {
     eventually("one link has fallen", || site.status_of(EAST).filter(has_one));
     await_value(&site, EAST, "aspect_e", "Green");
     assert!(heard(&site, EAST).concat().iter().all(|&it| it < 1 << 20));
+}
+
+#[test]
+fn a_change_may_give_the_name_of_a_linked_output_or_of_its_constructor_to_no_other() {
+    let site = sandbox();
+    let write_model = |[linked, other]: [&str; 2], [stop, go]: [&str; 2]| {
+        let equations = format!(
+            "{linked} = if key_w then {stop} else {go}; {other} = if key_w then {go} else {stop};"
+        );
+        let model = MODEL
+            .replace("count_w: int;", &format!("count_w: int; {linked}, {other}: Way;"))
+            .replace("heard_e: int;", "heard_e: int; way_e: Way;")
+            .replace("let\n", &format!("let\n{equations}\n"));
+        site.write("model.lus", &format!("type Way = enum {{ Up, Down }};\n{model}"));
+    };
+    write_model(["way_w", "back_w"], ["Up", "Down"]);
+    site.write("placement.csv", &format!("{PLACEMENT}way_w,west\nback_w,west\nway_e,east\n"));
+    site.write("links.csv", &format!("{LINKS}way_w,way_e\n"));
+    site.write("safe.csv", &format!("{SAFE}way_e,Up,\n"));
+    let _hosts = start(&site, 1_500);
+    let change = change("west") + " --carry carry.csv";
+
+    write_model(["back_w", "way_w"], ["Up", "Down"]);
+    site.write("carry.csv", "signal,from\nback_w,way_w\nway_w,back_w\n");
+    site.expect(2, "which a link knows as another output", &change);
+    write_model(["way_w", "back_w"], ["Down", "Up"]);
+    site.write("carry.csv", "signal,from\nDown,Up\nUp,Down\n");
+    site.expect(2, "would mean another constructor of `way_w`", &change);
 }
