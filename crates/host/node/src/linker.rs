@@ -22,6 +22,8 @@ const IDLE_PERIOD: Duration = Duration::from_millis(20);
 const CATALOGUE: Duration = Duration::from_secs(60);
 /// Between two look-ups of the peers' names.
 const LOOK_UP: Duration = Duration::from_secs(1);
+/// Between two signs of life to its supervisor.
+const BEAT: Duration = Duration::from_millis(200);
 /// The most datagrams that one turn reads.
 const BURST: usize = 256;
 const NONCE_BYTES: usize = 12;
@@ -30,10 +32,16 @@ const MAX_DATAGRAM: usize = 1_500;
 
 type Address = (String, u16);
 
-/// Serves the host whose data is in `dir`, through all its plans, until the process is ended.
+/// Serves the host whose data is in `dir`, through all its plans, until the process is ended. It writes a byte to stdout
+/// at each beat.
 pub fn run(dir: &Path) -> Result<(), Error> {
     let (mut driver, mut open) = (open_driver(dir)?, None::<Wire>);
+    let mut next_beat = Instant::now();
     loop {
+        if Instant::now() >= next_beat {
+            next_beat = Instant::now() + BEAT;
+            beat();
+        }
         open.take_if(|it| {
             Some(&it.network) != driver.link_network() && !it.follow(driver.link_network())
         });
@@ -48,6 +56,14 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         wire.look_up();
         let arrived = wire.receive();
         driver.exchange_links(&arrived, wire.hosts.len())?.iter().for_each(|it| wire.send(it));
+    }
+}
+
+/// A supervisor that stands still must not hold up the links.
+fn beat() {
+    let out = std::io::stdout();
+    if poll(&mut [PollFd::new(&out, PollFlags::OUT)], Some(&timespec(0))) == Ok(1) {
+        let _ = rustix::io::write(&out, &[0]);
     }
 }
 

@@ -4,13 +4,18 @@
 
 use crate::spawn;
 use deploy::HostBundle;
-use std::io;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::io::{self, Read};
 use std::path::Path;
+use std::process::Child;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 /// A linker that has lived this long is started again at once. Any other waits until this time is up.
 const SOUND: Duration = Duration::from_millis(250);
+/// A linker hangs if so many looks in a row find no beat. A freeze of the whole machine costs only one look.
+const LOOKS: u32 = 8;
+const LOOK: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 
 /// Starts the linker with the first plan that has links. It ends with this process.
 pub fn ensure(bundle: &HostBundle) -> io::Result<()> {
@@ -26,13 +31,29 @@ pub fn ensure(bundle: &HostBundle) -> io::Result<()> {
 fn keep_running(data: &Path) {
     loop {
         let began = Instant::now();
-        // The table of processes reaps every child, so only the end of its output shows that this one has ended.
-        let output =
-            spawn::linker(data).map(|mut child| child.stdout.take().expect("it has a pipe"));
-        match output.and_then(|mut it| io::copy(&mut it, &mut io::sink())) {
-            Ok(_) => tracing::warn!("the linker has ended; restarting it"),
+        match spawn::linker(data).and_then(await_end) {
+            Ok(()) => tracing::warn!("the linker has ended; restarting it"),
             Err(error) => tracing::warn!("the linker could not be started: {error}"),
         }
         std::thread::sleep(SOUND.saturating_sub(began.elapsed()));
+    }
+}
+
+/// Ends a linker whose beats have stopped, since no standby takes over from it. The table of processes reaps every
+/// child, so only the end of its output shows that this one has ended.
+fn await_end(mut linker: Child) -> io::Result<()> {
+    let (mut beats, mut missed) = (linker.stdout.take().expect("it has a pipe"), None);
+    loop {
+        if poll(&mut [PollFd::new(&beats, PollFlags::IN)], Some(&LOOK)).is_ok_and(|it| it > 0) {
+            if beats.read(&mut [0; 4096])? == 0 {
+                return Ok(());
+            }
+            missed = Some(0);
+        }
+        missed = missed.map(|it| it + 1);
+        if missed.take_if(|it| *it > LOOKS).is_some() {
+            tracing::warn!("the linker hangs; ending it");
+            let _ = linker.kill();
+        }
     }
 }

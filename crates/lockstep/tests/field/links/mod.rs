@@ -3,7 +3,7 @@
 mod areas;
 mod refusals;
 
-use crate::support::{Sandbox, eventually, signal};
+use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -78,6 +78,14 @@ fn heard(site: &Sandbox, dir: &str) -> Vec<Vec<u64>> {
         .collect()
 }
 
+fn linker_of(supervisor: &Background) -> u32 {
+    let is_linker = |pid: &u32| {
+        std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|it| it.contains("\0linker\0"))
+    };
+    eventually("a linker runs", || supervisor.children().into_iter().find(is_linker))
+}
+
 fn link_states(status: &Value) -> Vec<&str> {
     status["links"].as_array().into_iter().flatten().filter_map(|it| it["state"].as_str()).collect()
 }
@@ -106,12 +114,8 @@ fn in_a_run_a_link_falls_while_its_output_stalls_and_nothing_else_waits() {
     site.signal("west", Signal::CONT);
     await_value(&site, "run", "aspect_e", "Green");
 
-    let is_linker = |pid: &u32| {
-        std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
-            .is_ok_and(|it| it.contains("\0linker\0"))
-    };
     let runs = heard(&site, "run").len();
-    signal(run.children().into_iter().find(is_linker).unwrap(), Signal::KILL);
+    signal(linker_of(&run), Signal::KILL);
     let heard = eventually("a new linker has broken the watch", || {
         Some(heard(&site, "run")).filter(|it| it.len() > runs)
     });
@@ -122,6 +126,20 @@ fn in_a_run_a_link_falls_while_its_output_stalls_and_nothing_else_waits() {
     let _resumed = site.start(FILES);
     eventually("a resume keeps the links", || {
         site.status().filter(|it| link_states(it) == ["live"; 3])
+    });
+}
+
+#[test]
+fn a_linker_that_hangs_is_replaced_and_its_links_return() {
+    let site = sandbox();
+    let run = site.start(&format!("{FILES} {DECLARED} --max-age-ms 1500"));
+    await_value(&site, "run", "aspect_e", "Green");
+    let hung = linker_of(&run);
+    signal(hung, Signal::STOP);
+    eventually("another linker runs", || (linker_of(&run) != hung).then_some(()));
+    let saved = site.count("run");
+    eventually("the link carries on", || {
+        (heard(&site, "run").concat().last() > Some(&saved)).then_some(())
     });
 }
 
