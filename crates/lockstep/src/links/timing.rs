@@ -12,6 +12,9 @@ use std::collections::HashMap;
 
 /// What the two linkers add to a value's age, by their periods and by rounding.
 const LINKERS_MS: f64 = 12.0;
+/// A link falls only at a trigger, and the lamps' planned ages are those of calm running. With no margin, they would
+/// fall just before the link's safe value reaches them (journal/links-and-areas.md).
+const LAMP_MARGIN_MS: f64 = 2.0 * trace::TICK_MS;
 /// An age beside which all others vanish, to find what a link's readers add.
 const ANCIENT_MS: f64 = 1e9;
 
@@ -60,7 +63,8 @@ impl<'a> Part<'a> {
     /// A value may be as old as leaves the slowest lamp that reads a link its time.
     fn set_limit(&mut self) -> Result<()> {
         let lamps = self.ages(Some(ANCIENT_MS)).filter(|it| self.field.safe_row(it.0).is_some());
-        let onward_ms = lamps.map(|it| it.1 - ANCIENT_MS).fold(0.0, f64::max) as u64;
+        let onward_ms =
+            lamps.map(|it| it.1 - ANCIENT_MS + LAMP_MARGIN_MS).fold(0.0, f64::max) as u64;
         let FieldSettings { links, max_age_ms, .. } = &mut *self.field;
         links.limit_ms = max_age_ms.saturating_sub(onward_ms);
         let oldest = links.incoming().max_by_key(|it| it.age_ms);

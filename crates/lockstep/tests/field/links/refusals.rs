@@ -119,3 +119,15 @@ fn plan_says_what_falls_while_an_area_is_down() {
             .contains("no stream stalls\n  fallen to their safe values: 0 lamps and 2 links")
     );
 }
+
+#[test]
+fn a_link_falls_two_ticks_before_the_lamp_that_reads_it_would() {
+    let site = sandbox();
+    let report = site.ok(&format!("plan {FILES} {DECLARED} {AREAS} --max-age-ms 1000 --json"));
+    let east = &serde_json::from_str::<Value>(&report).unwrap()["areas"][0];
+    let lamp = east["ages"].as_array().unwrap().iter().find(|it| it["stream"] == "aspect_e");
+    let [lamp_ms, link_ms, limit_ms] =
+        [&lamp.unwrap()["age_ms"], &east["links"][0]["age_ms"], &east["links"][0]["limit_ms"]]
+            .map(|it| it.as_u64().unwrap());
+    assert!(limit_ms + (lamp_ms - link_ms) <= 1000 - 40, "{east}");
+}
