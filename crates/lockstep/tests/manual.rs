@@ -129,6 +129,19 @@ impl Drop for Drill {
 }
 
 /// Only its addresses are changed, to some that nothing else on this machine has.
+fn walk_on_own_subnet(drill: &Drill, name: &str) {
+    let page = page(name).replace("127.0.0.", &format!("{}.", drill.0.subnet()));
+    let blocks = blocks(&page);
+    for (index, (_, script)) in blocks.iter().enumerate().filter(|it| it.1.0 == "sh") {
+        follow(&drill.0, script, blocks.get(index + 1));
+    }
+}
+
+#[test]
+fn the_guide_to_repairs_works_word_for_word() {
+    walk_on_own_subnet(&Drill(Sandbox::new()), "guides/repair");
+}
+
 #[test]
 fn the_runbook_works_word_for_word() {
     if Command::new("jq").arg("--version").output().is_err() {
@@ -136,12 +149,7 @@ fn the_runbook_works_word_for_word() {
     }
     let (drill, tutorial) = (Drill(Sandbox::new()), page("tutorial"));
     blocks(&tutorial)[..2].iter().for_each(|(_, script)| drop(shell(&drill.0, script)));
-    let subnet = format!("{}.", drill.0.subnet());
-    let runbook = page("guides/runbook").replace("127.0.0.", &subnet);
-    let blocks = blocks(&runbook);
-    for (index, (_, script)) in blocks.iter().enumerate().filter(|it| it.1.0 == "sh") {
-        follow(&drill.0, script, blocks.get(index + 1));
-    }
+    walk_on_own_subnet(&drill, "guides/runbook");
 }
 
 #[test]

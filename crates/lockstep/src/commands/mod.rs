@@ -60,6 +60,7 @@ mod replay;
 mod begin;
 mod bundle;
 mod host;
+mod repair;
 mod replace;
 
 mod completions;
@@ -108,6 +109,7 @@ commands! {
     Host => host,
     Begin => begin,
     Replace => replace,
+    Repair => repair,
 
     Completions => completions,
 }

@@ -21,6 +21,7 @@ mod pacing;
 mod properties;
 mod pruning;
 mod readers;
+mod repair;
 mod repeated_backup;
 mod replay;
 mod retiring;

@@ -1,6 +1,7 @@
 //! The machines that controllers run on, and the network between them.
 
 use crate::Conditions;
+use crate::topology::Topology;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -26,6 +27,8 @@ pub struct Host {
     /// Zero for a host that holds no recorder.
     pub disk_mb_s: f64,
     pub standby: Standby,
+    /// The planner gives it no recorder and no standby, and it relays nothing.
+    pub is_spare: bool,
 }
 
 /// Where a host's controllers have their second instances.
@@ -49,6 +52,7 @@ impl Host {
             datagram_us: DATAGRAM_US,
             disk_mb_s: DISK_MB_S,
             standby: Standby::None,
+            is_spare: false,
         }
     }
 
@@ -82,6 +86,8 @@ pub struct Hosts {
     pub delays_ms: BTreeMap<(u32, u32), f64>,
     /// For each zone of a plan that is running, its recorders' hosts, as far as they are still there.
     pub seats: Vec<[Option<u32>; 3]>,
+    /// Where everything runs, if that is not for the planner to choose.
+    pub topology: Option<Topology>,
 }
 
 impl Hosts {

@@ -155,6 +155,24 @@ pub struct MediumReport {
     pub late_percent: u8,
 }
 
+/// What a client has found of a host, by asking all hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Sound,
+    /// It answers, and counts as a machine that computes wrongly.
+    Faulty,
+    /// Its supervisor does not answer, but its nodes show life.
+    OutOfReach,
+    /// Nothing on it answers, and its neighbours do not hear it.
+    Silent,
+}
+
+impl Presence {
+    pub fn answers(self) -> bool {
+        matches!(self, Self::Sound | Self::Faulty)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     pub action: Action,

@@ -18,6 +18,9 @@ pub struct PlanInfo {
     pub predicted_hz: Vec<f64>,
     /// The one-way delay between hosts that was planned for.
     pub network_ms: f64,
+    /// For a deployment: where everything runs, in a form that only the same version's repair reads.
+    #[serde(deserialize_with = "crate::stored::unless_at_end")]
+    pub arrangement: Vec<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +77,7 @@ impl PlanInfo {
         let controllers = manifest.nodes.iter().filter(|it| it.role == crate::Role::Controller);
         let controller = Controller { buffers: vec![buffer], hears: Vec::new() };
         Self {
+            arrangement: Vec::new(),
             names: vec![String::new()],
             controllers: vec![controller; controllers.count()],
             streams: vec![Stream { buffer: 0, region: 0, input: None }; manifest.streams.len()],

@@ -17,7 +17,8 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 const PREFIX: &str = "lockstep";
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 14] = [
+const ALARMS: [&str; 15] = [
+    "redundancy_lost",
     "shadow_differs",
     "values_differ",
     "stream_stopped",

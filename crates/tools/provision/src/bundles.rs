@@ -60,13 +60,19 @@ pub(crate) fn lock_hosts(out: &Path) -> Result<DirLock, Error> {
 
 /// The deployment that was written into `out`.
 pub fn cluster(out: &Path) -> Result<Cluster, Error> {
+    let mut cluster = cluster_as_stored(out)?;
+    moves::follow(&mut cluster, Whom::All)?;
+    if cluster.has_changed() { self::cluster(out) } else { Ok(cluster) }
+}
+
+/// The same without asking its hosts for any later plan.
+pub fn cluster_as_stored(out: &Path) -> Result<Cluster, Error> {
     hosts_dir(out)?;
-    let mut cluster = Cluster::read(&names::client_dir(out))?;
+    let cluster = Cluster::read(&names::client_dir(out))?;
     if cluster.form == deploy::Form::Released {
         return Err(deploy::released::refusal(out));
     }
-    moves::follow(&mut cluster, Whom::All)?;
-    if cluster.has_changed() { self::cluster(out) } else { Ok(cluster) }
+    Ok(cluster)
 }
 
 pub(crate) fn host_dir(out: &Path, Host { name, generation, .. }: &Host) -> PathBuf {
@@ -125,8 +131,8 @@ pub fn write(
             keepers.try_for_each(|(dir, _)| ended.back_up_events(dir))?;
             files.insert(names::PAST.into(), stored::encode(&handover.past));
         }
-        let (clients, info) =
-            ([names::client_dir(draft), names::reader_dir(draft)], crate::plan_info::of(planned));
+        let clients = [names::client_dir(draft), names::reader_dir(draft)];
+        let info = crate::arrangement::plan_info(planned, hosts.keys().copied().collect());
         for (dir, credentials) in clients.iter().zip([authority.client()?, authority.reader()?]) {
             write_common(dir, &settings, credentials, directory.clone())?;
             stored::write(&dir.join(names::PLAN_INFO), &info)?;
@@ -173,7 +179,7 @@ pub(crate) fn inherit(
     })
 }
 
-pub(crate) fn authority(out: &Path, cluster: &Cluster) -> Result<Authority, Error> {
+pub fn authority(out: &Path, cluster: &Cluster) -> Result<Authority, Error> {
     let path = out.join(names::AUTHORITY);
     let authority: Authority = stored::read_json(&path)?;
     match authority.issued(&cluster.network.credentials) {

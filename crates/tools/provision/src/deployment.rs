@@ -27,7 +27,7 @@ pub struct Deployment {
     path: PathBuf,
     /// By zone, the places in this file of the hosts of the running plan's recorders.
     #[serde(skip)]
-    pub(crate) seats: Vec<[Option<u32>; 3]>,
+    seats: Vec<[Option<u32>; 3]>,
     /// For one area's part of the file: the secret that it shares with the others.
     #[serde(skip)]
     pub(crate) link_secret: Option<net::Key>,
@@ -51,6 +51,9 @@ struct Entry {
     /// Names, or ranges written `first..last`.
     controllers: Option<Vec<String>>,
     recorders: Option<bool>,
+    /// It is given nothing until a repair needs it.
+    #[serde(default)]
+    spare: bool,
     /// Hosts of two areas share only links.
     area: Option<String>,
     /// What fails or is restored together.
@@ -79,7 +82,10 @@ impl Deployment {
     pub fn parse(text: &str, path: &Path) -> Result<Self, Error> {
         let parsed: Self =
             toml::from_str(text).map_err(|cause| refusal(path, cause.to_string().trim_end()))?;
-        let deployment = Self { path: path.into(), ..parsed };
+        let mut deployment = Self { path: path.into(), ..parsed };
+        for spare in deployment.hosts.iter_mut().filter(|it| it.spare) {
+            spare.controllers.get_or_insert_default();
+        }
         deployment.check().map_err(|cause| refusal(path, cause))?;
         Ok(deployment)
     }
@@ -151,16 +157,40 @@ impl Deployment {
                 "`{domain}` cannot name a domain: use letters, digits, `.`, `-` and `_`"
             ));
         }
+        self.check_spares()?;
         self.check_figures()?;
         self.check_areas()?;
         self.standbys().map(drop)
+    }
+
+    fn check_spares(&self) -> Result<(), String> {
+        for Entry { name, controllers, .. } in self.hosts.iter().filter(|it| it.spare) {
+            if controllers.iter().flatten().next().is_some() {
+                return Err(format!("host `{name}` is a spare, so it takes no `controllers`"));
+            } else if let Some(ward) =
+                self.hosts.iter().find(|it| it.standby.as_ref() == Some(name))
+            {
+                return Err(format!(
+                    "host `{name}` is a spare, so `{}` cannot stand by on it",
+                    ward.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// A spare that has been given a recorder is a host like any other, so that its history stays there.
+    pub(crate) fn keep_seats(&mut self, seats: Vec<[Option<u32>; 3]>) {
+        seats.as_flattened().iter().flatten().for_each(|&it| self.hosts[it as usize].spare = false);
+        self.seats = seats;
     }
 
     /// For each host.
     fn standbys(&self) -> Result<Vec<Standby>, String> {
         let names = || self.hosts.iter().map(|entry| entry.name.as_str());
         let numbers: HashMap<&str, u32> = names().zip(0..).collect();
-        let is_one_domain = self.domains().all(|domain| domain == self.hosts[0].domain());
+        let working = self.hosts.iter().filter(|it| !it.spare);
+        let is_one_domain = HashSet::<_>::from_iter(working.map(Entry::domain)).len() < 2;
         let standby = |Entry { name, standby, .. }: &Entry| match standby.as_deref() {
             None if self.standby && is_one_domain => {
                 Err("`standby = true` needs hosts in two domains or more".into())
@@ -236,7 +266,7 @@ impl Entry {
     }
 
     fn keeps_recorders(&self) -> bool {
-        self.recorders != Some(false)
+        self.recorders != Some(false) && !self.spare
     }
 }
 
@@ -313,6 +343,19 @@ mod tests {
             ("host = [{name = 'a', standby = 'a'}]", "cannot stand by for itself"),
             ("host = [{name = 'a', standby = 'b'}]", "no host `b` to stand by on"),
             ("standby = true\nhost = [{name = 'a'}]", "two domains or more"),
+            ("host = [{name = 'a', spare = true}]", "no [[host]] that may hold recorders"),
+            (
+                "standby = true\nhost = [{name = 'a'}, {name = 'b', spare = true}]",
+                "two domains or more",
+            ),
+            (
+                "host = [{name = 'a', standby = 'b'}, {name = 'b', spare = true}]",
+                "`a` cannot stand by on it",
+            ),
+            (
+                "host = [{name = 'a'}, {name = 'b', spare = true, controllers = ['c0']}]",
+                "takes no `controllers`",
+            ),
             ("network_ms = nan\nhost = [{name = 'a'}]", "`network_ms` must be"),
             ("host = [{name = 'a', controllers = ['c0..c5']}]", "no host holds 2"),
             ("host = [{name = 'a', controllers = ['c5..c0']}]", "runs backwards"),

@@ -8,6 +8,7 @@
 //! apart, for the hosts of a [`Deployment`].
 
 pub mod areas;
+mod arrangement;
 mod begin;
 mod blueprint;
 pub mod bundles;
@@ -19,10 +20,12 @@ mod next_plan;
 mod plan_info;
 mod ports;
 mod recipe;
+pub mod repair;
 mod revocation;
 mod roster;
 mod run_options;
 
+pub use arrangement::Arrangement;
 pub use begin::begin;
 pub use blueprint::{Blueprint, Planned};
 pub use deployment::Deployment;

@@ -3,7 +3,7 @@
 use crate::blueprint::Blueprint;
 use crate::bundles::{self, check_ports, host_dir};
 use crate::recipe::Layout;
-use crate::{Deployment, Planned, Roster, RunOptions, feed};
+use crate::{Arrangement, Deployment, Planned, Roster, RunOptions, feed};
 use deploy::change::{Arrival, Files, Succession, write_client};
 use deploy::share::Share;
 use deploy::{At, Cluster, Error, HostBundle, Manifest, names, stored};
@@ -93,12 +93,38 @@ impl NextPlan {
         (planned, deployment): (&Planned, &Deployment),
         run_options: &RunOptions,
     ) -> Result<Self, Error> {
-        let authority = bundles::authority(root, cluster)?;
+        let planned_for = deployment.hosts_for(&planned.graph, &planned.placement)?;
         let roster = Roster::new(deployment, cluster)?;
+        Self::on_roster((root, cluster), (planned, planned_for), roster, run_options)
+    }
+
+    /// The same for a plan that this arrangement of the present hosts has made.
+    pub fn rearranged(
+        (root, cluster): (&Path, &Cluster),
+        (planned, arrangement): (&Planned, &Arrangement),
+        run_options: &RunOptions,
+    ) -> Result<Self, Error> {
+        let directory = &cluster.network.directory;
+        let roster = Roster {
+            numbers: arrangement.numbers.clone(),
+            hosts: directory.all(),
+            leaving: BTreeMap::new(),
+            retired: directory.retired.clone(),
+        };
+        let planned_for = arrangement.hosts_for(&planned.placement);
+        Self::on_roster((root, cluster), (planned, planned_for), roster, run_options)
+    }
+
+    fn on_roster(
+        (root, cluster): (&Path, &Cluster),
+        (planned, planned_for): (&Planned, planner::Hosts),
+        roster: Roster,
+        run_options: &RunOptions,
+    ) -> Result<Self, Error> {
+        let authority = bundles::authority(root, cluster)?;
         let Blueprint { manifest, shares } =
             Blueprint::numbered(planned, &|place| roster.numbers[place as usize]);
-        let planned_for = deployment.hosts_for(&planned.graph, &planned.placement)?;
-        let layout = Layout::Deployment(planned_for, roster.numbers.clone());
+        let layout = Layout::Deployment(planned_for.into(), roster.numbers.clone());
         let (known, mut hosts) = (cluster.network.directory.all(), roster.hosts);
         check_ports(hosts.values().zip(shares.iter().map(|share| share.ports)))?;
         let scratch = tempfile::tempdir_in(root).at(root)?;
@@ -138,7 +164,8 @@ impl NextPlan {
             Ok((share.host, files))
         };
         let files = spooled.into_par_iter().map(of_host).collect::<Result<_, Error>>()?;
-        client.insert(names::PLAN_INFO.into(), stored::encode(&crate::plan_info::of(planned)));
+        let info = crate::arrangement::plan_info(planned, roster.numbers);
+        client.insert(names::PLAN_INFO.into(), stored::encode(&info));
         client.insert(names::DIRECTORY.into(), stored::json(&directory));
         let mut network = cluster.network.clone();
         network.directory.hosts.extend(directory.hosts);

@@ -34,6 +34,7 @@ pub(crate) fn of(Planned { graph, placement, options, plan, .. }: &Planned) -> P
         predicted_hz: planner::predict::rates(&plan.stages, options, 0).regions,
         network_ms: options.conditions.network_ms,
         names: plan.names.clone(),
+        arrangement: Vec::new(),
         controllers,
         streams: streams.into_iter().map(|(_, stream)| stream).collect(),
         cycles: (cycles.into_iter().zip(planned_hz(&plan.stages, &regions)))

@@ -27,7 +27,7 @@ pub(crate) enum Layout {
         has_standbys: bool,
     },
     /// With the number of each host.
-    Deployment(Hosts, Vec<u32>),
+    Deployment(Box<Hosts>, Vec<u32>),
 }
 
 impl Recipe {
@@ -57,7 +57,7 @@ impl Recipe {
         let plan = match &layout {
             Layout::OneMachine { .. } => planner::plan(&graph, &placement, &options),
             Layout::Deployment(hosts, _) => {
-                planner::plan_for(&graph, &placement, hosts.clone(), &options)
+                planner::plan_for(&graph, &placement, Hosts::clone(hosts), &options)
             }
         }?;
         let planned = Planned { model, graph, placement, options, plan };

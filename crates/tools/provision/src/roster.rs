@@ -77,7 +77,7 @@ impl Deployment {
         let places: HashMap<_, _> =
             Roster::new(&self, cluster)?.numbers.into_iter().zip(0..).collect();
         let seats = |zone| cluster.keepers(zone).map(|host| places.get(&host).copied());
-        self.seats = (0..cluster.manifest.zones.len() as u32).map(seats).collect();
+        self.keep_seats((0..cluster.manifest.zones.len() as u32).map(seats).collect());
         Ok(self)
     }
 }

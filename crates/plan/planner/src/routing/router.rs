@@ -152,7 +152,8 @@ impl<'a> Router<'a> {
         let delay = ms_price(flow) * RELAY_MS;
         let may_relay = |&it: &u32| {
             let host = self.host(it);
-            host != self.host(a) && host != self.host(b) && is_allowed(host)
+            let is_spare = self.stages.hosts.hosts[host].is_spare;
+            host != self.host(a) && host != self.host(b) && !is_spare && is_allowed(host)
         };
         let near = |end: u32| self.hops.neighbours[end as usize].iter().copied().filter(may_relay);
         let firsts = Vec::from_iter(near(a).map(|it| (it, self.cost(flow, [a, it]) + delay)));

@@ -13,6 +13,7 @@ pub use adjacency::Adjacency;
 
 use crate::Conditions;
 use crate::hosts::{Hosts, Standby};
+use serde::{Deserialize, Serialize};
 use zones::Zoning;
 
 /// A zone's recorders.
@@ -22,14 +23,14 @@ const SEGMENT_SIZE: usize = 220;
 /// The share of a host's datagrams that the logs of its recorder may take.
 const ZONE_SHARE: f64 = 0.6;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     pub host: u32,
     pub zone: u32,
     pub controllers: Vec<u32>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
     pub segments: Vec<Segment>,
     /// For each zone, the segment of each recorder.
@@ -46,6 +47,7 @@ struct Allotment {
     controllers: Vec<u32>,
     /// Whether it may hold recorders. At least one host may.
     recorders: bool,
+    is_spare: bool,
     domain: u32,
     standby: Standby,
     /// Sent and received in a tick, by its recorder.
@@ -57,7 +59,8 @@ struct Allotment {
 fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
     let mut allotments = Vec::from_iter(hosts.hosts.iter().map(|host| Allotment {
         controllers: Vec::new(),
-        recorders: host.disk_mb_s > 0.0,
+        recorders: host.disk_mb_s > 0.0 && !host.is_spare,
+        is_spare: host.is_spare,
         domain: host.domain,
         standby: host.standby,
         datagrams: ZONE_SHARE * host.datagram_budget() / trace::TICK_HZ,
@@ -77,6 +80,9 @@ fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
 
 impl Topology {
     pub fn new(neighbours: &Adjacency, all: &Hosts, conditions: &Conditions) -> Self {
+        if let Some(given) = &all.topology {
+            return given.clone();
+        }
         let hosts = &allot(all, neighbours);
         let mut segments = Vec::new();
         for ((host, allotment), count) in (0..).zip(hosts).zip(segment_counts(hosts)) {
@@ -260,6 +266,17 @@ mod tests {
         let seats = vec![[Some(4), None, Some(0)], [Some(3), Some(1), Some(5)]];
         let topology = topology(&line, &Hosts { seats, ..sized(&[(10, true); 6]) });
         assert_eq!(topology.seats, [[4, 1, 0], [3, 1, 5]]);
+    }
+
+    #[test]
+    fn a_spare_gets_no_recorder_and_no_standby() {
+        let line = Adjacency::from_links(30, (1..30).map(|to| (to - 1, to)));
+        let mut hosts = sized(&[(0, true), (15, true), (15, true)]);
+        hosts.hosts.iter_mut().for_each(|it| it.standby = Standby::Elsewhere);
+        hosts.hosts[0].is_spare = true;
+        let Topology { segments, seats, standbys, .. } = topology(&line, &hosts);
+        let mut used = seats.as_flattened().iter().chain(standbys.iter().flatten());
+        assert!(used.all(|&it| segments[it as usize].host != 0));
     }
 
     #[test]

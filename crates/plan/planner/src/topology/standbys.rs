@@ -32,7 +32,8 @@ pub(super) fn place(
             Standby::None => false,
             Standby::On(named) => segments[to].host == named,
             Standby::Elsewhere => {
-                hosts.len() == 1 || hosts[segments[to].host as usize].domain != host.domain
+                let other = &hosts[segments[to].host as usize];
+                hosts.len() == 1 || other.domain != host.domain && !other.is_spare
             }
         };
         // A zone's segments already hear its recorders.

@@ -6,6 +6,7 @@ use super::slowness::{busy_host, has_hung_disk, slow_disks};
 use super::{Cause, LONG_WAIT};
 use crate::survey::Survey;
 use deploy::Role;
+use deploy::api::Presence;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A medium hears from each of its peers at least 25 times a second.
@@ -78,6 +79,15 @@ impl<'a> Faults<'a> {
     pub fn lost_standbys(&self) -> impl Iterator<Item = usize> {
         let standbys = self.survey.manifest.standbys.iter().map(|it| it.node as usize);
         standbys.filter(|&node| self.own[node].is_some())
+    }
+
+    /// By zone, the recorders that cannot store now.
+    pub fn lost_recorders(&self) -> impl Iterator<Item = Vec<usize>> {
+        let is_lost = |&seat: &usize| {
+            let medium = self.media[&self.survey.manifest.nodes[seat].segment];
+            self.own[seat].is_some() || self.own[medium].is_some()
+        };
+        self.zones.iter().map(move |seats| seats.iter().copied().filter(is_lost).collect())
     }
 
     /// Several controllers that stop triggering beside a late medium are one fault.
@@ -185,6 +195,16 @@ fn pair(a: u32, b: u32) -> (u32, u32) {
 
 fn is_silent(silence_ms: Option<u64>) -> bool {
     silence_ms.is_none_or(|ms| ms > LINK_SILENCE_MS)
+}
+
+pub fn presence(survey: &Survey, host: u32) -> Presence {
+    let it = &survey.hosts[host as usize];
+    match it.answer {
+        Ok(_) if it.faults.why_faulty().is_some() => Presence::Faulty,
+        Ok(_) => Presence::Sound,
+        Err(_) if shows_life(survey, host) => Presence::OutOfReach,
+        Err(_) => Presence::Silent,
+    }
 }
 
 /// Whether a host's recorders answer, its media are heard, or its streams move. Nodes outlive a paused supervisor.

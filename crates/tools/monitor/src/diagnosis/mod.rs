@@ -5,6 +5,7 @@ mod chains;
 pub(crate) mod checks;
 mod faults;
 pub(crate) mod machines;
+mod redundancy;
 mod remedies;
 mod slowness;
 #[cfg(test)]
@@ -12,7 +13,7 @@ pub(crate) mod tests;
 
 pub(crate) use cause::{Cause, Described};
 pub(crate) use chains::Chains;
-pub(crate) use faults::Faults;
+pub(crate) use faults::{Faults, presence};
 
 use crate::survey::{Survey, recorder_name};
 use chains::End;
@@ -304,6 +305,7 @@ impl<'a> Diagnosis<'a> {
                 raise("no_address", format!("host {} {text}", host.host.name));
             }
         }
+        redundancy::alarms(survey, &self.chains.faults, &mut raise);
         alarms
     }
 }

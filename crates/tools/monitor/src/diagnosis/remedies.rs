@@ -53,6 +53,9 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "history_damaged" => {
             "Keep the zone's other recorders running, so that it can copy the file."
         }
+        "redundancy_lost" => {
+            "Mend or replace the host before a second fails, or let lockstep repair use a spare."
+        }
         "low_disk" => "Free space on that disk, or keep less history with --keep.",
         _ => return None,
     })

@@ -51,6 +51,7 @@ pub(super) fn healthy() -> Survey {
         bound_hz: 50.0,
     };
     let plan_info = PlanInfo {
+        arrangement: Vec::new(),
         names: (0..CONTROLLERS).map(|n| format!("s{n}")).collect(),
         controllers: (0..CONTROLLERS)
             .map(|n| plan_info::Controller {

@@ -55,12 +55,13 @@ impl Deployment {
                 cores: entry.cores.unwrap_or(cores as f64),
                 mbit_s: entry.mbit_s.unwrap_or(f64::INFINITY),
                 datagram_us: entry.datagram_us.or(self.datagram_us).unwrap_or(datagram_us),
-                disk_mb_s: if entry.keeps_recorders() {
+                disk_mb_s: if entry.recorders != Some(false) {
                     entry.disk_mb_s.unwrap_or(DISK_MB_S)
                 } else {
                     0.0
                 },
                 standby: standbys[at],
+                is_spare: entry.spare,
             }
         };
         Ok(Hosts {
@@ -68,6 +69,7 @@ impl Deployment {
             of_controller,
             delays_ms: self.delays.iter().map(delay).collect(),
             seats: self.seats.clone(),
+            topology: None,
         })
     }
 

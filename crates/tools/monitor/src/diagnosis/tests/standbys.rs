@@ -57,5 +57,20 @@ fn the_waits_that_a_deposed_leader_left_behind_raise_nothing() {
     committed.epoch = *latest;
     let survey = survey.with_leaders_first();
     assert_eq!(survey.summary(), "c0 has no standby; no stream waits on it");
-    assert!(Diagnosis::of(&survey).verdict().alarms.is_empty());
+    assert_eq!(alarms(&survey), ["1 standby could not take over, c0+standby first"]);
+}
+
+fn alarms(survey: &Survey) -> Vec<String> {
+    Diagnosis::of(survey).verdict().alarms.into_iter().map(|it| it.text).collect()
+}
+
+#[test]
+fn a_lost_recorder_is_an_alarm_and_recorders_that_start_together_are_none() {
+    assert_eq!(alarms(&paired().killed("rec-1")), ["zone 0 lacks rec-1 on east"]);
+    let mut survey = paired();
+    for name in ["rec-0", "rec-1", "rec-2", "c0+standby"] {
+        let node = survey.node_named(name);
+        survey.nodes[node].pid = None;
+    }
+    assert_eq!(alarms(&survey), [""; 0]);
 }

@@ -1,0 +1,154 @@
+use crate::arguments::duration;
+use crate::launch::plan_ages;
+use crate::takeover::{blame, tell};
+use anyhow::{Context, Result, bail, ensure};
+use deploy::{Cluster, InputMode};
+use monitor::Surveyor;
+use planner::Placement;
+use provision::repair::{Repair, Warden};
+use provision::{Arrangement, NextPlan, RunOptions, bundles};
+use service::{Change, Course};
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// Between two roll calls.
+const PERIOD: Duration = Duration::from_millis(500);
+
+/// Watch a deployment, and move a dead host's recorders and unwired standbys onto spare hosts.
+///
+/// It runs until it is ended, and prints each alarm and each repair. A repair is a `change` to the plan that is
+/// running, with nothing else moved and no host retired. Mark the spares with `spare = true` in the deployment file.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lockstep repair --bundles bundles --after 10m")]
+pub struct Args {
+    /// The directory that `bundle` wrote. Each of its areas is watched by itself.
+    #[arg(long, value_name = "DIR")]
+    bundles: PathBuf,
+    /// How long a host must be silent to count as dead.
+    #[arg(long, value_name = "DURATION", value_parser = duration, default_value = "10m")]
+    after: Duration,
+}
+
+pub fn run(Args { bundles, after }: Args) -> Result<()> {
+    let areas = deploy::areas::list(&bundles)?.into_iter();
+    let mut all = Vec::from_iter(areas.map(|(name, dir)| (format!("area {name}: "), dir)));
+    all.extend(all.is_empty().then_some((String::new(), bundles)));
+    for (_, root) in &all {
+        bundles::authority(root, &bundles::cluster_as_stored(root)?)?;
+    }
+    std::thread::scope(|scope| {
+        for (label, root) in &all {
+            let (warden, began, alarms) = (Warden::new(after), Instant::now(), BTreeSet::new());
+            scope.spawn(move || Service { label, root, warden, began, alarms }.run());
+        }
+    });
+    Ok(())
+}
+
+/// For one deployment.
+struct Service<'a> {
+    /// What its lines begin with.
+    label: &'a str,
+    root: &'a Path,
+    warden: Warden,
+    began: Instant,
+    /// Those that it has printed, and that still hold.
+    alarms: BTreeSet<String>,
+}
+
+impl Service<'_> {
+    fn run(&mut self) -> Infallible {
+        let mut plan = None;
+        loop {
+            if let Err(error) = self.watch(&mut plan) {
+                self.show([format!("nothing is repaired: {error:#}")].into());
+            }
+            std::thread::sleep(PERIOD);
+        }
+    }
+
+    /// Calls the roll until the deployment must be opened again, since its plan or its addresses may have changed.
+    fn watch(&mut self, last_plan: &mut Option<u64>) -> Result<()> {
+        let cluster = bundles::cluster(self.root)?;
+        let (running, wired) = (Arrangement::of(&cluster)?, Arrangement::wired(&cluster));
+        if last_plan.replace(cluster.manifest.run) != Some(cluster.manifest.run) {
+            let (hosts, spares) = (running.numbers.len(), running.spares());
+            let spares = if spares.is_empty() { "none".into() } else { spares.join(", ") };
+            self.say(&format!("watching {}; spares: {spares}", trace::counted(hosts, "host")));
+        }
+        let (mut surveyor, runtime) =
+            (Surveyor::new(&cluster)?, net::runtime_for(running.numbers.len())?);
+        while !cluster.has_changed() {
+            let presences = runtime.block_on(surveyor.call_roll());
+            let roll = Vec::from_iter(running.numbers.iter().map(|it| presences[it]));
+            let decision = self.warden.step((&running, &wired), &roll, self.began.elapsed());
+            self.show(decision.alarms);
+            if let Some(repair) = &decision.repair {
+                self.repair(&cluster, repair);
+            }
+            if decision.is_blind || decision.repair.is_some() {
+                break;
+            }
+            std::thread::sleep(PERIOD);
+        }
+        // A name look-up that hangs must not hold up the next roll call.
+        runtime.shutdown_background();
+        Ok(())
+    }
+
+    fn repair(&mut self, cluster: &Cluster, Repair { arrangement, moves }: &Repair) {
+        moves.iter().for_each(|it| self.say(&format!("moving {it}")));
+        let outcome = change(self.root, cluster, arrangement);
+        let rest = self.warden.note_outcome(outcome.is_ok(), self.began.elapsed()).as_secs();
+        self.say(&match outcome {
+            Ok(tick) => format!("repaired at tick {tick}"),
+            Err(error) => format!("ALARM the repair has failed, and waits {rest} s: {error:#}"),
+        });
+    }
+
+    fn show(&mut self, alarms: BTreeSet<String>) {
+        self.alarms.difference(&alarms).for_each(|it| self.say(&format!("over: {it}")));
+        alarms.difference(&self.alarms).for_each(|it| self.say(&format!("ALARM {it}")));
+        self.alarms = alarms;
+    }
+
+    /// A log that nobody reads is no reason to stop repairing.
+    fn say(&self, line: &str) {
+        let time = jiff::Timestamp::now();
+        let _ = writeln!(io::stdout(), "{time:.0} {}{line}", self.label);
+    }
+}
+
+/// Changes to the running model, placement and settings in another arrangement. Returns the new plan's first tick.
+fn change(root: &Path, cluster: &Cluster, arrangement: &Arrangement) -> Result<u64> {
+    let (text, settings) = (cluster.model()?, &cluster.settings);
+    ensure!(
+        !matches!(settings.inputs, InputMode::File { .. }),
+        "the inputs come from a file, which only `change` can be given"
+    );
+    let model = text.load()?;
+    let mut change =
+        Change::new(cluster, (&text, model.clone()), &Default::default(), &tell).map_err(blame)?;
+    // In these cases a change does more than move nodes.
+    if let Course::Uneven { name, .. } = &change.course {
+        bail!("{name} stands still");
+    } else if let Some(wrong) = &change.wrong_value {
+        bail!("{wrong}, and a change would replace the state");
+    } else if let Some(stream) = change.stopped().next() {
+        bail!("{} has ended, and a change might let it go on", stream.name);
+    }
+
+    let file = cluster.manifest.placement.as_ref().context("the plan has no stored placement")?;
+    let rows = trace::read_placement(file.as_bytes(), "the stored placement".as_ref())?;
+    let mut graph = flatten::flatten_for(&model, &change.begins(), &rows)?;
+    crate::links::mark(&mut graph, &settings.field.links);
+    let placement = Placement::from_rows(&graph, &rows)?;
+    let planned = arrangement.plan((text, graph), placement)?;
+    let mut run_options = RunOptions::of(settings, planned.options.conditions);
+    plan_ages(&mut run_options, &planned)?;
+    let next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
+    change.make((&planned, &rows), &next, &tell).map_err(blame)
+}
