@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The version of a store's journal, checkpoint and log entries. Raise it with any change to them, unless that
 /// only appends what an earlier reader passes over.
 pub const FORMAT: u32 = 6;
-/// The present format has only added kinds of record to this one, so such a store needs only a new label.
+/// Its records are still read, so such a store needs only a new label. Its journal then goes on in the present format.
 const EARLIER_FORMAT: u32 = 5;
 
 pub const LOCK: &str = "lock";
@@ -169,8 +169,8 @@ impl Directory {
         Ok(())
     }
 
-    /// Refuses a store that is another recorder's.
-    pub fn check(&self, expected: Identity, earlier_plans: &[u64]) -> Result<()> {
+    /// Refuses a store that is another recorder's. Returns its format.
+    pub fn check(&self, expected: Identity, earlier_plans: &[u64]) -> Result<u32> {
         let path = self.identity();
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
@@ -195,7 +195,7 @@ impl Directory {
             found if found != expected => {
                 foreign(format!("belongs to seat {} of zone {}", found.seat, found.zone))
             }
-            _ => Ok(()),
+            _ => Ok(format),
         }
     }
 }

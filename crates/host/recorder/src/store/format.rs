@@ -2,7 +2,7 @@
 
 use super::checkpoint::Checkpoint;
 use super::directory::FORMAT;
-use super::state::{Log, State};
+use super::state::{Form, Log, State};
 use super::{Journal, checked};
 use crate::error::Error;
 use protocol::entry::{Encoder, Record, SetId, StopCause};
@@ -19,15 +19,21 @@ fn samples() -> Vec<u8> {
     let [epoch, promised] = [7, 8].map(|counter| Epoch { counter, nonce: 9 });
     let meta = LogMeta { promised, epoch, length: 3, settled: 1, partial: true };
     let first = Entry::after(Digest(14), 1, encoder.bytes());
-    let entries =
-        vec![first.owned(), Entry::after(first.digest, 1, encoder.bytes()).owned()].into();
+    let second = Entry::after(first.digest, 1, encoder.bytes());
+    let third = Entry::after(second.digest, 1, encoder.bytes());
+    let entries = vec![first.owned(), second.owned()].into();
     let disk = Some(DiskMeta { whole: true, starts: [10, 11, 12], ..DiskMeta::default() });
     let changes = vec![Change { log: 0, keep: 1, skip: Some(Digest(14)), entries, meta }];
     let mut state = State { logs: vec![Log::default()], ..State::default() };
-    let record = state.record(&Batch { disk, lineage: Some(Default::default()), changes }, 13);
-    state.apply(&record).unwrap();
     let dir = tempfile::tempdir().unwrap();
-    Journal::create(dir.path(), 17).unwrap().append(&record).unwrap();
+    let mut journal = Journal::create(dir.path(), 17).unwrap();
+    let (entries, meta) = (vec![third.owned()].into(), LogMeta { length: 4, ..meta });
+    let usual = vec![Change { log: 0, keep: 3, skip: None, entries, meta }];
+    for changes in [changes, usual] {
+        let batch = Batch { disk, lineage: Some(Default::default()), changes };
+        let record = state.record(&batch, 13, Form::Short);
+        state.apply(&record).and_then(|()| journal.append(&record)).unwrap();
+    }
 
     let stop = Some(Stop { tick: 1, cause });
     let extent = Extent { column: Column::Output(5), next: 15, last_ms: Some(16), stop };
@@ -40,16 +46,14 @@ fn samples() -> Vec<u8> {
     let cuts = vec![Cut { entries: 20, digest: 21 }];
     let marks = Marks { checkpoint: Some((22, &[23])), base: Some(Volume::base(2, &[24]).name()) };
     let volume = Volume::after(None, [(extent, run)].into_iter(), cuts, marks);
-    let mut journal = std::fs::read(dir.path().join("journal-0")).unwrap();
-    // Beyond the two records there is only a spare, which a journal need not have.
-    journal[2 * 4096..].fill(0);
+    let journal = std::fs::read(dir.path().join("journal-0")).unwrap();
     checked::encode(&(journal, Checkpoint { state, head: volume.head() }.encode(), volume.bytes()))
 }
 
 #[test]
 fn the_stored_bytes_change_only_with_the_version() {
     let digest = xxhash_rust::xxh3::xxh3_64(&samples());
-    assert_eq!((FORMAT, volumes::FORMAT, digest), (6, 5, 0x17202a383d615898));
+    assert_eq!((FORMAT, volumes::FORMAT, digest), (6, 5, 0xb4ac1cd6a0c6093b));
 }
 
 #[test]

@@ -59,7 +59,7 @@ use quorum::{Batch, DiskMeta, Entry, Lineage, LogMeta, Prefix};
 use sealed::{Layout, Sealed};
 use sealer::{Job, Sealer};
 use self_check::Rotation;
-use state::{Log, State, Stored};
+use state::{Form, Log, State, Stored};
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -136,7 +136,7 @@ fn fill(dir: &Path, settings: &Settings, batch: &Batch) -> Result<()> {
     let (seed, logs) = (settings.identity.seed(), vec![Log::default(); settings.columns.len()]);
     Journal::create(dir, seed)?;
     let mut state = State { logs, ..State::default() };
-    state.apply(&state.record(batch, 0))?;
+    state.apply(&state.record(batch, 0, Form::Short))?;
     if !state.disk.whole {
         net::files::write_private(&dir.join(UNFILLED), &[]).at(dir)?;
     }
@@ -167,6 +167,7 @@ impl Store {
             }
             loaded => loaded,
         }
+        .inspect(|store| store.journal.uncache())
     }
 
     /// Like [`Self::open`], but damage is an error, and nothing is moved or given a new format.
@@ -190,11 +191,14 @@ impl Store {
         // After a kill, the checkpoint's name may not be on disk, and the journal will come to rely on it.
         directory::sync(&dir)?;
         let mut custody = Custody::take(&dir)?;
-        directory.check(identity, &settings.earlier_plans)?;
+        let format = directory.check(identity, &settings.earlier_plans)?;
         let checkpoint = Arc::new(CheckpointFile::new(&dir, seed)?);
         let Checkpoint { mut state, head } = checkpoint.read()?;
-        let journal = Journal::open(&dir, seed, state.record, |record| state.apply(record))?;
+        let mut journal = Journal::open(&dir, seed, state.record, |record| state.apply(record))?;
         journal.check_marks()?;
+        if journal.is_of_earlier_format() && format == directory::FORMAT {
+            journal.upgrade().and_then(|()| state.apply(&[]))?;
+        }
         state.disk.whole.then(|| directory.note_filled());
         let [one, other] = journal.paths().map(PathBuf::from);
         custody.keep(&[one, other, directory.identity()])?;
@@ -463,7 +467,9 @@ impl quorum::Store for Store {
             *self.reader.prune_mark() = 0.into();
             self.reader.repair.ask_scrub();
         }
-        let (record, before) = (self.state.record(batch, crate::unix_ms()), self.state.digest);
+        let form = if self.journal.is_of_earlier_format() { Form::Full } else { Form::Short };
+        let (record, before) =
+            (self.state.record(batch, crate::unix_ms(), form), self.state.digest);
         // A record that could not be replayed must not reach the disk.
         self.state.stage(&record).map_err(|error| match error {
             Error::Faulty(_) => error,
@@ -477,10 +483,8 @@ impl quorum::Store for Store {
             Some(footprint) => footprint.follow([before, self.state.digest], append)?,
             None => append()?,
         }
-        if xxh3_64_with_seed(self.journal.last_written(record.len()), before) != self.state.digest {
-            return Err(Error::Faulty(
-                "a journal record has changed on its way to the disk".into(),
-            ));
+        if xxh3_64_with_seed(&record, before) != self.state.digest {
+            return Err(journal::changed());
         }
         self.trail.lead_to([self.state.digest; 2]);
         self.check_files(true)?;

@@ -5,6 +5,7 @@
 //! is checked against its controller's digest, so no receipt is given for other bytes than it wrote.
 
 use crate::error::{Error, Result};
+use port::bytes::{Put, Take};
 use port::cache::warm_at;
 use quorum::{Batch, Digest, DiskMeta, Entry, Epoch, Lineage, LogMeta, Prefix, checksum};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,23 @@ pub struct Stored<'a> {
     pub entry: Entry<&'a [u8]>,
     pub time_ms: u64,
 }
+
+/// How a record has the usual change, which only appends to a log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    /// Like any other change. Format 5 has only this.
+    Full,
+    /// As varints that say only what is new. The record's first such change has the sum of all their digests.
+    ///
+    /// ```text
+    ///   change | step from the last log, SHORT + entries, unsettled entries, [sum] | entry, entry, ..
+    ///   entry  | distance back to its `replay_from`, length | payload
+    /// ```
+    Short,
+}
+
+/// A full change has 0 or 1 in that place, for its `epochs`.
+const SHORT: u64 = 2;
 
 /// A journal record is this, then each change followed by its entries.
 #[derive(Serialize, Deserialize)]
@@ -201,9 +219,15 @@ impl State {
         }
         self.disk = disk.unwrap_or(self.disk);
         lineage.into_iter().for_each(|lineage| self.lineage = lineage);
+        // The sum of the short changes' digests, less those that have been worked out.
+        let (mut last, mut unmatched) = (0, None);
         while !record.is_empty() {
-            let Change { log: number, epochs, partial, keep, skip, length, settled } =
-                take(&mut record)?;
+            let (change, form) = self.take_change(&mut record, last)?;
+            let Change { log: number, epochs, partial, keep, skip, length, settled } = change;
+            if form == Form::Short && unmatched.is_none() {
+                unmatched = Some(u64::from_le_bytes(record.array()?));
+            }
+            last = number;
             let Log { meta: old, tip, .. } = *self.logs.get(number)?;
             let most = if skip.is_some() { settled } else { old.length.min(length) };
             if !(old.settled..=most).contains(&keep) || !(old.settled..=length).contains(&settled) {
@@ -221,11 +245,23 @@ impl State {
             let skip = skip.map(|digest| Edit::Skip(Prefix { length: keep, digest }));
             let edit = skip.or((keep < old.length).then_some(Edit::Keep(keep)));
             edits.extend(edit.map(|edit| (number, edit)));
-            for _ in keep..length {
-                let (replay_from, digest, payload): (u64, Digest, &[u8]) = take(&mut record)?;
-                if !(Entry { replay_from, digest, payload }).follows(replace(&mut tip, digest)) {
-                    return Some(Fit::WrongEntry);
-                }
+            for index in keep..length {
+                let Entry { replay_from, digest, payload } = match form {
+                    Form::Full => {
+                        let entry: Entry<&[u8]> = take(&mut record)?;
+                        if !entry.follows(tip) {
+                            return Some(Fit::WrongEntry);
+                        }
+                        entry
+                    }
+                    Form::Short => {
+                        let (back, bytes) = (record.number()?, record.number()?);
+                        let entry = Entry::after(tip, index.wrapping_sub(back), record.run(bytes)?);
+                        unmatched = unmatched.map(|sum| sum.wrapping_sub(entry.digest.0));
+                        entry
+                    }
+                };
+                tip = digest;
                 payloads.extend_from_slice(payload);
                 let head = Head { end: payloads.len(), replay_from, digest, time_ms };
                 edits.push((number, Edit::Push(head)));
@@ -234,25 +270,68 @@ impl State {
             log.meta = LogMeta { promised, epoch, length, settled, partial };
             log.tip = Some(tip);
         }
-        Some(Fit::Follows)
+        Some(if unmatched.unwrap_or(0) == 0 { Fit::Follows } else { Fit::WrongEntry })
+    }
+
+    /// `last` is the log of the record's change before.
+    fn take_change(&self, record: &mut &[u8], last: usize) -> Option<(Change, Form)> {
+        let mut rest = *record;
+        let (step, tag) = (rest.number()?, rest.number::<u64>()?);
+        let Some(entries) = tag.checked_sub(SHORT) else {
+            return Some((take(record)?, Form::Full));
+        };
+        let log = last.wrapping_add(step);
+        let LogMeta { length: keep, partial, .. } = self.logs.get(log)?.meta;
+        let length = keep.checked_add(entries)?;
+        // On a state of another time it may wrap, and is then refused.
+        let settled = length.wrapping_sub(rest.number()?);
+        *record = rest;
+        Some((
+            Change { log, epochs: None, partial, keep, skip: None, length, settled },
+            Form::Short,
+        ))
     }
 
     /// The journal record that makes a batch's changes to this state.
-    pub fn record(&self, batch: &Batch, time_ms: u64) -> Vec<u8> {
+    pub fn record(&self, batch: &Batch, time_ms: u64, form: Form) -> Vec<u8> {
         port::cache::warm(&self.logs);
         let (follows, lineage) = (self.digest.to_le_bytes(), batch.lineage.clone());
         let opening = Opening { time_ms, follows, disk: batch.disk, lineage };
-        let mut record = put(Vec::with_capacity(4096), &opening);
+        let room = size_of::<Opening>() + batch.changes.len() * 3 * USUAL_PAYLOAD;
+        let mut record = put(Vec::with_capacity(room), &opening);
+        let (mut last, mut sum, mut sum_at) = (0, 0u64, None);
         for &quorum::Change { log, keep, skip, ref entries, meta } in &batch.changes {
             let LogMeta { promised, epoch, length, settled, partial } = meta;
             assert_eq!(length, keep + entries.len() as u64);
             let old = self.logs[log].meta;
             let epochs = Some([promised, epoch]).filter(|&new| new != [old.promised, old.epoch]);
-            record = put(record, &Change { log, epochs, partial, keep, skip, length, settled });
-            for Entry { replay_from, digest, payload } in entries {
-                record = put(record, &(replay_from, digest, payload.len()));
-                record.extend_from_slice(payload);
+            let step = log.wrapping_sub(replace(&mut last, log));
+            if (form, epochs, partial, keep, skip)
+                != (Form::Short, None, old.partial, old.length, None)
+            {
+                record = put(record, &Change { log, epochs, partial, keep, skip, length, settled });
+                for Entry { replay_from, digest, payload } in entries {
+                    record = put(record, &(replay_from, digest, payload.len()));
+                    record.extend_from_slice(payload);
+                }
+                continue;
             }
+            record.put(step);
+            record.put(SHORT + entries.len() as u64);
+            record.put(length.wrapping_sub(settled));
+            if sum_at.is_none() {
+                sum_at = Some(record.len());
+                record.put_array([0; 8]);
+            }
+            for (index, Entry { replay_from, digest, payload }) in (keep..).zip(entries) {
+                record.put(index.wrapping_sub(*replay_from));
+                record.put(payload.len());
+                record.extend_from_slice(payload);
+                sum = sum.wrapping_add(digest.0);
+            }
+        }
+        if let Some(at) = sum_at {
+            record[at..][..8].copy_from_slice(&sum.to_le_bytes());
         }
         record
     }
@@ -372,6 +451,7 @@ mod tests {
         #[test]
         fn a_changed_record_is_refused_or_leaves_whole_logs_with_their_settled_entries(
             changes in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![0..8u8, any::<u8>()]), 1..4),
+            keep in 2..=3u64,
         ) {
             let batch = |keep: u64| {
                 let meta = LogMeta { length: keep + 3, settled: keep + 1, ..LogMeta::default() };
@@ -385,8 +465,8 @@ mod tests {
                 Batch { changes: vec![quorum::Change { log: 0, keep, skip: None, entries, meta }], ..Batch::default() }
             };
             let mut state = State { logs: vec![Log::default(); 2], ..State::default() };
-            state.apply(&state.record(&batch(0), 1)).unwrap();
-            let mut record = state.record(&batch(2), 2);
+            state.apply(&state.record(&batch(0), 1, Form::Short)).unwrap();
+            let mut record = state.record(&batch(keep), 2, Form::Short);
             changes.iter().for_each(|(at, byte)| *at.get_mut(&mut record) = *byte);
             if state.apply(&record).is_ok() {
                 let first = (state.logs[0].first.length == 0).then(|| state.logs[0].entries(0..1).next());

@@ -1,11 +1,12 @@
+use rand::prelude::*;
 use recorder::Error;
-use recorder::store::Journal;
+use recorder::store::{Journal, checked};
 use std::fs;
 use std::path::Path;
 
-const PAGE: usize = 4096;
+pub const PAGE: usize = 4096;
 
-fn replayed(dir: &Path, first: u64) -> Result<(Journal, Vec<Vec<u8>>), Error> {
+pub fn replayed(dir: &Path, first: u64) -> Result<(Journal, Vec<Vec<u8>>), Error> {
     let mut records = Vec::new();
     let journal = Journal::open(dir, 1, first, |record| {
         records.push(record.to_vec());
@@ -14,17 +15,23 @@ fn replayed(dir: &Path, first: u64) -> Result<(Journal, Vec<Vec<u8>>), Error> {
     Ok((journal, records))
 }
 
-/// After the empty first page, these take pages 1, 2-3, 4 and 5-7.
-fn filled(dir: &Path) -> Vec<Vec<u8>> {
-    let records = vec![vec![1; 100], vec![2; 5000], vec![3; 100], vec![4; 9000]];
-    let mut journal = Journal::create(dir, 1).unwrap();
-    records.iter().for_each(|record| journal.append(record).unwrap());
-    records
+/// Bytes that cannot be compressed.
+pub fn noise(seed: usize, length: usize) -> Vec<u8> {
+    StdRng::seed_from_u64(seed as u64).random_iter().take(length).collect()
 }
 
-fn without_page(dir: &Path, page: usize) {
+/// After the empty first page, these take pages 1, 2-3, 4 and 5-7. Also returns the file as it was before them.
+fn filled(dir: &Path) -> (Vec<Vec<u8>>, Vec<u8>) {
+    let records = vec![noise(1, 100), noise(2, 5000), noise(3, 100), noise(4, 9000)];
+    let mut journal = Journal::create(dir, 1).unwrap();
+    let before = fs::read(dir.join("journal-0")).unwrap();
+    records.iter().for_each(|record| journal.append(record).unwrap());
+    (records, before)
+}
+
+fn put_back_page(dir: &Path, page: usize, from: &[u8]) {
     let mut bytes = fs::read(dir.join("journal-0")).unwrap();
-    bytes[page * PAGE..][..PAGE].fill(0);
+    bytes[page * PAGE..][..PAGE].copy_from_slice(&from[page * PAGE..][..PAGE]);
     fs::write(dir.join("journal-0"), bytes).unwrap();
 }
 
@@ -32,10 +39,8 @@ fn without_page(dir: &Path, page: usize) {
 fn a_torn_last_record_is_dropped_and_the_next_takes_its_place() {
     for page in 5..8 {
         let dir = tempfile::tempdir().unwrap();
-        let mut records = filled(dir.path());
-        without_page(dir.path(), page);
-        // Its spare is torn too.
-        (8..64).for_each(|page| without_page(dir.path(), page));
+        let (mut records, before) = filled(dir.path());
+        put_back_page(dir.path(), page, &before);
         let (mut journal, found) = replayed(dir.path(), 1).unwrap();
         assert_eq!(found, records[..3]);
         records[3] = vec![5; 10];
@@ -46,10 +51,10 @@ fn a_torn_last_record_is_dropped_and_the_next_takes_its_place() {
 
 #[test]
 fn a_lost_page_before_the_last_record_is_damage_and_no_torn_tail() {
-    for page in 0..5 {
+    for (page, is_zeroed) in (0..5).map(|it| (it, true)).chain((1..5).map(|it| (it, false))) {
         let dir = tempfile::tempdir().unwrap();
-        filled(dir.path());
-        without_page(dir.path(), page);
+        let (_, before) = filled(dir.path());
+        put_back_page(dir.path(), page, if is_zeroed { &[0; 5 * PAGE] } else { &before });
         assert!(matches!(replayed(dir.path(), 1), Err(Error::Damaged(_))), "page {page}");
     }
 }
@@ -57,7 +62,7 @@ fn a_lost_page_before_the_last_record_is_damage_and_no_torn_tail() {
 #[test]
 fn a_file_is_overwritten_only_once_a_checkpoint_covers_it() {
     let dir = tempfile::tempdir().unwrap();
-    let mut records = filled(dir.path());
+    let (mut records, _) = filled(dir.path());
     let (mut journal, _) = replayed(dir.path(), 1).unwrap();
     for _ in 0..3 {
         journal.mark(1).unwrap();
@@ -67,4 +72,57 @@ fn a_file_is_overwritten_only_once_a_checkpoint_covers_it() {
     journal.mark(6).unwrap();
     assert_eq!(replayed(dir.path(), 6).unwrap().1.len(), 3);
     assert!(matches!(replayed(dir.path(), 1), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn large_records_that_are_alike_take_one_page_each_and_replay_from_any_checkpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut journal, model) = (Journal::create(dir.path(), 1).unwrap(), noise(0, 6_000));
+    // Enough for a second stream.
+    let records = Vec::from_iter((1..1_100).map(|it| [&model, &noise(it, 2_000)[..]].concat()));
+    records[..3].iter().for_each(|record| journal.append(record).unwrap());
+    let before = fs::read(dir.path().join("journal-0")).unwrap();
+    journal.append(&records[3]).unwrap();
+    let after = fs::read(dir.path().join("journal-0")).unwrap();
+    assert_eq!(before.chunks(PAGE).zip(after.chunks(PAGE)).filter(|it| it.0 != it.1).count(), 1);
+
+    records[4..].iter().for_each(|record| journal.append(record).unwrap());
+    for first in [1, 2, 500, 1_024, 1_025, 1_026, 1_027, 1_099, 1_100] {
+        assert!(replayed(dir.path(), first as u64).unwrap().1 == records[first - 1..], "{first}");
+    }
+}
+
+/// A record as release 0.4.0 wrote it, or its spare.
+pub fn plain(number: u64, record: &[u8], seed: u64, is_spare: bool) -> Vec<u8> {
+    let mark = u64::from(is_spare) << 63;
+    let header = [number ^ mark, record.len() as u64].map(u64::to_le_bytes);
+    let mut pages = checked::wrap(&[header.as_flattened(), record].concat(), seed ^ mark);
+    pages.resize(pages.len().next_multiple_of(PAGE), 0);
+    pages
+}
+
+#[test]
+fn an_earlier_releases_last_record_is_restored_from_its_spare_and_outlasts_the_upgrade() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut records = vec![noise(1, 5_000), noise(2, 100)];
+    let pages = [
+        plain(1, &[], 1, false),
+        plain(2, &records[0], 1, false),
+        vec![0; 17 * PAGE],
+        plain(3, &records[1], 1, true),
+    ];
+    fs::write(dir.path().join("journal-0"), pages.concat()).unwrap();
+    fs::write(dir.path().join("journal-1"), plain(0, &[], 1, false)).unwrap();
+    let (mut journal, found) = replayed(dir.path(), 1).unwrap();
+    assert_eq!(found, records);
+    journal.upgrade().unwrap();
+    records.extend([Vec::new(), noise(3, 9_000)]);
+    journal.append(&records[3]).unwrap();
+    let (mut journal, found) = replayed(dir.path(), 1).unwrap();
+    assert_eq!(found, records);
+
+    journal.mark(5).and_then(|()| journal.append(&records[0])).unwrap();
+    let (journal, found) = replayed(dir.path(), 5).unwrap();
+    assert_eq!(found, [&[], &records[0][..]]);
+    journal.check_marks().unwrap();
 }

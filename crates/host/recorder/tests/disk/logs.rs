@@ -1,3 +1,4 @@
+use crate::journal::plain;
 use crate::traffic::*;
 use protocol::entry::{Encoder, Record};
 use quorum::Store as _;
@@ -193,17 +194,38 @@ fn a_store_in_use_or_of_another_run_or_seat_is_refused_and_left_alone() {
 fn a_store_of_format_5_opens_whole_and_only_a_recorder_labels_it_6() {
     let root = tempfile::tempdir().unwrap();
     let settings = settings(root.path(), 0);
-    let (mut store, mut traffic) = (created(&settings), Traffic::new(3));
-    traffic.feed(&mut [&mut store], 5);
-    drop(store);
+    drop(created(&settings));
+    let seed = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&settings.identity).unwrap());
+    let journals = ["store/journal-1", "store/journal-0"].map(|name| settings.dir.join(name));
+    for (number, path) in (0..).zip(&journals) {
+        std::fs::write(path, plain(number, &[], seed, false)).unwrap();
+    }
     let path = settings.dir.join("store/identity");
     let label = |format: u32| {
         let body = postcard::to_stdvec(&(format, settings.identity)).unwrap();
         recorder::store::checked::wrap(&body, 0)
     };
     std::fs::write(&path, label(5)).unwrap();
-    assert!(Store::open_unless_damaged(&settings).unwrap().disk().unwrap().whole);
+    let (mut store, mut traffic) =
+        (Store::open_unless_damaged(&settings).unwrap(), Traffic::new(3));
+    traffic.feed(&mut [&mut store], 5);
+    drop(store);
     assert_eq!(std::fs::read(&path).unwrap(), label(5));
+    // The earlier release can still read what a reader has committed: plain records, with each entry's digest.
+    let journal = std::fs::read(&journals[1]).unwrap();
+    let mut rest = &journal[..];
+    for number in 1..=6 {
+        let length = u64::from_le_bytes(rest[16..24].try_into().unwrap()) as usize;
+        rest = rest.strip_prefix(&plain(number, &rest[24..][..length], seed, false)[..]).unwrap();
+    }
+    let is_stored =
+        |it: &quorum::Entry| journal.windows(8).any(|at| at == it.digest.0.to_le_bytes());
+    assert!(traffic.logs.iter().all(|(_, entries)| entries.iter().all(is_stored)));
+
+    let mut store = serving(&settings);
+    traffic.check(&mut store);
+    traffic.feed(&mut [&mut store], 5);
+    drop(store);
     traffic.check(&mut serving(&settings));
     assert_eq!(std::fs::read(&path).unwrap(), label(6));
 

@@ -1,0 +1,67 @@
+//! Compresses the records that would take more than a page.
+//!
+//! An entry is much like its log's last few, which lie in earlier records. So records are compressed as
+//! a stream, and reading one takes those before it. A stream ends after [`SPAN`] records at the latest.
+
+use std::io::{self, Write};
+use zstd::stream::raw::CParameter;
+use zstd::stream::write::{Decoder, Encoder};
+
+/// A start reads up to so many records from before its checkpoint.
+pub const SPAN: u64 = 1024;
+
+/// The fastest search, for short matches in the last 256 KiB. journal/commits-of-one-page.md has what others give.
+const LEVEL: i32 = 1;
+const PARAMETERS: [CParameter; 3] =
+    [CParameter::MinMatch(5), CParameter::HashLog(15), CParameter::WindowLog(18)];
+
+pub struct Packer {
+    encoder: Encoder<'static, Vec<u8>>,
+    /// The number of the stream's first record.
+    first: u64,
+    place: u16,
+}
+
+#[derive(Default)]
+pub struct Unpacker {
+    /// With the place of the last record that it has read.
+    stream: Option<(Decoder<'static, Vec<u8>>, u16)>,
+}
+
+impl Packer {
+    pub fn new(first: u64) -> io::Result<Self> {
+        let mut encoder = Encoder::new(Vec::new(), LEVEL)?;
+        PARAMETERS.into_iter().try_for_each(|it| encoder.set_parameter(it))?;
+        Ok(Self { encoder, first, place: 0 })
+    }
+
+    pub fn has_room_for(&self, number: u64) -> bool {
+        number < self.first + SPAN
+    }
+
+    /// Returns the record's place in the stream, and its compressed bytes.
+    pub fn pack(&mut self, record: &[u8]) -> io::Result<(u16, &[u8])> {
+        self.encoder.get_mut().clear();
+        self.encoder.write_all(record)?;
+        self.encoder.flush()?;
+        self.place += 1;
+        Ok((self.place, self.encoder.get_ref()))
+    }
+}
+
+impl Unpacker {
+    /// `None` unless it has been given every earlier record of the stream.
+    pub fn unpack<'a>(&'a mut self, place: u16, body: &'a [u8]) -> io::Result<Option<&'a [u8]>> {
+        let earlier = match place {
+            0 => return Ok(Some(body)),
+            1 => Some((Decoder::new(Vec::new())?, 0)),
+            _ => self.stream.take().filter(|it| it.1 == place - 1),
+        };
+        self.stream = earlier.and_then(|(mut decoder, _)| {
+            decoder.get_mut().clear();
+            decoder.write_all(body).and_then(|()| decoder.flush()).ok()?;
+            Some((decoder, place))
+        });
+        Ok(self.stream.as_ref().map(|(decoder, _)| &decoder.get_ref()[..]))
+    }
+}
