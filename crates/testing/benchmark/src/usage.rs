@@ -2,7 +2,7 @@
 
 use crate::record::Usage;
 use procfs::ProcResult;
-use procfs::process::Process;
+use procfs::process::{FDTarget, Process};
 use std::collections::HashMap;
 use std::mem::replace;
 use std::time::Instant;
@@ -10,6 +10,17 @@ use std::time::Instant;
 pub fn cpu_ms(process: &Process) -> ProcResult<u64> {
     let stat = process.stat()?;
     Ok((stat.utime + stat.stime) * 1_000 / procfs::ticks_per_second())
+}
+
+/// A recorder fills its journal's files once as they grow, in its first minute. A day's writes must not be scaled from that.
+fn journal_bytes(recorder: &Process) -> ProcResult<u64> {
+    let sizes = recorder.fd()?.flatten().filter_map(|file| match file.target {
+        FDTarget::Path(path) if path.file_name()?.to_str()?.starts_with("journal-") => {
+            Some(path.metadata().ok()?.len())
+        }
+        _ => None,
+    });
+    Ok(sizes.sum())
 }
 
 #[derive(Default)]
@@ -56,7 +67,7 @@ impl Meter {
         *usage.cpu_ms.entry(role.into()).or_default() +=
             total.saturating_sub(replace(&mut totals.cpu_ms, total));
         if role == "recorder" {
-            let total = process.io()?.write_bytes;
+            let total = process.io()?.write_bytes.saturating_sub(journal_bytes(&process)?);
             let before = replace(&mut totals.written_bytes, total);
             usage.written_bytes.insert(pid, total.saturating_sub(before));
         }
