@@ -1,5 +1,5 @@
 //! What recorders store and write. The constants are measured on generated railways with random inputs
-//! (journal/disk-writes.md).
+//! (journal/disk-writes.md and journal/commits-of-one-page.md).
 
 use super::{Costs, Subject};
 use crate::stages::StageId;
@@ -10,6 +10,13 @@ const COLUMN_BYTES: f64 = 0.06;
 /// A recorder that has anything new commits this often, in whole pages.
 const COMMITS_PER_SECOND: f64 = 200.0;
 const PAGE_BYTES: f64 = 4096.0;
+/// What is left of the plan's log bytes in a compressed journal record, and in checkpoints and volumes.
+const IN_JOURNAL: f64 = 0.28;
+const IN_OTHER_FILES: f64 = 0.04;
+/// A large record's parity, and the half page that it leaves empty.
+const OTHER_PAGES: f64 = 0.63;
+/// Records vary in size, so some take a second page while most fit one. A higher power would mean less of that.
+const SHARPNESS: i32 = 8;
 
 /// By one recorder of each zone together.
 pub(super) fn stored_per_second(subject: Subject<'_>, rate_of: impl Fn(StageId) -> f64) -> f64 {
@@ -35,10 +42,9 @@ pub(super) fn written_per_second(subject: Subject<'_>, per_controller: &[Costs])
     let written = |(entries, bytes): (f64, f64)| {
         // A step has nothing to commit if no controller's trigger falls into it.
         let commits = COMMITS_PER_SECOND * (1.0 - (-entries / COMMITS_PER_SECOND).exp());
-        // At least a page each, and half a page more than their bytes if they are large.
-        let half_pages = commits * PAGE_BYTES / 2.0;
-        // Each record has a spare.
-        2.0 * (half_pages + half_pages.hypot(bytes))
+        let large = OTHER_PAGES + IN_JOURNAL * bytes / (commits * PAGE_BYTES);
+        let pages = (1.0 + large.powi(SHARPNESS)).powf(f64::from(SHARPNESS).recip());
+        commits * pages * PAGE_BYTES + IN_OTHER_FILES * bytes
     };
     zones.into_iter().map(written).fold(0.0, f64::max)
 }
