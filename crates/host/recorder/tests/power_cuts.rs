@@ -14,10 +14,12 @@ const SECTOR: usize = 512;
 const NAMES: [&str; 2] = ["journal-0", "journal-1"];
 
 type Image = [Vec<u8>; 2];
+/// The file, and its contents.
+type Fsync = (usize, Vec<u8>);
 
 thread_local! {
-    /// The file and its contents at each fsync, while that is being watched.
-    static SYNCS: RefCell<Option<Vec<(usize, Vec<u8>)>>> = const { RefCell::new(None) };
+    /// Those so far, while they are being watched.
+    static SYNCS: RefCell<Option<Vec<Fsync>>> = const { RefCell::new(None) };
 }
 
 #[unsafe(no_mangle)]
@@ -53,7 +55,10 @@ fn torn(old: &[u8], new: &[u8], random: &mut StdRng) -> Vec<u8> {
 fn replayed(dir: &Path, image: &Image, first: u64) -> Result<(Journal, Vec<Vec<u8>>), Error> {
     NAMES.iter().zip(image).for_each(|(name, bytes)| fs::write(dir.join(name), bytes).unwrap());
     let mut records = Vec::new();
-    let journal = Journal::open(dir, 1, first, |record| Ok(records.push(record.to_vec())))?;
+    let journal = Journal::open(dir, 1, first, |record| {
+        records.push(record.to_vec());
+        Ok(())
+    })?;
     journal.check_marks().map(|()| (journal, records))
 }
 
