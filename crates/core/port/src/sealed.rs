@@ -1,4 +1,4 @@
-//! The end-to-end check on every cell: a 63-bit hash of the format, the run, the cell and the
+//! The end-to-end check on every cell: a 63-bit hash of the protocol, the run, the cell and the
 //! payload. Between controllers it covers the era too.
 
 use crate::cache::warm;
@@ -11,9 +11,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub const SEAL_BYTES: usize = 8;
 const THOROUGH_EVERY: usize = 64;
 const USUAL_SAMPLE: usize = 128;
-/// Raise it in each release that changes what any cell holds. Hosts of two versions then hear
-/// nothing of each other, where they might have misread a value.
-const CELL_FORMAT: u64 = 4;
 
 /// Turns raw [`Cells`] into a [`Port`].
 #[derive(Clone, Debug)]
@@ -39,7 +36,8 @@ struct Shown {
 
 impl<C: Cells> Sealed<C> {
     pub fn new(cells: C, layout: &Layout, run: u64) -> Self {
-        let key = |cell: &crate::Cell| xxh3_64_with_seed(&cell.id.to_le_bytes(), run ^ CELL_FORMAT);
+        let seed = run ^ u64::from(crate::PROTOCOL);
+        let key = |cell: &crate::Cell| xxh3_64_with_seed(&cell.id.to_le_bytes(), seed);
         let shown = |cell| Shown { key: key(cell), seal: None };
         let links = [&layout.incoming, &layout.outgoing].map(|cells| {
             let is_link = |&at: &usize| {

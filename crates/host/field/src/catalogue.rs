@@ -18,8 +18,8 @@ use trace::{Column, checked};
 pub const FILE: &str = "field.json";
 /// Beside it, while a staged plan has more inputs for this host: a [`Prospect`].
 pub const PROSPECT: &str = "field-next.json";
-/// Raise it with any change to this file or to the field's cells.
-pub const FORMAT: u32 = 5;
+/// A driver of any other protocol could read none of the field's cells.
+pub const FORMAT: u32 = port::PROTOCOL;
 /// How long a host waits for a driver that is paused or stuck.
 const JOINING: Duration = Duration::from_millis(500);
 

@@ -34,8 +34,6 @@ pub struct Client {
 /// The body of a successful reply, still to be read.
 pub struct Reply {
     body: Incoming,
-    /// Says so if the server has another version.
-    mismatch: Option<String>,
 }
 
 impl Client {
@@ -141,20 +139,14 @@ impl Client {
         within(limit, async { self.stream(to, path, limit).await?.json().await }).await
     }
 
-    /// Reads a [`crate::Packed`] reply. That has no field names, so a reply of another version could be misread.
+    /// Reads a [`crate::Packed`] reply.
     pub async fn get_packed<T: DeserializeOwned>(
         &self,
         to: Endpoint,
         path: &str,
         limit: Duration,
     ) -> Result<T, Error> {
-        let bytes = within(limit, async {
-            match self.stream(to, path, limit).await? {
-                Reply { mismatch: Some(text), .. } => Err(Error::OtherVersion(text)),
-                reply => reply.bytes().await,
-            }
-        });
-        crate::packed::unpack(&bytes.await?, MAX_REPLY).map_err(malformed)
+        crate::packed::unpack(&self.get(to, path, limit).await?, MAX_REPLY).map_err(malformed)
     }
 
     pub async fn post_json<T: DeserializeOwned>(
@@ -203,6 +195,7 @@ impl Client {
         if let Some((content_type, _)) = body {
             request = request.header(header::CONTENT_TYPE, content_type);
         }
+        request.headers_mut().into_iter().for_each(crate::version::announce);
         let body = Full::new(body.unwrap_or_default().1);
         // As a task, so that a runtime with several threads shares the handshakes among them.
         let exchange = tokio::spawn(self.pool.request(request.body(body).map_err(malformed)?));
@@ -213,13 +206,14 @@ impl Client {
             cause => Error::Broken(cause),
         })?;
         let status = response.status();
-        let mismatch = crate::version::mismatch(response.headers());
-        let reply = Reply { body: response.into_body(), mismatch };
+        if let Some(protocol) = crate::version::other_protocol(path, response.headers()) {
+            return Err(Error::OtherProtocol(protocol));
+        }
+        let reply = Reply { body: response.into_body() };
         if status.is_success() {
             return Ok(reply);
         }
-        let note = reply.mismatch.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
-        let message = String::from_utf8_lossy(&reply.bytes().await?).into_owned() + &note;
+        let message = String::from_utf8_lossy(&reply.bytes().await?).into_owned();
         Err(Error::Refused { status: status.as_u16(), message })
     }
 }
@@ -248,10 +242,8 @@ impl Reply {
         Ok(all.into())
     }
 
-    async fn json<T: DeserializeOwned>(mut self) -> Result<T, Error> {
-        let mismatch = self.mismatch.take();
-        serde_json::from_slice(&self.bytes().await?)
-            .map_err(|error| mismatch.map_or_else(|| malformed(error), Error::OtherVersion))
+    async fn json<T: DeserializeOwned>(self) -> Result<T, Error> {
+        serde_json::from_slice(&self.bytes().await?).map_err(malformed)
     }
 
     pub async fn bytes(self) -> Result<Bytes, Error> {

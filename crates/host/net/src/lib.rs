@@ -90,9 +90,9 @@ pub enum Error {
     /// The server answered with an error status.
     #[error("{message} (HTTP {status})")]
     Refused { status: u16, message: String },
-    /// The server answered, and the answer cannot be read.
-    #[error("{0}")]
-    OtherVersion(String),
+    /// The server speaks this other protocol.
+    #[error("it speaks {0}, and this is {own}", own = version::own_protocol())]
+    OtherProtocol(String),
     #[error("malformed message: {0}")]
     Malformed(String),
     #[error("cannot listen on {address}: {cause}")]

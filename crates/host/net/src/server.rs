@@ -4,7 +4,7 @@ use crate::guard::{self, Caller, Refusal};
 use crate::identity::Holder;
 use crate::line::{Line, Socket};
 use crate::room::{Kind, Room, Seat};
-use crate::{Error, Network};
+use crate::{Error, Network, version};
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::DefaultBodyLimit;
@@ -146,7 +146,7 @@ impl Site {
         let answer = |request: Request<Incoming>| async move {
             let close = |refusal| ([(header::CONNECTION, "close")], refusal).into_response();
             let mut response = self.answer(request, line, caller, seat).await.unwrap_or_else(close);
-            crate::version::announce(response.headers_mut());
+            version::announce(response.headers_mut());
             Ok::<_, Infallible>(response)
         };
         http1::Builder::new()
@@ -165,6 +165,14 @@ impl Site {
         caller: Caller,
         seat: &Arc<Seat>,
     ) -> Result<Response, Refusal> {
+        // Only `lockstep` itself names a plan. Other programs use the routes that the manual promises.
+        if request.headers().contains_key(guard::PLAN)
+            && let Some(theirs) = version::other_protocol(request.uri().path(), request.headers())
+        {
+            let text =
+                format!("this host speaks {}, and the caller {theirs}", version::own_protocol());
+            return Ok((StatusCode::BAD_REQUEST, text).into_response());
+        }
         let sender = guard::admit(&self.network, caller, &request)?;
         let kind = match sender {
             Some(_) => Kind::Peer,

@@ -1,20 +1,34 @@
-//! Every reply names its server's version, since processes of different versions need not understand each other.
+//! Requests and replies name their [protocol](port::PROTOCOL), and each end refuses any other.
 
 use hyper::header::{HeaderMap, HeaderValue};
+use port::PROTOCOL;
 
-const HEADER: &str = "lockstep-version";
-const OWN: &str = env!("CARGO_PKG_VERSION");
+const PROTOCOL_HEADER: &str = "lockstep-protocol";
+const VERSION_HEADER: &str = "lockstep-version";
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+/// The routes that no protocol may change, since they lead from one protocol to another.
+const OF_ANY_PROTOCOL: [&str; 3] = ["/v1/stop", "/v1/ending", "/v1/upgrade"];
 
 pub(crate) fn announce(headers: &mut HeaderMap) {
-    headers.insert(HEADER, HeaderValue::from_static(OWN));
+    headers.insert(VERSION_HEADER, HeaderValue::from_static(VERSION));
+    headers.insert(PROTOCOL_HEADER, PROTOCOL.into());
 }
 
-/// Says so if a reply is from another version.
-pub(crate) fn mismatch(headers: &HeaderMap) -> Option<String> {
-    let theirs = match headers.get(HEADER).and_then(|it| it.to_str().ok()) {
-        Some(OWN) => return None,
-        Some(other) => format!("version {other}"),
-        None => "an earlier version".into(),
-    };
-    Some(format!("it runs {theirs} of lockstep, and this is version {OWN}"))
+/// Names the protocol of a request or a reply, if that is another and the route minds it.
+pub(crate) fn other_protocol(path: &str, headers: &HeaderMap) -> Option<String> {
+    let text = |name| headers.get(name).and_then(|it| it.to_str().ok());
+    let protocol = text(PROTOCOL_HEADER);
+    if protocol.is_some_and(|it| it.parse() == Ok(PROTOCOL)) || OF_ANY_PROTOCOL.contains(&path) {
+        return None;
+    }
+    let protocol = protocol.map_or("an earlier protocol".into(), |it| format!("protocol {it}"));
+    Some(match text(VERSION_HEADER) {
+        Some(version) => format!("{protocol} (lockstep {version})"),
+        None => protocol,
+    })
+}
+
+pub(crate) fn own_protocol() -> String {
+    format!("protocol {PROTOCOL} (lockstep {VERSION})")
 }

@@ -45,6 +45,11 @@ fn supervise(args: &Args) -> anyhow::Result<()> {
         launch = match run_plan(args, launch) {
             Ok(Sequel::Exit) => return Ok(()),
             Ok(Sequel::Next(launch)) => *launch,
+            Ok(Sequel::Upgrade) => {
+                tracing::info!("starting again, on the installed binary");
+                notice::flush();
+                return Err(supervisor::upgrade::become_installed());
+            }
             Ok(Sequel::Reopen) => Launch::new(open(args)?),
             Err(error) if error.is::<Fault>() => {
                 tracing::warn!("{error:#}; reading the plan again");

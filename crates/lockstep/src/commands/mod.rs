@@ -62,8 +62,10 @@ mod bundle;
 mod host;
 mod repair;
 mod replace;
+mod upgrade;
 
 mod completions;
+mod version;
 
 commands! {
     // Models.
@@ -110,6 +112,8 @@ commands! {
     Begin => begin,
     Replace => replace,
     Repair => repair,
+    Upgrade => upgrade,
 
     Completions => completions,
+    Version => version,
 }

@@ -176,7 +176,7 @@ async fn unfit_successors(cluster: &Cluster, goals: &Goals) -> Result<BTreeMap<u
     }
 }
 
-async fn hand_over(cluster: &Cluster, goals: &Goals) -> Result<()> {
+pub(super) async fn hand_over(cluster: &Cluster, goals: &Goals) -> Result<()> {
     let mut orders = BTreeMap::<u32, Vec<String>>::new();
     let mut successors = BTreeMap::<u32, Vec<String>>::new();
     for (&controller, &goal) in goals {

@@ -22,6 +22,7 @@ mod standby;
 mod switches;
 mod tracks;
 mod trains;
+mod upgrades;
 mod watches;
 
 use serde_json::Value;

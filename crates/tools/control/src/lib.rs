@@ -23,6 +23,7 @@ pub mod coordinator;
 pub mod host;
 #[cfg(test)]
 mod tests;
+pub mod upgrade;
 
 pub use coordinator::Coordinator;
 pub use host::Host;

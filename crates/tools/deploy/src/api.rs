@@ -88,6 +88,7 @@ pub fn supervisor(host: u32) -> Endpoint {
 pub struct HostStatus {
     pub host: net::Host,
     pub pid: u32,
+    pub build: crate::upgrade::Build,
     pub nodes: Vec<NodeStatus>,
     #[serde(default)]
     pub faults: FaultRecord,

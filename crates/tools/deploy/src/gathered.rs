@@ -82,7 +82,7 @@ impl Cluster {
             match client.get(api::supervisor(host), api::MOVES, HOST_PATIENCE).await {
                 Err(net::Error::Refused { status: net::OTHER_PLAN, .. }) => Some(name),
                 // One that has this plan, and no part in it, only waits to be added.
-                Ok(_) | Err(net::Error::Refused { .. }) => {
+                Ok(_) | Err(net::Error::Refused { .. } | net::Error::OtherProtocol(_)) => {
                     known.contains_key(&host).then_some(name)
                 }
                 Err(_) => None,

@@ -39,6 +39,7 @@ pub mod starts;
 mod steps;
 pub mod stopped;
 pub mod stored;
+pub mod upgrade;
 mod witness;
 
 pub use birth::Birth;

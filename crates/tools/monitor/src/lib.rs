@@ -16,6 +16,7 @@ mod map;
 mod metrics;
 mod overview;
 mod readings;
+mod redundancy;
 mod status;
 mod survey;
 mod why;

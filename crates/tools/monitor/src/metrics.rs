@@ -240,6 +240,14 @@ fn of_survey(out: &mut Families, survey: &Survey) -> fmt::Result {
     let faults = hosts().map(|it| (&*it.host.name, it.faults.machine.len() as u64));
     out.add((Gauge, "host_faults", "host"), "Failed self-checks on its record.", faults)?;
 
+    let help = "1 for the version that a host runs, and the protocol that it speaks.";
+    let mut versions = out.0.encode_descriptor("host_version", help, None, Gauge)?;
+    for (name, build) in hosts().filter_map(|it| Some((&it.host.name, it.build.as_ref()?))) {
+        let protocol = build.protocol.to_string();
+        let labels = [("host", &**name), ("version", &build.version), ("protocol", &protocol)];
+        ConstGauge::new(1u64).encode(versions.encode_family(&labels)?)?;
+    }
+
     let disks =
         || survey.saved.recorders.iter().map(|it| (recorder_name(&survey.manifest, it), &it.disk));
     let used = disks().map(|(name, disk)| (name, disk.used_bytes));

@@ -6,8 +6,9 @@ use crate::links::{LinkCounts, LinkStatus};
 use crate::survey::{HostSurvey, recorder_name};
 use deploy::Role;
 use deploy::api::NodeStatus;
+use deploy::upgrade::Build;
 use serde::Serialize;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 
 /// How many causes or alarms the text lists.
@@ -45,6 +46,9 @@ struct Host<'a> {
     host: &'a net::Host,
     /// The supervisor's.
     pid: Option<u32>,
+    /// Its `version` and `protocol`, while it answers.
+    #[serde(flatten)]
+    build: Option<&'a Build>,
     /// Why it does not answer. Its nodes then have no `pid`.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<&'a String>,
@@ -88,9 +92,10 @@ impl<'a> Status<'a> {
     pub fn of(diagnosis: &'a Diagnosis) -> Self {
         let survey = diagnosis.survey;
         let (manifest, saved) = (&*survey.manifest, &survey.saved);
-        let host = |HostSurvey { host, answer, faults, .. }: &'a HostSurvey| Host {
+        let host = |HostSurvey { host, build, answer, faults, .. }: &'a HostSurvey| Host {
             host,
             pid: answer.as_ref().ok().copied(),
+            build: build.as_ref(),
             error: answer.as_ref().err(),
             faulty: faults.why_faulty(),
         };
@@ -198,6 +203,18 @@ impl<'a> Status<'a> {
         }
         Ok(())
     }
+
+    fn write_versions(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let mut versions = BTreeMap::<_, Vec<_>>::new();
+        for Host { host, build, .. } in &self.hosts {
+            build.iter().for_each(|it| versions.entry(&it.version).or_default().push(&host.name));
+        }
+        let line = |(version, hosts): (_, Vec<_>)| match hosts.len() == self.hosts.len() {
+            true => format!("{version} on every host"),
+            false => format!("{version} on {}", crate::events::first_and_more(&hosts)),
+        };
+        list(out, "version", versions.into_iter().map(line).filter(|_| self.hosts.len() > 1))
+    }
 }
 
 impl fmt::Display for Status<'_> {
@@ -205,6 +222,7 @@ impl fmt::Display for Status<'_> {
         let Verdict { summary, causes, alarms, .. } = &self.verdict;
         writeln!(out, "{summary}\n")?;
         self.write_counts(out)?;
+        self.write_versions(out)?;
         list(out, "ALARM", alarms.iter().map(|alarm| alarm.text.clone()))?;
         let causes = causes.iter().map(|finding| match &finding.cause.detail {
             Some(detail) if finding.cause.kind != "starting" => format!("{finding} ({detail})"),

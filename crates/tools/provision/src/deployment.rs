@@ -121,6 +121,10 @@ impl Deployment {
         self.hosts.iter().map(Entry::domain)
     }
 
+    pub fn domains_by_host(&self) -> BTreeMap<&str, &str> {
+        self.hosts.iter().map(|it| (&*it.name, it.domain())).collect()
+    }
+
     /// By their places in the file, which in a new deployment are their numbers.
     pub(crate) fn hosts(&self) -> BTreeMap<u32, Host> {
         let host = |entry: &Entry| Host {

@@ -23,6 +23,7 @@ mod routes;
 mod sources;
 pub mod spawn;
 mod storage;
+pub mod upgrade;
 mod watchdog;
 mod witness;
 
@@ -55,6 +56,9 @@ const ROUND: Duration = Duration::from_secs(2);
 /// For its last events to reach other hosts.
 const PARTING: Duration = Duration::from_secs(1);
 
+/// For the answer to an order that ends the host.
+const ANSWERING: Duration = Duration::from_millis(20);
+
 /// Dropping it ends every node and removes their ports.
 pub struct Supervisor {
     host: Arc<Host>,
@@ -74,6 +78,8 @@ pub enum End {
     Plan(Origin),
     /// Its plan, which is from a change that was undone.
     Overruled,
+    /// This process, which is to become the installed binary.
+    Upgrade,
 }
 
 /// A plan that a host is about to run.
@@ -101,6 +107,8 @@ pub enum Sequel {
     Next(Box<Launch>),
     /// The host has given up its plan, and is to read its files again.
     Reopen,
+    /// The host is to call [`upgrade::become_installed`].
+    Upgrade,
 }
 
 /// Supervises one plan for as long as `work` does, which calls [`Supervisor::during`]. The caller has locked the
@@ -123,6 +131,7 @@ pub fn run(
                 return Ok(Sequel::Reopen);
             }
             End::Run => supervisor.finish().await,
+            End::Upgrade => return Ok(Sequel::Upgrade),
             End::Host => {}
         }
         Ok(Sequel::Exit)
@@ -144,6 +153,7 @@ struct Host {
     /// Some node has become due to start.
     due: Notify,
     stop: Notify,
+    upgrade: Notify,
     driver: Driver,
     /// Whether the next plan's supervisor is about to take over.
     is_succeeded: AtomicBool,
@@ -240,6 +250,7 @@ impl Supervisor {
             catalogue: Mutex::default(),
             due: Notify::new(),
             stop: Notify::new(),
+            upgrade: Notify::new(),
             driver,
             is_succeeded: AtomicBool::new(false),
             unreached: Default::default(),
@@ -257,6 +268,7 @@ impl Supervisor {
             .merge(sources::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))
+            .merge(upgrade::routes(host.clone()))
             .merge(greetings::routes(host.clone()));
         let data = host.bundle.data.clone();
         let tidy = move || (node::idle::enter(), deploy::litter::tidy(&data));
@@ -297,6 +309,13 @@ impl Supervisor {
                 control::host::End::Overruled if !self.host.bundle.runs_its_bundle() => Ok(End::Overruled),
                 end => Err(driver::explain(&self.host.bundle, end).into()),
             },
+            () = self.host.upgrade.notified() => {
+                tokio::select! {
+                    () = self.host.stop.notified() => Ok(End::Run),
+                    () = interrupted(&mut self.interrupts) => Ok(End::Host),
+                    () = tokio::time::sleep(ANSWERING) => Ok(End::Upgrade),
+                }
+            }
             () = interrupted(&mut self.interrupts) => {
                 self.host.events.stop();
                 part(&self.host, PARTING).await;

@@ -47,7 +47,8 @@ async fn nodes(host: Shared) -> Json<HostStatus> {
     let count = host.processes().len();
     let nodes = statuses(&host, 0..count);
     let faults = host.faults.record().clone();
-    Json(HostStatus { host: host.bundle.host().clone(), pid: std::process::id(), nodes, faults })
+    let (pid, build) = (std::process::id(), deploy::upgrade::Build::running().clone());
+    Json(HostStatus { host: host.bundle.host().clone(), pid, build, nodes, faults })
 }
 
 async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumReport>)> {

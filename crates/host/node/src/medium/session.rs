@@ -25,7 +25,7 @@ use snow::{Builder, HandshakeState};
 use std::cell::OnceCell;
 
 const PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
-const PURPOSE: &str = "lockstep medium frames, format 5";
+const PURPOSE: &str = "lockstep medium frames";
 /// Both ends may begin one at once, while frames of the one before are still under way.
 const SESSIONS: usize = 3;
 /// Keys are replaced after half to all of this, WireGuard's time, so that a host's do not age together.
@@ -254,7 +254,8 @@ impl Sessions {
     fn handshake(&self, own: &Identity, initiates: bool) -> HandshakeState {
         let mut ends = [own.station.segment, self.peer.segment];
         ends.rotate_left(usize::from(!initiates));
-        let prologue = postcard::to_stdvec(&(PURPOSE, own.run, ends)).expect("a vector has room");
+        let prologue = postcard::to_stdvec(&(PURPOSE, port::PROTOCOL, own.run, ends))
+            .expect("a vector has room");
         let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
         let build = || {
             let builder = Builder::with_resolver(PROTOCOL.parse()?, Box::new(resolver))

@@ -222,7 +222,7 @@ fn a_replacement_is_heard_once_the_directory_has_it_and_the_old_key_never_again(
 fn own_peer(world: &mut World) -> impl Fn(&mut World, u64, Vec<u8>) + use<> {
     use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit};
     use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
-    let prologue = ("lockstep medium frames, format 5", 1u64, [1u32, 0]);
+    let prologue = ("lockstep medium frames", port::PROTOCOL, 1u64, [1u32, 0]);
     let (prologue, own, theirs) =
         (postcard::to_stdvec(&prologue).unwrap(), key(1), key(0).public());
     let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));

@@ -252,7 +252,7 @@ impl<'a> Diagnosis<'a> {
         })
     }
 
-    fn alarms(&self) -> Vec<Alarm> {
+    pub(crate) fn alarms(&self) -> Vec<Alarm> {
         let survey = self.survey;
         let mut alarms = Vec::new();
         let mut raise = |kind, text| alarms.push(Alarm { kind, text, remedy: remedies::of(kind) });

@@ -108,6 +108,9 @@ pub(super) fn healthy() -> Survey {
         tick_limit: None,
         slowest_clock: 1.0,
         hosts: vec![HostSurvey {
+            number: 0,
+            build: None,
+            boot: 0,
             host,
             answer: Ok(1),
             faults: Default::default(),

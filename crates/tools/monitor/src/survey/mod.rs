@@ -74,7 +74,12 @@ impl Survey {
 
 #[derive(Clone, Debug)]
 pub(crate) struct HostSurvey {
+    pub number: u32,
     pub host: net::Host,
+    /// None while it does not answer.
+    pub build: Option<deploy::upgrade::Build>,
+    /// As in [`Recent::boot`].
+    pub boot: u64,
     /// Its supervisor's process, or why that does not answer.
     pub answer: Result<u32, String>,
     /// Since its supervisor began.
@@ -95,6 +100,8 @@ pub struct Surveyor {
     history: History,
     /// The hosts that ran another plan at the last look.
     ahead: Vec<u32>,
+    /// How many times as long as `status` it waits for an answer.
+    patience: u32,
 }
 
 type Pulse = (Option<u32>, u64);
@@ -110,8 +117,14 @@ impl Surveyor {
             pulses: vec![None; plan_info.controllers.len() + cluster.manifest.standbys.len()],
             history: History::new(cluster)?,
             ahead: Vec::new(),
+            patience: 1,
             plan_info,
         })
+    }
+
+    /// For an asker to whom a false alarm costs more than a few seconds.
+    pub fn patient(self) -> Self {
+        Self { patience: 8, ..self }
     }
 
     /// For a command that looks once. Behind a slow link, `cluster` may have been opened too quickly to hear of a
@@ -172,7 +185,7 @@ impl Surveyor {
         self.cluster.network.directory.hosts.keys().copied().zip(presences).collect()
     }
 
-    pub(crate) async fn look(&mut self) -> Survey {
+    pub async fn look(&mut self) -> Survey {
         self.cluster.reread_settings();
         let (cluster, began) = (&self.cluster, Instant::now());
         let stopped = cluster.is_stopped();
@@ -181,7 +194,8 @@ impl Surveyor {
             let hosts = cluster.network.directory.hosts.len();
             (vec![Err("the run has stopped".to_owned()); hosts], Saved::read(cluster))
         } else {
-            let (client, patience) = (&self.client, &Patience::begin(self.client.round_trips()));
+            let (client, patience) =
+                (&self.client, &Patience::begin(self.client.round_trips()).times(self.patience));
             let ask = |&host| ask_host(client, patience, host, self.history.cursor(host));
             let hosts = cluster.network.directory.hosts.keys().map(ask);
             let saved = Saved::survey(client, patience, &cluster.manifest);
@@ -203,7 +217,8 @@ impl Surveyor {
         let mut health = vec![None; self.pulses.len()];
         let (mut checkers, mut recovered) = (Vec::new(), Vec::new());
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
-            let (mut takeovers, mut faults, mut unreached) = Default::default();
+            let (mut takeovers, mut faults, mut unreached, mut build, mut boot) =
+                Default::default();
             let answer = answer.map(|(status, (controllers, reports), mut recent)| {
                 self.history.hear(number, &mut recent);
                 (takeovers, unreached) = (recent.takeovers, recent.unreached);
@@ -216,10 +231,19 @@ impl Surveyor {
                         report;
                 }
                 media.extend(reports.into_iter().map(|report| (report.segment, report)));
-                faults = status.faults;
+                (faults, build, boot) = (status.faults, Some(status.build), recent.boot);
                 status.pid
             });
-            hosts.push(HostSurvey { host, answer, faults, takeovers, unreached });
+            hosts.push(HostSurvey {
+                number,
+                host,
+                build,
+                boot,
+                answer,
+                faults,
+                takeovers,
+                unreached,
+            });
         }
         let known = |node: &deploy::Node| {
             let down = || NodeStatus::down(node, cluster.data_dir(node));

@@ -21,6 +21,8 @@ pub const AT_MOST: Duration = Duration::from_secs(10);
 
 pub struct Patience {
     began: Instant,
+    /// How many times as long as usual it waits.
+    factor: u32,
     round_trips: net::RoundTrips,
     /// When anyone last answered, or the asker overslept.
     heard: Mutex<Option<Instant>>,
@@ -28,7 +30,16 @@ pub struct Patience {
 
 impl Patience {
     pub fn begin(round_trips: &net::RoundTrips) -> Self {
-        Self { began: Instant::now(), round_trips: round_trips.clone(), heard: Mutex::default() }
+        Self {
+            began: Instant::now(),
+            factor: 1,
+            round_trips: round_trips.clone(),
+            heard: Mutex::default(),
+        }
+    }
+
+    pub fn times(self, factor: u32) -> Self {
+        Self { factor, ..self }
     }
 
     /// `ask` may be called several times, so it must change nothing.
@@ -38,19 +49,20 @@ impl Patience {
     ) -> Result<T, net::Error> {
         let heard = || self.heard.lock().expect("nothing panics while it holds the time");
         let (mut open, mut asked) = (FuturesUnordered::from_iter([ask()]), Instant::now());
+        let ask_again = ASK_AGAIN * self.factor;
         loop {
             let (now, last) = (Instant::now(), *heard());
             // A new connection takes a round trip for TCP, one for TLS and one for the request.
-            let least = AT_LEAST.max(3 * self.round_trips.longest() + LULL);
+            let least = (AT_LEAST * self.factor).max(3 * self.round_trips.longest() + LULL);
             let end = (self.began + least).max(last.unwrap_or(self.began) + LULL);
             if now >= end {
                 return Err(net::Error::TimedOut);
             }
-            if last.is_some_and(|last| now >= last.max(asked) + ASK_AGAIN) {
+            if last.is_some_and(|last| now >= last.max(asked) + ask_again) {
                 open.push(ask());
                 asked = now;
             }
-            let until = end.min(last.unwrap_or(now).max(asked) + ASK_AGAIN);
+            let until = end.min(last.unwrap_or(now).max(asked) + ask_again);
             let answer = timeout_at(until, open.select_next_some()).await;
             if answer.is_ok() || until.elapsed() > OVERSLEPT {
                 *heard() = Some(Instant::now());

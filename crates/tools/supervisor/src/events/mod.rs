@@ -109,7 +109,7 @@ impl EventLog {
         });
         let last = log.logbook.last_of(&log.host);
         log.note(Fact::Started {
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: deploy::upgrade::Build::running().version.clone(),
             generation: bundle.host().generation,
             is_blank: log.logbook.pages().is_empty(),
             is_put_back,

@@ -1,0 +1,234 @@
+//! Carries out the actions of [`control::upgrade`].
+
+use super::switch;
+use crate::arguments::DirArgs;
+use crate::exit::{BadInput, refuse};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use control::upgrade::{Action, Event, Group, Layout, Member, Options, Upgrade};
+use deploy::upgrade::{Build, Builds, ROUTE, Restart};
+use deploy::{Cluster, Role, api};
+use futures_util::future::join_all;
+use monitor::Surveyor;
+use provision::Deployment;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use trace::counted;
+
+/// Between two surveys.
+const PAUSE: Duration = Duration::from_millis(150);
+/// For a host to try its installed binary, and to ask its zones' recorders.
+const ANSWER: Duration = Duration::from_secs(30);
+
+/// Restart each host on the binary that is installed there, one domain at a time, while the railway runs.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lockstep upgrade --dir bundles/client --hosts hosts.toml --dry-run
+  lockstep upgrade --dir bundles/client --hosts hosts.toml
+  lockstep upgrade --dir bundles/client --stop")]
+pub struct Args {
+    #[command(flatten)]
+    run: DirArgs,
+    /// The deployment file, which has the domains [default: each host is a domain of its own].
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
+    /// A shell command that restarts the drivers of the host $LOCKSTEP_HOST, at $LOCKSTEP_ADDRESS. It runs for each
+    /// host while that leads nothing.
+    #[arg(long, value_name = "COMMAND")]
+    restart_drivers: Option<String>,
+    /// Restart all hosts of an area at once, as another protocol needs. Its lamps fall for a moment.
+    #[arg(long)]
+    stop: bool,
+    /// Only say what would be done.
+    #[arg(long)]
+    dry_run: bool,
+    /// Halt if full redundancy is not back so long after a step.
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    #[arg(value_parser = clap::value_parser!(u64).range(2..=86_400))]
+    timeout: u64,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let deployment = args.hosts.as_deref().map(Deployment::load).transpose().bad_input()?;
+    let domains = deployment.as_ref().map(Deployment::domains_by_host);
+    let areas = deploy::areas::list(&args.run.dir)?;
+    if areas.is_empty() {
+        return upgrade_area(&args, &args.run.dir, domains.as_ref());
+    }
+    areas.iter().try_for_each(|(name, dir)| {
+        eprintln!("area {name}:");
+        upgrade_area(&args, dir, domains.as_ref()).with_context(|| format!("in area `{name}`"))
+    })
+}
+
+fn upgrade_area(args: &Args, dir: &Path, domains: Option<&BTreeMap<&str, &str>>) -> Result<()> {
+    let cluster = Cluster::open(dir)?;
+    if cluster.manifest.local {
+        refuse!(
+            "a run on one machine has no spare host: `stop` it, and `run` it with the new binary"
+        );
+    }
+    let (layout, client) = (layout(&cluster, domains)?, cluster.client()?);
+    let runtime = net::runtime_for(layout.hosts.len())?;
+    let outcome = runtime.block_on(Area { args, cluster: &cluster, client, layout }.upgrade());
+    // A name look-up that hangs must not hold up the end.
+    runtime.shutdown_background();
+    outcome
+}
+
+fn layout(cluster: &Cluster, domains: Option<&BTreeMap<&str, &str>>) -> Result<Layout> {
+    let (manifest, mut layout) = (&cluster.manifest, Layout::default());
+    for (number, net::Host { name, .. }) in cluster.network.directory.all() {
+        let Some(domain) = domains.map_or(Some(&*name), |it| it.get(&*name).copied()) else {
+            refuse!("the deployment file has no host `{name}`");
+        };
+        let member = Member { domain: domain.into(), name, lone_controller: None };
+        layout.hosts.insert(number, member);
+    }
+    for (node, controller) in manifest.nodes.iter().zip(0..) {
+        match manifest.instances(controller).map(|it| it.map(|at| manifest.nodes[at].host)) {
+            Some(pair @ [home, standby]) if home != standby => {
+                layout.pairs.insert(controller, pair);
+            }
+            _ if node.role == Role::Controller => {
+                let member = layout.hosts.get_mut(&node.host).context("a node has no host")?;
+                member.lone_controller.get_or_insert_with(|| node.name.clone());
+            }
+            _ => {}
+        }
+    }
+    layout.zones =
+        manifest.zones.iter().map(|it| it.each_ref().map(|it| it.endpoint.host)).collect();
+    Ok(layout)
+}
+
+struct Area<'a> {
+    args: &'a Args,
+    cluster: &'a Cluster,
+    client: net::Client,
+    layout: Layout,
+}
+
+impl Area<'_> {
+    async fn upgrade(&self) -> Result<()> {
+        let (args, builds, began) = (self.args, self.builds().await?, Instant::now());
+        let options = Options {
+            is_stop: args.stop,
+            has_drivers: args.restart_drivers.is_some(),
+            patience: Duration::from_secs(args.timeout),
+            protocol: Build::running().protocol,
+        };
+        let mut upgrade = Upgrade::new(self.layout.clone(), &builds, options, began.elapsed())
+            .map_err(|it| anyhow!(it))
+            .bad_input()?;
+        self.announce(&builds, upgrade.groups().len());
+        if args.dry_run {
+            upgrade.groups().iter().for_each(|it| eprintln!("would restart {}", self.names(it)));
+            return Ok(());
+        }
+        let (mut surveyor, mut action) = (Surveyor::new(self.cluster)?.patient(), Action::Look);
+        let ended = |outcome: Result<()>| match outcome {
+            Ok(()) => Event::Done,
+            Err(error) => {
+                eprintln!("{error:#}");
+                Event::Failed(format!("{error:#}"))
+            }
+        };
+        loop {
+            let event = match action {
+                Action::Look => {
+                    tokio::time::sleep(PAUSE).await;
+                    Event::Looked(surveyor.look().await.redundancy())
+                }
+                Action::HandOver(goals) => {
+                    eprintln!("handing over {}", counted(goals.len(), "controller"));
+                    ended(switch::hand_over(self.cluster, &goals).await)
+                }
+                Action::RestartDrivers(group) => ended(self.restart_drivers(&group)),
+                Action::Restart(builds) => ended(self.restart(builds).await),
+                Action::Finish => {
+                    eprintln!("every host runs its installed binary, with full redundancy");
+                    return Ok(());
+                }
+                Action::Halt(cause) => bail!(
+                    "the upgrade has halted, since {cause}\n`status` has each host's version. Give the same command to go on, or to go back once the earlier binary is installed again"
+                ),
+            };
+            action = upgrade.step(event, began.elapsed());
+        }
+    }
+
+    async fn builds(&self) -> Result<BTreeMap<u32, Builds>> {
+        let limit = ANSWER.min(Duration::from_secs(self.args.timeout));
+        let ask = async |(&host, Member { name, .. }): (&u32, &Member)| match self
+            .client
+            .get_json(api::supervisor(host), ROUTE, limit)
+            .await
+        {
+            Ok(builds) => Ok((host, builds)),
+            Err(net::Error::Refused { status: 404, .. }) => refuse!(
+                "host {name} runs an earlier protocol, from before `upgrade`: end all hosts of its area, and start them on the new binary"
+            ),
+            Err(net::Error::Refused { status: 409, message }) => refuse!("host {name}: {message}"),
+            Err(error) => bail!(
+                "host {name} does not answer, so nothing was restarted: {}",
+                self.client.explain(host, &error)
+            ),
+        };
+        join_all(self.layout.hosts.iter().map(ask)).await.into_iter().collect()
+    }
+
+    fn announce(&self, builds: &BTreeMap<u32, Builds>, steps: usize) {
+        let mut kinds = BTreeMap::<_, Group>::new();
+        for (&host, Builds { running, installed }) in builds {
+            kinds.entry((&running.version, &installed.version)).or_default().insert(host);
+        }
+        for ((running, installed), hosts) in kinds {
+            match running == installed {
+                true => eprintln!("staying on {running}: {}", self.names(&hosts)),
+                false => eprintln!("from {running} to {installed}: {}", self.names(&hosts)),
+            }
+        }
+        eprintln!("that takes {}", counted(steps, "step"));
+    }
+
+    fn names<'a>(&self, hosts: impl IntoIterator<Item = &'a u32>) -> String {
+        Vec::from_iter(hosts.into_iter().map(|&it| self.layout.name(it))).join(", ")
+    }
+
+    fn restart_drivers(&self, group: &Group) -> Result<()> {
+        eprintln!("restarting the drivers of {}", self.names(group));
+        let mut hosts = self.cluster.network.directory.all();
+        hosts.retain(|number, _| group.contains(number));
+        let start = |net::Host { name, address, .. }: net::Host| {
+            let mut shell = Command::new("sh");
+            shell.arg("-c").args(&self.args.restart_drivers).stdin(Stdio::null());
+            let child = shell.env("LOCKSTEP_HOST", &name).env("LOCKSTEP_ADDRESS", address).spawn();
+            (name, child)
+        };
+        let wait = |(name, child): (String, std::io::Result<std::process::Child>)| {
+            let status = child.context("cannot start `sh`")?.wait()?;
+            ensure!(
+                status.success(),
+                "the command for the drivers of host {name} ended with {status}"
+            );
+            Ok(())
+        };
+        let started = Vec::from_iter(hosts.into_values().map(start));
+        Vec::from_iter(started.into_iter().map(wait)).into_iter().collect()
+    }
+
+    async fn restart(&self, builds: BTreeMap<u32, Build>) -> Result<()> {
+        eprintln!("restarting {}", self.names(builds.keys()));
+        let order = async |(host, build)| {
+            let order = Restart { build, is_stop: self.args.stop };
+            match self.client.post_json(api::supervisor(host), ROUTE, &order, ANSWER).await {
+                // It may have ended before its answer was out. The next surveys tell.
+                Ok(()) | Err(net::Error::Broken(_)) => Ok(()),
+                Err(error) => bail!("host {} has not restarted: {error}", self.layout.name(host)),
+            }
+        };
+        join_all(builds.into_iter().map(order)).await.into_iter().collect()
+    }
+}

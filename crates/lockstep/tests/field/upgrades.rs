@@ -1,0 +1,199 @@
+//! `lockstep upgrade`, on three hosts that each have a binary of their own.
+
+use crate::support::{Background, Sandbox, eventually, is_alive};
+use crate::{CLEAR, DECLARED, Field, is_live, is_safe, sandbox};
+use deploy::upgrade::{Build, Builds, ROUTE, Restart};
+use serde_json::Value;
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+const HOSTS: [&str; 3] = ["main", "spare", "third"];
+/// On a busy machine a deployment is seldom fully redundant, so the tests wait for as long as the command does.
+const UPGRADE: &str = "upgrade --dir b/client --hosts hosts.toml --timeout 300";
+
+struct Railway {
+    hosts: Vec<Background>,
+    site: Sandbox,
+}
+
+impl Railway {
+    /// It has the builds `old` and `new`, and runs `old`.
+    fn start(main: &str) -> Self {
+        let site = sandbox("track,true\ntrain,0\n");
+        let entries = HOSTS.iter().zip([main, "controllers = []", "controllers = []"]).zip(1..);
+        let entry = |((name, more), number)| {
+            format!("[[host]]\nname = '{name}'\naddress = '{}.{number}'\n{more}\n", site.subnet())
+        };
+        site.write("hosts.toml", &String::from_iter(entries.map(entry)));
+        // A busy machine is to drop no lamp by itself. A leader that restarts drops one whatever the limit.
+        site.ok(&format!(
+            "bundle model.lus --placement placement.csv --hosts hosts.toml --out b {DECLARED} --max-age-ms 20000"
+        ));
+        symlink(env!("CARGO_BIN_EXE_lockstep"), site.path("old")).unwrap();
+        let mut railway = Self { site, hosts: Vec::new() };
+        railway.shell("cp -L old new && echo >> new");
+        railway.install("old");
+        railway.hosts = HOSTS.map(|it| railway.start_host(it)).into();
+        railway.site.ok("begin --bundles b");
+        railway
+    }
+
+    fn with_standbys() -> Self {
+        Self::start("controllers = ['hut', 'post']\nstandby = 'spare'")
+    }
+
+    /// Another process writes the binaries, since a child of this one could inherit a file that is open for writing.
+    fn shell(&self, script: &str) {
+        let status =
+            Command::new("sh").current_dir(self.site.path(".")).args(["-c", script]).status();
+        assert!(status.unwrap().success());
+    }
+
+    fn start_host(&self, name: &str) -> Background {
+        let mut command = Command::new(self.site.path(&format!("{name}.bin")));
+        command.current_dir(self.site.path(".")).args(["host", &format!("b/hosts/{name}")]);
+        Background::spawn(command)
+    }
+
+    fn install(&self, build: &str) {
+        HOSTS.iter().for_each(|host| self.shell(&format!("ln -sf {build} {host}.bin")));
+    }
+
+    fn build(&self, name: &str) -> Build {
+        let output = Command::new(self.site.path(name)).args(["version", "--json"]).output();
+        serde_json::from_slice(&output.unwrap().stdout).unwrap()
+    }
+
+    fn drive(&self, host: &str) -> Field {
+        let field =
+            Field::start_in(&self.site, &format!("b/hosts/{host}/data"), "aspect --lamps west");
+        field.scan(CLEAR);
+        field
+    }
+
+    fn await_redundancy(&self) -> Value {
+        eventually("every node is ready", || {
+            let status = self.site.status_of("b/client")?;
+            let is_ready =
+                |it: &Value| it["up"] == true && it["ready"] != false && it["starting"].is_null();
+            let has_readings = status["substituted"].as_array()?.is_empty();
+            (status["nodes"].as_array()?.iter().all(is_ready) && has_readings).then_some(status)
+        })
+    }
+
+    /// The hosts that the command for the drivers has listed. One that a busy machine has troubled goes first.
+    fn restarted(&self) -> Vec<usize> {
+        let names = fs::read_to_string(self.site.path("restarted")).unwrap_or_default();
+        names.lines().filter_map(|name| HOSTS.iter().position(|it| *it == name)).collect()
+    }
+
+    fn assert_runs(&self, builds: [&str; 3]) {
+        let status = self.await_redundancy();
+        let versions = [0, 1, 2].map(|it| status["hosts"][it]["version"].as_str().unwrap());
+        assert_eq!(versions, builds.map(|it| self.build(it).version));
+    }
+}
+
+fn finish(mut upgrade: Background) -> Background {
+    upgrade.child.wait().unwrap();
+    upgrade
+}
+
+#[test]
+fn a_rolling_upgrade_restarts_every_host_and_its_drivers_in_turn_and_drops_no_lamp() {
+    let railway = Railway::with_standbys();
+    let (site, mut drivers) = (&railway.site, ["main", "spare"].map(|it| railway.drive(it)));
+    railway.await_redundancy();
+    let first_tick = site.count("b/client");
+    railway.install("new");
+    site.expect(0, "would restart third", &format!("{UPGRADE} --dry-run"));
+    railway.assert_runs(["old"; 3]);
+
+    let mut upgrade = site.command(UPGRADE);
+    upgrade.args(["--restart-drivers", "echo $LOCKSTEP_HOST >> restarted"]);
+    finish(Background::spawn(upgrade)).expect(0, "every host runs its installed binary");
+    railway.assert_runs(["new"; 3]);
+    let mut restarted = railway.restarted();
+    restarted.sort();
+    assert_eq!(restarted, [0, 1, 2]);
+    let version = railway.build("new").version;
+    assert!(site.ok("status --dir b/client").contains(&format!("{version} on every host")));
+    site.await_event("b/client", "command", &["upgrade host spare to", &version]);
+
+    assert!(site.events("b/client").iter().all(|it| it["kind"] != "fall"));
+
+    // Each driver has had the lamp, and has given it up without a safe value.
+    drivers.iter_mut().for_each(|it| it.process.child.kill().unwrap());
+    for Field { process, .. } in &drivers {
+        let lines = std::iter::from_fn(|| serde_json::from_str::<Value>(&process.line()?).ok());
+        let lines = Vec::from_iter(lines.skip_while(|it| it["tick"].as_u64() < Some(first_tick)));
+        assert!(lines.iter().any(is_live("Green")));
+        assert!(!lines.iter().any(is_safe), "the lamp has fallen");
+    }
+    site.ok("verify --dir b/client");
+}
+
+#[test]
+fn an_upgrade_halts_when_a_host_dies_and_the_same_command_goes_back() {
+    let mut railway = Railway::with_standbys();
+    let _drivers = ["main", "spare"].map(|it| railway.drive(it));
+    railway.await_redundancy();
+    railway.install("new");
+    // The second step waits until the last host has been killed.
+    let hook =
+        "echo $LOCKSTEP_HOST >> restarted; mkdir first || until [ -e go ]; do sleep 0.05; done";
+    let mut upgrade = railway.site.command(UPGRADE);
+    upgrade.args(["--restart-drivers", &format!("timeout 120 sh -c '{hook}'")]);
+    let upgrade = Background::spawn(upgrade);
+    while railway.restarted().len() < 2 && is_alive(upgrade.pid()) {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    let [first, second] = railway.restarted().try_into().expect("the second step has begun");
+    let last = 3 - first - second;
+    drop(railway.hosts.remove(last));
+    railway.shell(&format!("ln -sf old {}.bin", HOSTS[last]));
+    railway.hosts.push(railway.start_host(HOSTS[last]));
+    railway.site.write("go", "");
+    finish(upgrade).expect(1, &format!("host {} has started again unasked", HOSTS[last]));
+    railway.assert_runs([0, 1, 2].map(|it| if it == first { "new" } else { "old" }));
+
+    railway.install("old");
+    finish(railway.site.spawn(UPGRADE)).expect(0, "every host runs its installed binary");
+    railway.assert_runs(["old"; 3]);
+    railway.site.ok("verify --dir b/client");
+}
+
+#[test]
+fn what_would_drop_a_lamp_is_refused_by_name_and_a_stop_restarts_all_hosts() {
+    let railway = Railway::start("controllers = ['hut', 'post']");
+    let (site, driver) = (&railway.site, railway.drive("main"));
+    railway.await_redundancy();
+    railway.shell(
+        r#"printf '#!/bin/sh\necho %s\n' "'"'{"version": "9", "protocol": 99}'"'" > later
+           printf '#!/bin/sh\nexit 2\n' > damaged && chmod +x later damaged"#,
+    );
+    railway.install("later");
+    site.expect(2, "has protocol 99 installed, which cannot run side by side", UPGRADE);
+    railway.install("damaged");
+    site.expect(2, "main.bin cannot be used", UPGRADE);
+    railway.install("new");
+    site.expect(2, "while host main restarts, since hut has no standby", UPGRADE);
+
+    // A host looks for itself too, since an order may come late.
+    let client = deploy::Cluster::open(&site.path("b/client")).unwrap().client().unwrap();
+    net::runtime().unwrap().block_on(async {
+        let (main, limit) = (deploy::api::supervisor(0), crate::support::PATIENCE);
+        let Builds { installed, .. } = client.get_json(main, ROUTE, limit).await.unwrap();
+        let order = Restart { build: installed, is_stop: false };
+        let refusal = client.post_json::<()>(main, ROUTE, &order, limit).await.unwrap_err();
+        assert!(matches!(refusal, net::Error::Refused { status: 409, .. }), "{refusal}");
+    });
+    railway.assert_runs(["old"; 3]);
+
+    finish(site.spawn(&format!("{UPGRADE} --stop"))).expect(0, "restarting main, spare, third");
+    railway.assert_runs(["new"; 3]);
+    let saved = site.count("b/client");
+    driver.until(|line| line["tick"].as_u64() > Some(saved) && is_live("Green")(line));
+    site.ok("verify --dir b/client");
+}
