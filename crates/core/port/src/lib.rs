@@ -15,8 +15,7 @@ pub use layout::{Cell, Layout, NodeId};
 pub use sealed::{SEAL_BYTES, Sealed};
 
 /// Builds with the same number run side by side. Builds with different numbers refuse each other's requests and hear
-/// nothing of each other's cells. It rises once in each release that changes any message, which
-/// `crates/lockstep/tests/protocol.rs` checks.
+/// nothing of each other's cells. `scripts/record-protocol` raises it when a message has changed.
 pub const PROTOCOL: u32 = 6;
 
 /// The most that a state machine may write in one cell. With its seal, the cell's number and a
