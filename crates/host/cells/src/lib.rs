@@ -12,6 +12,7 @@ pub mod code;
 mod driver;
 mod file;
 pub mod lock;
+pub mod priority;
 pub mod punctual;
 pub mod ration;
 mod sides;

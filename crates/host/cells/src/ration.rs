@@ -31,11 +31,15 @@ static CORES: LazyLock<u64> =
 static PAID_NS: AtomicU64 = AtomicU64::new(0);
 static RESTED_NS: AtomicU64 = AtomicU64::new(0);
 
+pub(crate) fn is_small_machine() -> bool {
+    *CORES < PARTS
+}
+
 /// Has the kernel spread out this TCP socket's next reply, unless that is known to be short. So no queue
 /// forms in front of the media's datagrams.
 #[allow(unsafe_code)]
 pub fn limit_sending(socket: BorrowedFd, bytes: Option<u64>, to_peer: bool) -> io::Result<()> {
-    if *CORES < PARTS {
+    if is_small_machine() {
         let is_short = bytes.is_some_and(|it| it <= SHORT_BYTES);
         let parts = *CORES as u32 * if to_peer { PEER_PARTS } else { 1 };
         let rate = if is_short { u32::MAX } else { BYTES_PER_CORE_SECOND * parts };
@@ -58,7 +62,7 @@ pub fn limit_sending(socket: BorrowedFd, bytes: Option<u64>, to_peer: bool) -> i
 /// even with a lock, so no node may call this.
 #[allow(unsafe_code)]
 pub fn limit_cpu() -> io::Result<()> {
-    if *CORES < PARTS {
+    if is_small_machine() {
         let action =
             SigAction::new(SigHandler::Handler(rest), SaFlags::SA_RESTART, SigSet::empty());
         let timer = libc::itimerval { it_interval: BURST, it_value: BURST };

@@ -80,6 +80,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut readiness =
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, logs };
     let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
+    cells::priority::raise(cells::priority::Rank::Recorder);
     loop {
         let mut questions = Vec::new();
         for message in peers.inbox.try_iter() {

@@ -46,6 +46,7 @@ pub fn run(Args { host, map, scan_ms, parent }: Args) -> anyhow::Result<()> {
     let gateway = Gateway::new(&[host.open()?, host.open()?], &map, period, tell).map_err(blame)?;
     let runtime = net::runtime_for(gateway.devices())?;
     let served = gateway.run(stop_flag()?);
+    cells::priority::raise(cells::priority::Rank::Driver);
     let outcome = runtime.block_on(served);
     notice::flush();
     outcome.map_err(blame)

@@ -1,6 +1,7 @@
 //! The process that a supervisor starts for each of its nodes.
 
 use anyhow::Context;
+use cells::priority::{self, Rank};
 use deploy::Opening;
 use deploy::stored::read_undecoded;
 use node::controller;
@@ -29,9 +30,9 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
     end_with(parent)?;
     rustix::thread::set_name(c"lockstep")?;
     let be = || match kind {
-        Kind::Controller => load_controller(&file, wait)?.run(),
-        Kind::Medium => anyhow::Ok(node::medium::run(load(&file, wait)?.0)?),
-        Kind::Feeder => Ok(node::feeder::run(load(&file, wait)?.0)?),
+        Kind::Controller => at(Rank::Trigger, load_controller(&file, wait)?).run(),
+        Kind::Medium => anyhow::Ok(node::medium::run(at(Rank::Medium, load(&file, wait)?.0))?),
+        Kind::Feeder => Ok(node::feeder::run(at(Rank::Trigger, load(&file, wait)?.0))?),
         Kind::Recorder => {
             let (config, opening) = load(&file, wait)?;
             node::fault::watch_code()?;
@@ -55,6 +56,12 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         node::fault::end(fault);
     }
     outcome.with_context(|| file.file_stem().unwrap_or_default().display().to_string())
+}
+
+/// A node gets its priority once it is loaded, so that loading delays no node that is running.
+fn at<T>(rank: Rank, loaded: T) -> T {
+    priority::raise(rank);
+    loaded
 }
 
 /// A port beside the node's file was made for this plan, so one that does not fit is damaged, and every

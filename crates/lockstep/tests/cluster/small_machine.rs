@@ -1,16 +1,21 @@
-//! A reader of history on a machine of one core, which also runs controllers.
+//! How a machine of one core is shared.
 
 use crate::support::{Sandbox, eventually};
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use rustix::process::{Pid, WaitId, WaitIdOptions, getpriority_process, waitid};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-/// The CPU time and the whole time of a command that has one core.
-fn times_on_one_core(site: &Sandbox, arguments: &str) -> (Duration, Duration) {
+/// For the calling thread, and the processes that it starts.
+fn keep_to_one_core() {
     let mut core = CpuSet::new();
     core.set(sched_getcpu());
     sched_setaffinity(None, &core).unwrap();
+}
+
+/// The CPU time and the whole time of a command that has one core.
+fn times_on_one_core(site: &Sandbox, arguments: &str) -> (Duration, Duration) {
+    keep_to_one_core();
     let began = Instant::now();
     let mut child = site.command(arguments).stdout(Stdio::null()).spawn().unwrap();
     let has_ended = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -32,4 +37,31 @@ fn verify_leaves_most_of_a_hosts_only_core_to_the_controllers() {
         Some(times_on_one_core(&site, "verify --dir run")).filter(|it| it.0.as_millis() >= 60)
     });
     assert!(whole > 6 * cpu, "it took {cpu:?} of {whole:?}");
+}
+
+/// The real-time priority of a process's first thread, which is 0 for an ordinary thread.
+fn priority_of(pid: u64) -> u64 {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    stat.rsplit_once(") ").unwrap().1.split(' ').nth(37).unwrap().parse().unwrap()
+}
+
+#[test]
+fn nodes_on_one_core_take_real_time_priorities_if_the_kernel_allows_it() {
+    let tried = Command::new("chrt").args(["--rr", "4", "true"]).output().unwrap();
+    let is_allowed = tried.status.success() && getpriority_process(None).unwrap() <= 0;
+    let site = Sandbox::new();
+    site.ok("generate line --controllers 2 --ticks 0 --out rail");
+    keep_to_one_core();
+    let _run = site.start("rail/model.lus --placement rail/placement.csv --random-inputs");
+    let ranks = [("checker", 0), ("recorder", 1), ("feeder", 3), ("controller", 3), ("medium", 4)];
+    for (role, rank) in ranks {
+        eventually(&format!("each {role} has its priority"), || {
+            let status = site.status()?;
+            let nodes = status["nodes"].as_array()?.iter().filter(|it| it["role"] == role);
+            let found: Option<Vec<_>> =
+                nodes.map(|it| it["pid"].as_u64().map(priority_of)).collect();
+            let wanted = if is_allowed { rank } else { 0 };
+            found.filter(|it| !it.is_empty() && it.iter().all(|&it| it == wanted))
+        });
+    }
 }

@@ -4,6 +4,7 @@ use crate::record::{Entry, Record, await_multiple};
 use crate::trial::Trial;
 use crate::{host, usage};
 use anyhow::{Result, ensure};
+use procfs::CurrentSI;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -34,6 +35,8 @@ pub fn probe_during(trial: &Trial, name: &str, work: impl FnOnce() -> Result<()>
     std::thread::scope(|scope| {
         // The timer has a thread of its own, so that a slow disk cannot hold it up.
         scope.spawn(|| {
+            // Nor can the nodes, which may have real-time priority.
+            cells::priority::raise(cells::priority::Rank::Medium);
             let mut woken = Instant::now();
             while alive.strong_count() > 0 {
                 std::thread::sleep(TIMER);
@@ -51,17 +54,19 @@ pub fn probe_during(trial: &Trial, name: &str, work: impl FnOnce() -> Result<()>
 
 fn keep(record: &Record, name: &str, late_ms: &AtomicU64, alive: &Weak<()>) -> Result<()> {
     let myself = procfs::process::Process::myself()?;
-    let totals = || -> Result<[u64; 2]> {
+    let totals = || -> Result<[u64; 3]> {
         // Only the busiest device counts, since a tunnel's packets pass through two.
         let packets = procfs::net::dev_status()?.values().map(|it| it.sent_packets).max();
-        Ok([packets.unwrap_or(0), usage::cpu_ms(&myself)?])
+        let stolen_ms = procfs::KernelStats::current()?.total.steal_ms();
+        Ok([packets.unwrap_or(0), usage::cpu_ms(&myself)?, stolen_ms.unwrap_or(0)])
     };
     let mut before = totals()?;
     while alive.strong_count() > 0 {
         let (second, after) = (await_multiple(1_000) - 1, totals()?);
-        let [packets, own_cpu_ms] = [0, 1].map(|it| after[it].saturating_sub(before[it]));
+        let [packets, own_cpu_ms, stolen_ms] =
+            [0, 1, 2].map(|it| after[it].saturating_sub(before[it]));
         let (name, late_ms) = (name.into(), late_ms.swap(0, Relaxed));
-        record.write([Entry::Machine { name, second, late_ms, packets, own_cpu_ms }])?;
+        record.write([Entry::Machine { name, second, late_ms, packets, own_cpu_ms, stolen_ms }])?;
         before = after;
     }
     Ok(())

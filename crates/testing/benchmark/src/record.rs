@@ -83,6 +83,8 @@ pub enum Entry {
         late_ms: u64,
         packets: u64,
         own_cpu_ms: u64,
+        /// The CPU time that a hypervisor gave to others while this machine had work.
+        stolen_ms: u64,
     },
     /// Each tick at which a stream that drivers follow changes in the reference, with its new value.
     Expected {

@@ -240,18 +240,18 @@ impl Report<'_> {
         }
 
         let machines = Vec::from_iter(
-            select!(self.entries, Entry::Machine { name, second, late_ms, packets, own_cpu_ms } if calm.contains(second) => (name, *late_ms, [*packets, *own_cpu_ms])),
+            select!(self.entries, Entry::Machine { name, second, late_ms, packets, own_cpu_ms, stolen_ms } if calm.contains(second) => (name, *late_ms, [*packets, *own_cpu_ms, *stolen_ms])),
         );
         let mut timer = Histogram::default();
         machines.iter().for_each(|it| timer.add(it.1));
         println!("bare timer's worst delay in each second: {timer}");
-        let [packets, own_cpu_ms] = [0, 1].map(|figure| {
+        let [packets, own_cpu_ms, stolen_ms] = [0, 1, 2].map(|figure| {
             let most = greatest(totals(machines.iter().map(|it| (it.0, it.2[figure] as f64))));
             most.map_or(0.0, |it| it.1 / calm.clone().count() as f64)
         });
-        let own_cores = own_cpu_ms / 1e3;
+        let (own_cores, stolen_cores) = (own_cpu_ms / 1e3, stolen_ms / 1e3);
         println!(
-            "a machine at most: {packets:.0} packets sent a second, {own_cores:.3} cores for this program"
+            "a machine at most: {packets:.0} packets sent a second, {own_cores:.3} cores for this program, {stolen_cores:.2} taken by its hypervisor"
         );
     }
 

@@ -1,0 +1,32 @@
+//! Real-time priority for the threads that a tick waits for, on a machine where they must share cores.
+//!
+//! A priority only decides who gets a core first. It moves no timer, and no value depends on it.
+
+use nix::libc;
+
+/// A higher rank takes the core from a lower rank at once.
+#[derive(Clone, Copy)]
+pub enum Rank {
+    /// Its work has no fixed bound, since it also helps its peers to catch up.
+    Recorder = 1,
+    /// Its work depends on how much its program writes.
+    Driver = 2,
+    /// A controller or a feeder.
+    Trigger = 3,
+    /// Every other process waits for its cells.
+    Medium = 4,
+}
+
+/// Raises the calling thread, but no thread or process that it starts.
+///
+/// It does nothing on a large machine, which has a free core for each thread that wakes, or in a process whose
+/// niceness was raised. A refusal by the kernel only costs time.
+#[allow(unsafe_code)]
+pub fn raise(rank: Rank) {
+    let is_nice = rustix::process::getpriority_process(None).is_ok_and(|it| it > 0);
+    if crate::ration::is_small_machine() && !is_nice {
+        let param = libc::sched_param { sched_priority: rank as libc::c_int };
+        // SAFETY: the call only reads `param`.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &param) };
+    }
+}
