@@ -39,6 +39,10 @@ outdated, with the test that keeps its scenario.
 | [racing-shadows](racing-shadows.md) | How does a junction reach 50 Hz when no budget can gather its neighbours? |
 | [ceiling-without-shadows](ceiling-without-shadows.md) | Could any protocol make junctions and all-to-all groups faster without copies? |
 | [slack](slack.md) | How do junctions hold 50 Hz on one-core hosts, and what does that cost in age? |
+| [zones-by-geography](zones-by-geography.md) | Where do zones and routes go when hosts are at three sites? |
+| [concentrators](concentrators.md) | How do a junction's many neighbours reach it without relays? |
+| [just-in-time](just-in-time.md) | How can windows be wide without making values old? |
+| [country](country.md) | What is a country's roofline, and how is a centre with 500 field controllers planned? |
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |
 | [prediction](prediction.md) | How does `plan` predict a rate, and how well? |
 | [cost-model](cost-model.md) | What does the planner charge for, and what does it know of hosts? |
@@ -72,7 +76,11 @@ outdated, with the test that keeps its scenario.
 | [one-writer](one-writer.md) | How do two hosts' drivers hand a lamp over, with no blink and no green left behind? |
 | [modbus](modbus.md) | What did the gateway guess about its map and its devices, and what does it cost? |
 | [modbus-cycle](modbus-cycle.md) | Why is Modbus a fixed cycle, and which maps can it keep safe? |
+| [modbus-two-gateways](modbus-two-gateways.md) | Who puts out a dead gateway's lamps, and what if the plan changes under a gateway? |
 | [ages](ages.md) | How old is a value, when no two clocks are compared? |
+| [gate](gate.md), [gate-trial](gate-trial.md) | How is a value used as soon as it is committed, and what did a trial of that find? |
+| [gap-at-the-lamp](gap-at-the-lamp.md) | Where does the time go between a host's death and a lamp's next value? |
+| [links-and-areas](links-and-areas.md) | How does a lost station stop only itself? |
 | [slewed-clocks](slewed-clocks.md) | How do ages stay true while a time service slews a clock? |
 | [frozen-clocks](frozen-clocks.md) | How do ages count an early or a short freeze? |
 | [failed-drivers](failed-drivers.md) | When may a safe value stand in, and when should a standby take over instead? |
@@ -88,6 +96,7 @@ outdated, with the test that keeps its scenario.
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
 | [two-channels](two-channels.md) | How does a controller that computes wrongly fall silent, and what does that cost? |
 | [two-channels-tested](two-channels-tested.md) | What did testing the two channels find outside them? |
+| [cost-of-two-channels](cost-of-two-channels.md) | What was tried to make two channels cheaper? |
 
 ## The log and its storage
 
@@ -121,6 +130,7 @@ outdated, with the test that keeps its scenario.
 | File | Question |
 |---|---|
 | [supervision](supervision.md) | How are hundreds of processes started, restarted and never orphaned? |
+| [control-plane](control-plane.md) | How did the supervisor and `change` become state machines that a simulator runs? |
 | [resuming](resuming.md) | What does a resumed run keep, and what does it refuse? |
 | [upgrades](upgrades.md) | How is a release's data kept readable, and two versions kept apart? |
 | [changing-a-running-plan](changing-a-running-plan.md) | How is a model changed while it runs? |
@@ -137,6 +147,9 @@ outdated, with the test that keeps its scenario.
 | [small-hosts](small-hosts.md) | What does it cost to give each controller a host? |
 | [small-machine-simulator](small-machine-simulator.md) | How is a small machine simulated, and how true is that? |
 | [real-machines](real-machines.md) | What broke on 16, 64 and 670 separate machines? |
+| [three-sites](three-sites.md) | What limits 63 real one-core machines at three sites? |
+| [country-on-real-machines](country-on-real-machines.md) | How does a country run on its own machines? |
+| [readers-and-streams](readers-and-streams.md) | How are readers of history kept from slowing the streams? |
 | [crowds](crowds.md) | How is one party kept from using up what all share? |
 | [watch-follows-every-recorder](watch-follows-every-recorder.md) | Does a client follow one recorder, or all three? |
 | [hubs-and-hosts](hubs-and-hosts.md) | Which controllers and recorders share a host, when a network costs by the packet? |

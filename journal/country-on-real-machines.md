@@ -4,3 +4,23 @@
 
 The country has run only in the simulator, and 1,250 controllers with standbys do not fit on 32 cores beside anything else. Does a quarter of it hold 48.5 Hz with no fall on its own 100 machines,
 with the real delays between eight sites and 0.1% loss? What happens when a data centre is cut off, and how long do the operator's commands take? The whole country is worth its 900 cores only once the quarter holds.
+
+## A quarter, at `8956e761`
+
+`lockstep-bench` ran `country` with 1,250 controllers and seed 7751 on 100 rented machines of 1 to 8 cores, 220 in all. Each figure is one run. Every value equalled the reference.
+
+| | Default, 49 s | All under `SCHED_RR`, 40 s |
+|---|---|---|
+| Hz (`plan`: 49.8) | 47.1 | 48.2 |
+| Age p50, ms (`plan`'s greatest: 449) | 374 | 362 |
+| Calm falls | 1,143 | 3,261 |
+| Leads moved needlessly | 77 | 10 |
+| Reaction through a centre, p99 in ms | 276 | 272 |
+| Busiest recorder, GB a day | 479 | 554 |
+| `status`, `events`, `why`, in s | 0.6, 1.0, 0.4 | 0.6, 0.4, 0.4 |
+| A data centre cut off: saved gap in ms, then Hz | 981, 41.2 | |
+
+- The largest interlocking's controller took 45 to 51% of a core, or 10 ms a trigger. It can hardly make up a lost tick. We had expected its medium to be the limit, which took 20 to 26%.
+- That interlocking went to its standby and back within 170 ms, again and again, and each time the whole country stalled.
+- The planned age leaves only 50 ms of the limit, so any hiccup drops lamps.
+- The rate stayed low while leads were away from home, even after the cut had healed.

@@ -10,3 +10,67 @@ the cost of a datagram there, how long the scheduler keeps a medium waiting behi
 3. Do clients that export, verify and back up drop a lamp?
 
 The smallest cluster that answers is the target's own: 63 one-core machines and a client.
+
+## Method
+
+`lockstep-bench` ran on rented one-core virtual machines (AMD EPYC), 21 at each of three sites, with round trips of 10 ms between sites and an MTU of 1,500. Every host had standbys and a driver.
+Their network is a tunnel that runs on their own core, and their own hosts are shared. In every run, every saved value and every value that a driver got equalled the reference.
+
+## First runs, at `8956e761`
+
+Each is one run with seed 30911. A site was cut off for 12 s after about a minute.
+
+| Kind | Hz | `plan` | Simulated | Age p50, p99 in ms | Calm falls | Leads moved needlessly | At the cut: saved gap, lamp gap, falls |
+|---|---|---|---|---|---|---|---|
+| `line` | 49.5 | 49.9 | 49.5 | 172, 343 | 29 | 202 | 350, 549, 170 |
+| `junctions` | 36.5 | 49.9 | 48.3 | over the limit | 62,030 | 140 | 513, 4,886, all |
+| `stations` | 40.2 | 49.9 | 48.7 | over the limit | 116,795 | 213 | 795, 19,014, all |
+
+**The simulator was far too kind, and `plan` with it.** We had expected 48 Hz. When the rate sinks, every window fills and ages pass the limit, so lamps were red most of the time.
+
+A core was 40 to 88% busy, and 58% at the median. The same work cost twice as much on some machines as on others. On a slow machine:
+
+| Share of the core | Who |
+|---|---|
+| 25 to 30% | the tunnel, at 1,200 datagrams a second each way, or about 110 us each |
+| 10% | ten controllers |
+| 9% | the recorder, and 3 to 4% more in the kernel for its 200 commits a second |
+| 7.5% each | the medium, and the driver |
+| 5% | ten standbys |
+
+The machines' own hosts also took time away (*steal*): 2% at the median, 13% at the 90th percentile, and 25 to 58% on the worst machine of a run. A bare timer's worst delay in a second had a p99 of 30 ms and reached 243.
+
+## Levers that needed no new code
+
+`junctions` for 25 s each, in this order, on the same machines. "Takeovers" counts the moments at which some leads moved.
+
+| Run | Hz | Takeovers | Age p50, ms | Worst machine's steal, % |
+|---|---|---|---|---|
+| default | 37.7 | 22 | over 500 | 25 |
+| `SCHED_BATCH`, against preemption | 39.8 | 31 | over 500 | 51 |
+| **`SCHED_RR`** | **45.6** | 7 | 398 | 26 |
+| nice -10 | 44.4 | 22 | 429 | 32 |
+| `--medium-ms 6` | 40.1 | 29 | 466 | 33 |
+| planned for 10 ms more delay | 38.0 | 28 | 580 | 35 |
+| the release, `18f93c1f`, with a limit of 900 ms | 39.7 | 8 | 552 | 34 |
+| default | 38.7 | 21 | 481 | 46 |
+| no standbys | 47.2 | | 359 | 52 |
+| no standbys, `SCHED_RR` | 43.2 | | 417 | 58 |
+| `SCHED_RR`, `--bank 12` | 44.5 | 9 | 437 | 38 |
+| `SCHED_RR`, `--bank 12 --ride 16 --medium-ms 5` | 40.3 | 12 | 502 | 56 |
+| **`SCHED_RR`** | **45.6** | 6 | 409 | 36 |
+| nice -20 | 41.8 | 29 | 455 | 42 |
+| default | 42.2 | 9 | 458 | 40 |
+
+The noise between equal runs is 4 Hz, so only large effects show.
+
+- We guessed that the plan lacked slack for late hops. More planned delay and a deeper bank gained nothing.
+- Needless takeovers cost more than we thought: each stalls the whole coupled model for 150 to 300 ms.
+- Real-time priority gave 45.6 Hz twice, against 37.7, 38.7 and 42.2. Without standbys it seemed to lose, in the run whose worst machine lost 58% of its core.
+- The release used 452 us for a controller-tick against our 770. Half of the difference is the second channel, and most of the rest is a recorder on every host.
+
+## Real-time priority
+
+An [earlier trial](real-machines.md) left priorities alone, because a medium that was never late could not see that its host was full. Media no longer judge their load that way.
+Nodes now take `SCHED_RR` on machines with fewer than 16 cores, if the kernel allows it. Only the loops that a tick waits for are raised, and only once they are loaded.
+The medium ranks highest, and the recorder lowest, since its catch-up has no bound. We did not choose a negative niceness, which does nothing between services, and gave less.
