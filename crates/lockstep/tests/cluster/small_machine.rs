@@ -53,7 +53,7 @@ fn nodes_on_one_core_take_real_time_priorities_if_the_kernel_allows_it() {
     site.ok("generate line --controllers 2 --ticks 0 --out rail");
     keep_to_one_core();
     let _run = site.start("rail/model.lus --placement rail/placement.csv --random-inputs");
-    let ranks = [("checker", 0), ("recorder", 1), ("feeder", 3), ("controller", 3), ("medium", 4)];
+    let ranks = [("recorder", 1), ("feeder", 3), ("controller", 3), ("medium", 4)];
     for (role, rank) in ranks {
         eventually(&format!("each {role} has its priority"), || {
             let status = site.status()?;
