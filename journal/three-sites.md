@@ -74,3 +74,8 @@ The noise between equal runs is 4 Hz, so only large effects show.
 An [earlier trial](real-machines.md) left priorities alone, because a medium that was never late could not see that its host was full. Media no longer judge their load that way.
 Nodes now take `SCHED_RR` on machines with fewer than 16 cores, if the kernel allows it. Only the loops that a tick waits for are raised, and only once they are loaded.
 The medium ranks highest, and the recorder lowest, since its catch-up has no bound. We did not choose a negative niceness, which does nothing between services, and gave less.
+
+## Second question
+
+Since those runs, drivers and media wake less often, a zone lengthens its time-out when beats are often late, nodes take real-time priority, each commit is written once, and the planner keeps lamps at junctions off slow routes.
+The simulator was wrong about these machines once. Do these changes bring `junctions` and `stations` to 48.5 Hz there, and end the needless takeovers? Where does a slow machine's core go, function by function?
