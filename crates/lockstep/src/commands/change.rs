@@ -156,7 +156,7 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
         ),
     };
     let may_begin_again = may_begin_again && change.keeps_state;
-    match change.make((&planned, launch.placement.rows()?), &next?, &tell) {
+    match change.make((&planned, launch.placement.rows()?), next?, &tell) {
         // The stall is newer than the plan, which has to be made for it.
         Err(Abandoned(cause)) if may_begin_again && matches!(*cause, Stalled { .. }) => {
             tell("a stream has come to stand still, so the change begins again", 0, 0);

@@ -176,13 +176,20 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
     eventually("only the present plan's files are left", || (plans() <= 4).then_some(()));
     change(6, "--keep all");
     let floor = stop(&site, run);
-    assert!(site.path("run/past.bin").metadata().unwrap().len() < 3 * 16_000);
+    assert!(size_of_past(&site) < 3 * 16_000);
     assert_begins_at(&site, "run", floor);
     site.expect(2, "tick 40 is gone", "watch --dir run sum --cursor early");
     assert!(before.len() == 4 && changes().starts_with(&before));
     site.expect(2, "more often than --keep", "backup --dir run --out copy");
     site.ok("backup --dir run --out late-copy");
     assert_begins_at(&site, "late-copy", floor);
+}
+
+/// Before compression.
+fn size_of_past(site: &Sandbox) -> usize {
+    let [past, earlier] =
+        ["run/past.bin", "run/earlier.bin"].map(|it| fs::read(site.path(it)).unwrap());
+    past.len() + zstd::decode_all(&earlier[..]).unwrap().len()
 }
 
 #[test]
@@ -195,7 +202,7 @@ fn so_they_do_with_no_further_change() {
     await_more(&site, "run", "sum", 5);
     let tick = tick_of(&site, &format!("change --dir run {NEW} --keep 1s --yes"));
     site.await_floor("run", site.await_floor("run", tick));
-    assert!(site.path("run/past.bin").metadata().unwrap().len() < 16_000);
+    assert!(size_of_past(&site) < 16_000);
 }
 
 #[test]

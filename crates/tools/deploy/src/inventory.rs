@@ -117,10 +117,10 @@ pub fn write(dir: &Path, settings: &Settings, network: Option<&Network>) -> Resu
 }
 
 fn list(dir: &Path, settings: &Settings) -> Result<BTreeMap<String, String>, Error> {
-    use names::{MANIFEST, MODEL, OPENING, ORIGIN, PAST, PLAN_INFO, SHARE};
+    use names::{EARLIER, MANIFEST, MODEL, OPENING, ORIGIN, PAST, PLAN_INFO, SHARE};
     let listed: &[&str] = match is_hosts(dir) {
         true => &[SHARE, OPENING, CLIENT_SETTINGS],
-        false => &[MANIFEST, MODEL, PAST, PLAN_INFO, SHARE, OPENING, ORIGIN],
+        false => &[MANIFEST, MODEL, PAST, EARLIER, PLAN_INFO, SHARE, OPENING, ORIGIN],
     };
     let (spool, mut files) = (spool(settings).filter(|_| is_hosts(dir)), BTreeMap::new());
     for name in listed.iter().copied().chain(spool.as_deref()) {

@@ -30,6 +30,7 @@ mod model_text;
 pub mod moves;
 pub mod names;
 mod opening;
+pub mod outline;
 pub mod past;
 pub mod plan_info;
 pub mod released;

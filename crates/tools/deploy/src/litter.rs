@@ -26,7 +26,8 @@ pub fn is_spool(name: &str) -> bool {
 
 fn is_of_client(name: &str) -> bool {
     use names::*;
-    [MANIFEST, MODEL, PLAN_INFO, SETTINGS, PAST, DIRECTORY].contains(&name) || is_draft(name)
+    [MANIFEST, MODEL, PLAN_INFO, SETTINGS, PAST, EARLIER, DIRECTORY].contains(&name)
+        || is_draft(name)
 }
 
 /// Whether a directory is there, with nothing but what this or an earlier release writes for a plan

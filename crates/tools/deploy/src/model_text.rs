@@ -46,6 +46,11 @@ impl ModelText {
         (self.main, self.files) = (self.hash(), Vec::new());
     }
 
+    /// What stands for it in an [outline](crate::outline).
+    pub fn left_out(&self) -> Self {
+        Self { main: String::new(), files: Vec::new(), dialect: self.dialect }
+    }
+
     pub fn is_forgotten(&self) -> bool {
         self.files.is_empty()
     }

@@ -53,6 +53,8 @@ pub const DATA: &str = "data";
 /// These two are there once a plan has taken over from another.
 pub const PAST: &str = "past.bin";
 pub const OPENING: &str = "opening.bin";
+/// Most of the past, if a change has left only an [outline](crate::outline) in its own file.
+pub const EARLIER: &str = "earlier.bin";
 /// A plan that is to take over, one that is taking over, and what it has put aside.
 pub const NEXT: &str = "next";
 pub const TAKEN: &str = "taken";

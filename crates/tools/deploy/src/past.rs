@@ -134,11 +134,6 @@ pub struct Ended {
 }
 
 impl Past {
-    pub(crate) fn read(dir: &Path) -> Result<Self, Error> {
-        let stamp = Self::stamp(dir);
-        Ok(Self { stamp, ..stored::read_or_default(&dir.join(names::PAST))? })
-    }
-
     /// The file's checksum, which is new for each plan.
     pub(crate) fn stamp(dir: &Path) -> Option<[u8; 12]> {
         let mut head = [0; 12];
@@ -164,14 +159,22 @@ impl Past {
     /// Takes on any later floor of the chains that end in these volumes, which go by zone.
     pub fn take_floor(&mut self, rests: &[Volume]) {
         let names = rests.iter().map(|rest| rest.head()?.contents.base);
-        self.base = self.base.max(Base::latest((0..).zip(names)));
+        self.take_base(Base::latest((0..).zip(names)));
+    }
+
+    /// Takes on this floor, if it is later.
+    pub fn take_base(&mut self, base: Option<Base>) {
+        self.base = self.base.max(base);
         self.thin_out();
     }
 
     /// Takes from the chapters and editions below the floor all but what names them, and what says where each
     /// column last was in each of its types. They keep their places, which count the plans.
-    fn thin_out(&mut self) {
+    pub(crate) fn thin_out(&mut self) {
         let floor = self.floor();
+        if floor == 0 {
+            return;
+        }
         for number in 1..self.editions.len() {
             if self.editions[number].from < floor {
                 let Edition { model, state, .. } = &mut self.editions[number - 1];

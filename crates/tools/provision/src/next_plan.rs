@@ -190,6 +190,17 @@ impl NextPlan {
         })
     }
 
+    /// Gives this file to all who get a client's files.
+    pub fn add_client_file(&mut self, name: &str, bytes: &[u8]) {
+        for files in self.hosts.values_mut().chain([&mut self.client]) {
+            for dir in [String::new(), format!("{}/", names::CLIENT)] {
+                if files.contains_key(&format!("{dir}{}", names::MANIFEST)) {
+                    files.insert(format!("{dir}{name}"), bytes.into());
+                }
+            }
+        }
+    }
+
     /// The hosts of the first zone's recorders.
     pub fn keepers(&self) -> BTreeMap<u32, Host> {
         let hosts = self.manifest.zones[0].iter().map(|seat| seat.endpoint.host);

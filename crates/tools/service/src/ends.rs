@@ -126,7 +126,7 @@ impl Ends {
         if replay.tick() >= to {
             return Ok(());
         }
-        let tracks = Vec::from_iter(self.all().cloned());
+        let tracks = Vec::from_iter(self.all().map(|it| it.since(replay.tick())));
         rows::for_each(timeline, &tracks, replay.tick()..to, false, |row| {
             let (latched, saved) = row.values.split_at(self.inputs.len());
             visit(row.tick, saved, replay.step(latched))

@@ -8,6 +8,7 @@ pub use track::{Piece, Track};
 use crate::columns::{look_up, merge};
 use crate::{Archive, Detail, Error, Libraries, at_once, rows};
 use deploy::Cluster;
+use deploy::outline::Prunes;
 use deploy::past::{Base, Chapter, Ended, Kept, Past};
 use protocol::entry::StopCause;
 use recorder::api::{Column, Pedigree, Progress, Series, Span, Stop};
@@ -28,6 +29,8 @@ pub struct Timeline<'a> {
     pub cluster: &'a Cluster,
     pub archive: Archive<'a>,
     pub libraries: Arc<Libraries>,
+    /// No earlier tick is wanted, so tracks may leave out the chapters that end below it.
+    pub wanted_from: u64,
     /// What [`Self::base`] has given.
     pinned: Option<Option<Base>>,
     /// Once a change has ended the plan: the heads of its chapter, and where they are now.
@@ -40,7 +43,14 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn with(archive: Archive<'a>, libraries: Arc<Libraries>) -> Self {
-        Self { cluster: archive.cluster, archive, libraries, pinned: None, ended: None }
+        Self {
+            cluster: archive.cluster,
+            archive,
+            libraries,
+            wanted_from: 0,
+            pinned: None,
+            ended: None,
+        }
     }
 
     /// One whose tracks always have the floor and the ends of this moment, also after a change.
@@ -100,7 +110,8 @@ impl<'a> Timeline<'a> {
             is_pruned: false,
         };
         let mut tracks = Vec::from_iter(columns.iter().map(track));
-        for (number, chapter) in past.chapters.iter().enumerate() {
+        let chapters = past.chapters.iter().enumerate();
+        for (number, chapter) in chapters.skip_while(|it| it.1.is_below(self.wanted_from)) {
             let kept = side.of(&chapter.inputs, &chapter.streams);
             let named: HashMap<_, _> =
                 kept.iter().zip(0..).map(|it| (&it.0.column.name, it)).collect();
@@ -149,12 +160,13 @@ impl<'a> Timeline<'a> {
     pub fn pruned_past(&mut self) -> Result<Past, Error> {
         let mut past =
             Past { editions: self.cluster.editions()?, ..Past::clone(&self.cluster.past) };
-        let streams = Vec::from_iter(past.chapters.iter_mut().flat_map(|it| &mut it.streams));
-        let pruned = self.pruned(streams.iter().map(|it| it.zone).collect())?;
-        for Kept { zone, ticks, .. } in streams {
-            ticks.start = pruned[zone].clamp(ticks.start, ticks.end);
-        }
+        past.prune(&self.prunes()?, past.chapters.len());
         Ok(past)
+    }
+
+    pub fn prunes(&mut self) -> Result<Prunes, Error> {
+        let zones = self.cluster.past.chapters.iter().map(|it| it.heads.len() as u32).max();
+        self.pruned((0..zones.unwrap_or(0)).collect())
     }
 
     /// For these zones of earlier plans, the tick below which those that keep their chains have no outputs.

@@ -73,6 +73,14 @@ impl Track {
         Self { column, pieces: vec![piece.clone()], is_pruned: self.is_pruned }
     }
 
+    /// A copy for reading from `tick` on, whose cost does not grow with the plans before that.
+    pub fn since(&self, tick: u64) -> Self {
+        let first =
+            self.pieces.iter().rposition(|it| it.ticks.start <= tick && !it.ticks.is_empty());
+        let pieces = self.pieces[first.unwrap_or(0)..].into();
+        Self { column: self.column.clone(), pieces, is_pruned: self.is_pruned }
+    }
+
     /// Empties the pieces that its type does not hold, for one who shows those in another column.
     pub(crate) fn leave_other_types(&mut self) {
         for piece in self.pieces.iter_mut().filter(|it| !it.kind.fits(&self.column.kind)) {

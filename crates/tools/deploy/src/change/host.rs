@@ -171,7 +171,7 @@ pub fn install_client(
     network: &Network,
     succession: &Succession,
 ) -> Result<bool, Error> {
-    if !succession.is_news(network, Past::read(dir)?.chapters.len()) {
+    if !succession.is_news(network, Past::count_plans(dir)?) {
         return Ok(false);
     }
     let sources = sources(shelves, network, &succession.keepers);
@@ -183,7 +183,7 @@ pub fn install_client(
 pub fn write_client(dir: &Path, mut files: Files, past: &[u8], turn: usize) -> Result<(), Error> {
     let _lock = DirLock::take(dir)?;
     handover::complete(dir)?;
-    if turn <= Past::read(dir)?.chapters.len() {
+    if turn <= Past::count_plans(dir)? {
         return Ok(());
     }
     files.insert(names::PAST.into(), past.into());

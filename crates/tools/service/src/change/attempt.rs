@@ -1,16 +1,18 @@
 //! Does the tasks that a change's coordinator gives, and tries again after any failure that may pass.
 
-use super::crosscheck::{Crosscheck, Order, SecondResult};
+use super::closing::{Remains, connect};
+use super::crosscheck::{Crosscheck, Digests, Order};
 use super::hosts::Hosts;
 use super::sources::Sources;
 use super::standstill::await_movement;
 use super::{Change, Course, PATIENCE, is_gone};
+use crate::ends::Ends;
 use crate::sweep::Sweep;
 use crate::{Error, Tell};
+use client::timeline::Timeline;
 use control::coordinator::{Ending, Event, Outcome, Task, Volumes};
 use deploy::change::{Arrival, Limit, Succession, Takeover, pack};
 use deploy::past::Base;
-use deploy::stored;
 use provision::{NextPlan, Planned};
 use recorder::api::Seal;
 use std::collections::BTreeMap;
@@ -36,7 +38,8 @@ struct Attempts<'a, 'b> {
 struct Closed {
     succession: Succession,
     takeover: Takeover,
-    second: SecondResult,
+    /// As the cross-checker has them.
+    second: Digests,
 }
 
 impl Closed {
@@ -44,7 +47,7 @@ impl Closed {
         Arrival {
             succession: self.succession.clone(),
             opening: self.takeover.openings[&host].clone(),
-            digest: self.second.digests.openings[&host],
+            digest: self.second.openings[&host],
             past: self.succession.keepers.contains_key(&host).then(|| self.takeover.past.clone()),
         }
     }
@@ -213,20 +216,37 @@ impl Attempts<'_, '_> {
 
     fn close(&mut self, hosts: &Hosts) -> Result<Event, Error> {
         let (planned, next, tick, ahead) = (self.planned, self.next, self.tick, self.ahead.take());
+        let [files, client] = self.parcels.each_ref().map(Volume::name);
         let Self { change, crosscheck, sources, .. } = self;
         let is_even = matches!(change.course, Course::Even(_));
         let end = || {
-            let (rests, mut handover) =
+            let (mut beside, inputs) = (connect(change.timeline.cluster)?, sources.positions());
+            let remains = |timeline: &mut Timeline, ends: &Ends| {
+                Remains::read((timeline, &mut beside), ends, &inputs)
+            };
+            let (Remains { rests, ledgers }, mut handover) =
                 sources.hear_during(hosts.listener(), || match is_even {
-                    true => change.end_evenly(planned, tick, |timeline, ends| {
-                        timeline.archive.rests(|it| ends.are_in(it))
-                    }),
-                    false => change.end_unevenly(planned, ahead),
+                    true => change.end_evenly(planned, tick, remains),
+                    false => change.end_unevenly(planned, ahead, remains),
                 })?;
-            change.carry_trains(planned, hosts, sources, &mut handover)?;
-            Ok((rests, handover))
+            sources.hear(hosts)?;
+            sources.carry(&ledgers, planned, &mut handover.opening);
+            let (past, opening) = (&handover.past, handover.opening_for(next.manifest.zones.len()));
+            let openings = next.shares.iter().map(|it| {
+                let was_absent = hosts.down.contains_key(&it.host);
+                (it.host, deploy::Opening { was_absent, ..opening.for_share(it) })
+            });
+            let takeover = Takeover {
+                hosts: files,
+                client,
+                openings: openings.collect(),
+                past: change.encode(past)?,
+            };
+            let volume = pack(&takeover, vec![files, client]);
+            let own = Digests::of(&volume);
+            Ok((rests, handover.past, takeover, volume, own))
         };
-        let ((rests, handover), second) =
+        let ((rests, past, takeover, volume, own), second) =
             crosscheck.end_during(hosts, is_even.then_some(tick), end)?;
         // The recorders would refuse the ending in either case.
         let (eras, tally) = (change.eras.clone(), change.ends.tally());
@@ -235,27 +255,16 @@ impl Attempts<'_, '_> {
         } else if second.tally != tally {
             return Err(Error::Overrun(tick));
         }
-        let (past, opening) = (&handover.past, handover.opening_for(next.manifest.zones.len()));
-        let openings = next.shares.iter().map(|it| {
-            let was_absent = hosts.down.contains_key(&it.host);
-            (it.host, deploy::Opening { was_absent, ..opening.for_share(it) })
-        });
-        let [files, client] = self.parcels.each_ref().map(Volume::name);
-        let takeover = Takeover {
-            hosts: files,
-            client,
-            openings: openings.collect(),
-            past: stored::encode(past),
-        };
-        let (volume, second) =
-            (pack(&takeover, vec![files, client]), crosscheck.result(second.digests));
-        second.compare(&volume)?;
+        crosscheck.compare(own, &second.digests)?;
         let succession = next.succession(past.chapters.len(), volume.name())?;
 
         self.tick =
             past.chapters.last().and_then(|it| it.end_of_streams()).unwrap_or(change.ends.least());
-        let closed =
-            self.closed.insert(Closed { succession: succession.clone(), takeover, second });
+        let closed = self.closed.insert(Closed {
+            succession: succession.clone(),
+            takeover,
+            second: second.digests,
+        });
         let arrivals = next.hosts.keys().map(|&host| (host, closed.arrival(host))).collect();
         let all =
             (0..).zip(&rests).chain([(0, &volume)]).map(|(zone, it)| (zone, it.bytes().into()));

@@ -59,29 +59,18 @@ pub(crate) struct Digests {
     pub openings: BTreeMap<u32, u128>,
 }
 
-/// What the host with this name has found.
-pub(crate) struct SecondResult {
-    host: String,
-    pub digests: Digests,
-}
-
 /// Of the stored states, from which every later replay starts.
 pub(super) fn digest_of_past(past: &Past) -> u128 {
     let edition = past.editions.last().map(|it| (it.from, &it.model, &it.state));
     digest(&(edition, past.chapters.last().map(|it| &it.closing)))
 }
 
-impl SecondResult {
+impl Digests {
     /// It goes by the very volume that the decision will name.
-    pub fn compare(&self, volume: &Volume) -> Result<(), Error> {
-        let own = Takeover::of(volume).and_then(|it| {
-            let openings = it.openings.iter().map(|(&host, it)| (host, it.digest())).collect();
-            Some(Digests { past: digest_of_past(&deploy::stored::decode(&it.past)?), openings })
-        });
-        let is_same = own.as_ref() == Some(&self.digests);
-        is_same
-            .then_some(())
-            .ok_or_else(|| Error::Disagreement { what: "state", name: self.host.clone() })
+    pub fn of(volume: &Volume) -> Option<Self> {
+        let Takeover { openings, past, .. } = Takeover::of(volume)?;
+        let openings = openings.iter().map(|(&host, it)| (host, it.digest())).collect();
+        Some(Self { past: digest_of_past(&Past::decode(&past)?), openings })
     }
 }
 
@@ -176,8 +165,9 @@ impl<'a> Crosscheck<'a> {
         }
     }
 
-    pub fn result(&self, digests: Digests) -> SecondResult {
-        SecondResult { host: self.name(), digests }
+    pub fn compare(&self, own: Option<Digests>, second: &Digests) -> Result<(), Error> {
+        let differ = || Error::Disagreement { what: "state", name: self.name() };
+        (own.as_ref() == Some(second)).then_some(()).ok_or_else(differ)
     }
 
     /// After a failure, the next host has its turn.

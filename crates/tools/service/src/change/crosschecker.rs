@@ -1,6 +1,7 @@
 //! The second machine's side of a [cross-check](super::crosscheck). It takes only the user's words from `change`,
 //! and reads the logs itself.
 
+use super::closing::Remains;
 use super::crosscheck::{Digests, Ended, Finding, Order, Question, digest_of_past};
 use super::{Change, Course, outrun_floor, read};
 use crate::sweep::Sweep;
@@ -69,8 +70,12 @@ impl<'a> Crosschecker<'a> {
                 }
                 return Ok(Finding::Plan(*hash));
             }
-            Question::End(Some(tick)) => change.end_evenly(planned, tick, |_, _| Ok(Vec::new()))?.1,
-            Question::End(None) => change.end_unevenly(planned, ahead.take())?.1,
+            Question::End(Some(tick)) => {
+                change.end_evenly(planned, tick, |_, _| Ok(Remains::default()))?.1
+            }
+            Question::End(None) => {
+                change.end_unevenly(planned, ahead.take(), Remains::without_ledgers)?.1
+            }
         };
         let openings =
             blueprint.shares.iter().map(|it| (it.host, handover.opening.for_share(it).digest()));

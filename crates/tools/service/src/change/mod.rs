@@ -4,6 +4,7 @@
 //! wherever each column has ended.
 
 mod attempt;
+mod closing;
 mod crosscheck;
 mod crosschecker;
 mod hosts;
@@ -14,27 +15,21 @@ mod standstill;
 
 pub use crosschecker::Crosschecker;
 
-use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
-use crate::sweep::Sweep;
-use crate::{Error, Resumption, Tell, WrongValue};
+use crate::{Error, Tell, WrongValue};
 use carry::{Carry, Migration};
 use client::replay::Replay;
-use client::timeline::{Timeline, Track};
+use client::timeline::Timeline;
 use crosscheck::Order;
-use deploy::past::{Edition, FirstState, Past};
-use deploy::{At, Cluster, Handover, ModelText};
+use deploy::{Cluster, ModelText, names};
 use flatten::Begins;
-use hosts::Hosts;
 use properties::Judge;
 use provision::{NextPlan, Planned, Recipe};
 use quorum::Epoch;
 use reference::{Checkpoint, Verdict};
-use sources::Sources;
 use standstill::{await_movement, find_idle};
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
-use volumes::{Shelf, Volume};
+use std::time::Duration;
 
 /// How far beyond what is saved the controllers are told to end. They run on meanwhile.
 const NOTICE_TICKS: u64 = 75;
@@ -42,13 +37,6 @@ const NOTICE_TICKS: u64 = 75;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The same for a change that can go on without it.
 const STANDSTILL: Duration = Duration::from_secs(2);
-/// Longer than a commit takes. If it was not, the recorders refuse the ending, and it is tried again.
-const SETTLING: Duration = Duration::from_millis(100);
-/// Fewer ticks are replayed in a moment.
-const LONG_LEAD: u64 = 250;
-/// Between two looks at the eras, while the streams come to their last tick.
-const ERA_POLL: Duration = Duration::from_millis(250);
-const POLL: Duration = Duration::from_millis(5);
 
 pub struct Change<'a> {
     timeline: Timeline<'a>,
@@ -82,9 +70,6 @@ pub enum Course {
     /// This column stands still at this tick.
     Uneven { name: String, tick: u64 },
 }
-
-/// By zone, the volumes that end the old plan's chains; and where the new plan begins.
-type Closed = (Vec<Volume>, Handover);
 
 fn is_gone(error: &Error) -> bool {
     matches!(error, Error::Client(client::Error::Pruned { .. } | client::Error::Dropped { .. }))
@@ -238,40 +223,22 @@ impl<'a> Change<'a> {
     pub fn make(
         &mut self,
         (planned, rows): (&Planned, &[trace::PlacementRow]),
-        next: &NextPlan,
+        mut next: NextPlan,
         tell: Tell,
     ) -> Result<u64, Error> {
         let standstill = match &self.course {
             Course::Even(_) => None,
             Course::Uneven { name, tick } => Some((name.clone(), *tick)),
         };
-        let (recipe, migration) = (Recipe::new(planned, rows, next), self.migration.clone());
+        let (recipe, migration) = (Recipe::new(planned, rows, &next), self.migration.clone());
         let order =
             Order { recipe, migration, begins: self.begins(), idle: self.idle.clone(), standstill };
-        attempt::make(self, (planned, next), order, tell)
-    }
-
-    /// Gives each input's start its ledger, once the old plan has saved all that it will.
-    fn carry_trains(
-        &mut self,
-        planned: &Planned,
-        hosts: &Hosts,
-        sources: &mut Sources,
-        handover: &mut Handover,
-    ) -> Result<(), Error> {
-        let ticks =
-            sources.positions().map(|input| (input, self.ends.inputs[input].end())).collect();
-        let (old, heard) =
-            rayon::join(|| self.timeline.archive.ledgers(&ticks), || sources.hear(hosts));
-        heard?;
-        let ledgers = BTreeMap::from_iter(sources.carry(&old?));
-        for (&controller, start) in &mut handover.opening.controllers {
-            let inputs = crate::draft::sensors(&planned.plan.programs[controller as usize]);
-            for ((_, input), sensor) in inputs.zip(&mut start.sensors) {
-                sensor.ledger = ledgers.get(&input).copied();
-            }
+        if let Course::Even(_) = self.course {
+            let mut earlier = self.timeline.pruned_past()?;
+            earlier.take_base(self.timeline.archive.base());
+            next.add_client_file(names::EARLIER, &earlier.encode_as_earlier());
         }
-        Ok(())
+        attempt::make(self, (planned, &next), order, tell)
     }
 
     /// Replays to the present, and afresh if a new era may have another history, or the floor has overtaken it.
@@ -292,140 +259,6 @@ impl<'a> Change<'a> {
 
     fn catch_up(&mut self) -> Result<(), Error> {
         catch_up(&mut self.timeline, &mut self.ends, &mut self.old)
-    }
-
-    /// Waits until nothing more is committed, under a hold that lets nothing fire.
-    fn settle(&mut self) -> Result<(), Error> {
-        let began = Instant::now();
-        loop {
-            let before = self.ends.tally();
-            std::thread::sleep(SETTLING);
-            self.catch_up()?;
-            if self.ends.tally() == before {
-                return Ok(());
-            } else if began.elapsed() > PATIENCE {
-                return Err(Error::Overrun(self.ends.least()));
-            }
-        }
-    }
-
-    /// Replays until all below `tick` is saved, and fails if the last column stands still, or as soon as the
-    /// recorders would refuse the ending.
-    fn drain(&mut self, tick: u64) -> Result<(), Error> {
-        let (mut moved, mut asked) = ((self.ends.least(), Instant::now()), Instant::now());
-        loop {
-            if asked.elapsed() > ERA_POLL {
-                let eras = ask_eras(&mut self.timeline)?;
-                if let Some(zone) = eras.iter().zip(&self.eras).position(|(now, then)| now != then)
-                {
-                    return Err(Error::Reopened(zone));
-                }
-                asked = Instant::now();
-            }
-            self.catch_up()?;
-            match self.ends.least() {
-                _ if self.ends.most() > tick => return Err(Error::Overrun(tick)),
-                least if least == tick => return Ok(()),
-                least if least > moved.0 => moved = (least, Instant::now()),
-                _ if moved.1.elapsed() < PATIENCE => std::thread::sleep(POLL),
-                tick => {
-                    let name =
-                        self.ends.last().map(|it| it.column.name.clone()).unwrap_or_default();
-                    return Err(Error::Stalled { name, tick });
-                }
-            }
-        }
-    }
-
-    /// The past with the old plan's chapter, which these volumes end in this state.
-    fn close(&mut self, rests: &[Volume], state: Vec<u8>) -> Result<Past, Error> {
-        let (cluster, ends) = (self.timeline.cluster, &self.ends);
-        let mut past = self.timeline.pruned_past()?;
-        let kept = |column| (ends.of(column).logged(), ends.of(column).stop());
-        past.close(&cluster.manifest, rests.iter().map(Volume::name).collect(), kept);
-        past.take_floor(rests);
-        let chapter = past.chapters.last_mut().expect("it has just been added");
-        chapter.closing = Some((self.old.tick(), state));
-        Ok(past)
-    }
-
-    /// Waits for every stream to come to the tick at which it is held, from which the new model goes on.
-    fn end_evenly(
-        &mut self,
-        planned: &Planned,
-        tick: u64,
-        rests: impl FnOnce(&mut Timeline, &Ends) -> Result<Vec<Volume>, client::Error> + Send,
-    ) -> Result<Closed, Error> {
-        // This much is done before the streams stand still.
-        let firsts = planned.plan.programs.iter().map(|it| vec![tick; it.buffers.len()]);
-        let mut draft = Draft::new(planned, firsts.collect());
-        // This finds recorders that answer, and leaves only the last ticks to be searched for the values that inputs hold.
-        let mut beside = Timeline::new(self.timeline.cluster);
-        ask_eras(&mut beside)?;
-        beside.base()?;
-        self.old.partial_checkpoint(&mut beside)?;
-        self.drain(tick)?;
-
-        let Course::Even(carry) = &self.course else { unreachable!("the caller has looked") };
-        let carry = || {
-            let closing = self.old.partial_checkpoint(&mut beside)?;
-            let opening = carry.apply(&closing)?;
-            if let Some(judge) = &mut self.judge {
-                judge.check(&mut beside, (carry, &closing), &opening, tick)?;
-            }
-            let states = [closing.to_bytes(&self.old.model), opening.to_bytes(&self.new.model)];
-            Ok::<_, Error>((opening, states))
-        };
-        let (rests, carried) = rayon::join(|| rests(&mut self.timeline, &self.ends), carry);
-        let (rests, (opening, [closing, state])) = (rests?, carried?);
-
-        let mut past = self.close(&rests, closing)?;
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let (model, state) = (planned.model.clone(), FirstState::Carried(state));
-        past.editions.push(Edition { from: tick, model, state, time_ms });
-
-        self.new.jump(tick, &opening);
-        draft.take_state(&self.new, &mut past)?;
-        draft.hold(opening.held.iter().copied());
-        Ok((rests, draft.finish(past)))
-    }
-
-    /// Has the new plan go on from wherever each column is held, as after a restore.
-    fn end_unevenly(&mut self, planned: &Planned, ahead: Option<Sweep>) -> Result<Closed, Error> {
-        self.settle()?;
-        let rests = self.timeline.archive.rests(|it| self.ends.are_in(it))?;
-        let closing = self.old.checkpoint(&mut self.timeline)?.to_bytes(&self.old.model);
-        let past = self.close(&rests, closing)?;
-        let scratch = tempfile::tempdir().at(&std::env::temp_dir())?;
-        rests.iter().try_for_each(|rest| Shelf::within(scratch.path()).put(rest))?;
-        let cluster = self.timeline.cluster.ended(past, scratch.into());
-        let ends = Ends::ask(&mut Timeline::new(&cluster))?;
-        let ends = ends.passing_wrong_values(self.wrong_value.is_some());
-        Ok((rests, Resumption { cluster, ends }.hand_over_with(planned, ahead)?))
-    }
-
-    /// Replays the regions that have run on, if there are any, so that they need not wait for that.
-    fn run_ahead(&mut self, tell: Tell) -> Result<Option<Sweep>, Error> {
-        if matches!(self.course, Course::Even(_)) || self.spread() < LONG_LEAD {
-            return Ok(None);
-        }
-        let before = Vec::from_iter(self.ends.all().map(Track::end));
-        std::thread::sleep(STANDSTILL);
-        let mut sweep = Sweep::at(&mut self.timeline, self.ends.least())?;
-        loop {
-            self.ends.refresh(&mut self.timeline)?;
-            let moving = self.ends.all().zip(&before).filter(|(it, end)| it.end() > **end);
-            let Some(to) = moving.filter(|it| it.0.stop().is_none()).map(|it| it.0.end()).min()
-            else {
-                return Ok(None);
-            };
-            if to < sweep.replay.tick() + NOTICE_TICKS {
-                return Ok(Some(sweep));
-            }
-            tell("replaying", sweep.replay.tick(), to);
-            let to = to.min(next_checkpoint(sweep.replay.tick()));
-            sweep.run((&mut self.timeline, &self.ends), to, |_, _, _, _| Ok(()))?;
-        }
     }
 }
 

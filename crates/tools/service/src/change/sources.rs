@@ -6,9 +6,9 @@
 use super::hosts::{Hosts, hosts_of};
 use crate::Error;
 use deploy::change::sources::{Found, ROUTE, Request};
-use deploy::{Cluster, FieldSettings, Manifest};
+use deploy::{Cluster, FieldSettings, Manifest, Opening};
 use protocol::field::{Ledger, Move, Origin, Round, SKEW, SOURCES};
-use provision::NextPlan;
+use provision::{NextPlan, Planned};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -212,12 +212,17 @@ impl Sources {
     }
 
     /// The positions in the old plan of the inputs whose ledgers are carried.
-    pub fn positions(&self) -> impl Iterator<Item = usize> {
-        self.inputs.iter().map(|it| it.old.position)
+    pub fn positions(&self) -> Vec<usize> {
+        self.inputs.iter().map(|it| it.old.position).collect()
     }
 
-    /// From the old plan's last ledgers to the next one's first, each by its input's position.
-    pub fn carry(&mut self, old: &BTreeMap<usize, Ledger>) -> Vec<(usize, Ledger)> {
+    /// Gives each input's start its first ledger, from the `old` plan's last ledgers, which go by position.
+    pub fn carry(
+        &mut self,
+        old: &BTreeMap<usize, Ledger>,
+        planned: &Planned,
+        opening: &mut Opening,
+    ) {
         let carried = self.inputs.iter_mut().filter_map(|input| {
             let old = old.get(&input.old.position).filter(|it| it.safe == Some(input.old.safe.0));
             let origins = std::array::from_fn(|source| {
@@ -229,7 +234,13 @@ impl Sources {
             input.ledgers = old.map(|&old| [old, carry(old)]);
             Some((input.new.position, Ledger { safe: Some(input.new.safe.0), ..input.ledgers?[1] }))
         });
-        carried.chain(self.added.iter().copied()).collect()
+        let ledgers = BTreeMap::from_iter(carried.chain(self.added.iter().copied()));
+        for (&controller, start) in &mut opening.controllers {
+            let inputs = crate::draft::sensors(&planned.plan.programs[controller as usize]);
+            for ((_, input), sensor) in inputs.zip(&mut start.sensors) {
+                sensor.ledger = ledgers.get(&input).copied();
+            }
+        }
     }
 
     /// Just before the decision. Fails if a driver that retires has meanwhile seen a train that no other has.

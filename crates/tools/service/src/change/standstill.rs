@@ -1,11 +1,12 @@
 //! Which columns stand still, and whether a change can do without them.
 
-use super::POLL;
 use crate::Error;
 use crate::ends::Ends;
 use client::timeline::{Timeline, Track};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
+
+const POLL: Duration = Duration::from_millis(5);
 
 /// Fails if a column stands still for this long. Leaves `ends` at the last look.
 pub(super) fn await_movement(

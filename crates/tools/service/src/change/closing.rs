@@ -1,0 +1,230 @@
+//! Ends the old plan once the controllers are held, and works out where the new plan begins.
+//!
+//! The streams stand still for most of this. So nothing here grows with the number of earlier plans, and what does
+//! not depend on other work is done beside it.
+
+use super::{Change, Course, NOTICE_TICKS, PATIENCE, STANDSTILL, ask_eras};
+use crate::draft::Draft;
+use crate::ends::{Ends, next_checkpoint};
+use crate::sweep::Sweep;
+use crate::{Error, Resumption, Tell};
+use client::timeline::{Timeline, Track};
+use deploy::past::{Edition, FirstState, Past};
+use deploy::{At, Cluster, Handover};
+use protocol::field::Ledger;
+use provision::Planned;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
+use volumes::{Shelf, Volume};
+
+/// Longer than a commit takes. If it was not, the recorders refuse the ending, and it is tried again.
+const SETTLING: Duration = Duration::from_millis(100);
+/// Fewer ticks are replayed in a moment.
+const LONG_LEAD: u64 = 250;
+/// Between two looks at the eras, while the streams come to their last tick.
+const ERA_POLL: Duration = Duration::from_millis(250);
+const POLL: Duration = Duration::from_millis(2);
+/// A replay of fewer would only delay the next look at the streams, which may be the last.
+const LAST_TICKS: u64 = 3;
+
+/// What the old plan's recorders have besides the values.
+#[derive(Default)]
+pub(super) struct Remains {
+    /// By zone, the volume that ends its chain.
+    pub rests: Vec<Volume>,
+    /// By the input's position.
+    pub ledgers: BTreeMap<usize, Ledger>,
+}
+
+impl Remains {
+    pub fn without_ledgers(timeline: &mut Timeline, ends: &Ends) -> Result<Self, client::Error> {
+        Ok(Self { rests: timeline.archive.rests(|it| ends.are_in(it))?, ..Self::default() })
+    }
+
+    /// With the ledgers of these inputs, which it reads through a timeline `beside` the first.
+    pub fn read(
+        (timeline, beside): (&mut Timeline, &mut Timeline),
+        ends: &Ends,
+        inputs: &[usize],
+    ) -> Result<Self, client::Error> {
+        let ticks = inputs.iter().map(|&input| (input, ends.inputs[input].end())).collect();
+        let (ledgers, remains) = side_by_side(
+            || beside.archive.ledgers(&ticks),
+            || Self::without_ledgers(timeline, ends),
+        );
+        Ok(Self { ledgers: ledgers?, ..remains? })
+    }
+}
+
+/// A timeline that has its connections, and knows which recorders answer.
+pub(super) fn connect(cluster: &Cluster) -> Result<Timeline<'_>, Error> {
+    let mut timeline = Timeline::new(cluster);
+    ask_eras(&mut timeline).map(|_| timeline)
+}
+
+/// Both mostly wait for recorders, so they get a thread each even on one core.
+fn side_by_side<A: Send, B>(a: impl FnOnce() -> A + Send, b: impl FnOnce() -> B) -> (A, B) {
+    std::thread::scope(|scope| {
+        let (a, b) = (scope.spawn(a), b());
+        (a.join().expect("a read does not panic"), b)
+    })
+}
+
+impl Change<'_> {
+    /// Waits until nothing more is committed, under a hold that lets nothing fire.
+    fn settle(&mut self) -> Result<(), Error> {
+        let began = Instant::now();
+        loop {
+            let before = self.ends.tally();
+            std::thread::sleep(SETTLING);
+            self.catch_up()?;
+            if self.ends.tally() == before {
+                return Ok(());
+            } else if began.elapsed() > PATIENCE {
+                return Err(Error::Overrun(self.ends.least()));
+            }
+        }
+    }
+
+    /// Returns as soon as all below `tick` is saved, and replays meanwhile. It fails if the last column stands still, or
+    /// as soon as the recorders would refuse the ending.
+    fn drain(&mut self, tick: u64, beside: &mut Timeline) -> Result<(), Error> {
+        let (mut moved, mut asked) = ((self.ends.least(), Instant::now()), Instant::now());
+        loop {
+            if asked.elapsed() > ERA_POLL {
+                let eras = ask_eras(&mut self.timeline)?;
+                if let Some(zone) = eras.iter().zip(&self.eras).position(|(now, then)| now != then)
+                {
+                    return Err(Error::Reopened(zone));
+                }
+                asked = Instant::now();
+            }
+            self.ends.refresh(&mut self.timeline)?;
+            match self.ends.least() {
+                _ if self.ends.most() > tick => return Err(Error::Overrun(tick)),
+                least if least == tick => return Ok(()),
+                least if least > moved.0 => moved = (least, Instant::now()),
+                _ if moved.1.elapsed() < PATIENCE => std::thread::sleep(POLL),
+                tick => {
+                    let name =
+                        self.ends.last().map(|it| it.column.name.clone()).unwrap_or_default();
+                    return Err(Error::Stalled { name, tick });
+                }
+            }
+            if self.ends.least() + LAST_TICKS <= tick {
+                self.ends.follow(beside, &mut self.old, self.ends.least())?;
+                self.judge.iter_mut().try_for_each(|it| it.follow(beside, self.old.tick()))?;
+            }
+        }
+    }
+
+    /// Adds the old plan's chapter, which these volumes end in this state.
+    fn close(&self, past: &mut Past, rests: &[Volume], state: Vec<u8>) {
+        let kept = |column| (self.ends.of(column).logged(), self.ends.of(column).stop());
+        past.close(&self.timeline.cluster.manifest, rests.iter().map(Volume::name).collect(), kept);
+        past.take_floor(rests);
+        let chapter = past.chapters.last_mut().expect("it has just been added");
+        chapter.closing = Some((self.old.tick(), state));
+    }
+
+    /// Waits for every stream to come to the tick at which it is held, from which the new model goes on. The past that
+    /// it gives is an [outline](deploy::outline). While it works out the state, it has the `remains` read.
+    pub(super) fn end_evenly(
+        &mut self,
+        planned: &Planned,
+        tick: u64,
+        remains: impl FnOnce(&mut Timeline, &Ends) -> Result<Remains, client::Error> + Send,
+    ) -> Result<(Remains, Handover), Error> {
+        // This much is done before the streams stand still.
+        let cluster = self.timeline.cluster;
+        let firsts = planned.plan.programs.iter().map(|it| vec![tick; it.buffers.len()]);
+        let mut draft = Draft::new(planned, firsts.collect());
+        let mut past = match cluster.past.editions.is_empty() {
+            true => Past { editions: cluster.editions()?, ..Past::clone(&cluster.past) }.outline(),
+            false => cluster.past.outline(),
+        };
+        // This finds recorders that answer, and leaves only the last ticks to be searched for the values that inputs hold.
+        let mut beside = connect(cluster)?;
+        beside.base()?;
+        self.old.partial_checkpoint(&mut beside)?;
+        self.judge.iter_mut().try_for_each(|it| it.follow(&mut beside, self.old.tick()))?;
+        beside.wanted_from = self.old.tick();
+        self.drain(tick, &mut beside)?;
+
+        let Course::Even(carry) = &self.course else { unreachable!("the caller has looked") };
+        let carry = || {
+            self.ends.follow(&mut beside, &mut self.old, tick)?;
+            let closing = self.old.partial_checkpoint(&mut beside)?;
+            let opening = carry.apply(&closing)?;
+            if let Some(judge) = &mut self.judge {
+                judge.check(&mut beside, (carry, &closing), &opening, tick)?;
+            }
+            self.new.jump(tick, &opening);
+            let states = [closing.to_bytes(&self.old.model), opening.to_bytes(&self.new.model)];
+            Ok::<_, Error>((opening, states))
+        };
+        let (remains, carried) = side_by_side(|| remains(&mut self.timeline, &self.ends), carry);
+        let ((opening, [closing, state]), remains) = (carried?, remains?);
+
+        self.close(&mut past, &remains.rests, closing);
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let (model, state) = (planned.model.left_out(), FirstState::Carried(state));
+        past.editions.push(Edition { from: tick, model, state, time_ms });
+
+        draft.take_state(&self.new, &mut past)?;
+        draft.hold(opening.held.iter().copied());
+        Ok((remains, draft.finish(past)))
+    }
+
+    /// Has the new plan go on from wherever each column is held, as after a restore.
+    pub(super) fn end_unevenly(
+        &mut self,
+        planned: &Planned,
+        ahead: Option<Sweep>,
+        remains: impl FnOnce(&mut Timeline, &Ends) -> Result<Remains, client::Error>,
+    ) -> Result<(Remains, Handover), Error> {
+        self.settle()?;
+        let remains = remains(&mut self.timeline, &self.ends)?;
+        let closing = self.old.checkpoint(&mut self.timeline)?.to_bytes(&self.old.model);
+        let mut past = self.timeline.pruned_past()?;
+        self.close(&mut past, &remains.rests, closing);
+        let scratch = tempfile::tempdir().at(&std::env::temp_dir())?;
+        remains.rests.iter().try_for_each(|rest| Shelf::within(scratch.path()).put(rest))?;
+        let cluster = self.timeline.cluster.ended(past, scratch.into());
+        let ends = Ends::ask(&mut Timeline::new(&cluster))?;
+        let ends = ends.passing_wrong_values(self.wrong_value.is_some());
+        Ok((remains, Resumption { cluster, ends }.hand_over_with(planned, ahead)?))
+    }
+
+    /// The bytes of `past.bin`, for what [`Self::end_evenly`] or [`Self::end_unevenly`] has given.
+    pub(super) fn encode(&mut self, past: &Past) -> Result<Vec<u8>, Error> {
+        Ok(match self.course {
+            Course::Even(_) => past.encode_as_outline(&self.timeline.prunes()?),
+            Course::Uneven { .. } => deploy::stored::encode(past),
+        })
+    }
+
+    /// Replays the regions that have run on, if there are any, so that they need not wait for that.
+    pub(super) fn run_ahead(&mut self, tell: Tell) -> Result<Option<Sweep>, Error> {
+        if matches!(self.course, Course::Even(_)) || self.spread() < LONG_LEAD {
+            return Ok(None);
+        }
+        let before = Vec::from_iter(self.ends.all().map(Track::end));
+        std::thread::sleep(STANDSTILL);
+        let mut sweep = Sweep::at(&mut self.timeline, self.ends.least())?;
+        loop {
+            self.ends.refresh(&mut self.timeline)?;
+            let moving = self.ends.all().zip(&before).filter(|(it, end)| it.end() > **end);
+            let Some(to) = moving.filter(|it| it.0.stop().is_none()).map(|it| it.0.end()).min()
+            else {
+                return Ok(None);
+            };
+            if to < sweep.replay.tick() + NOTICE_TICKS {
+                return Ok(Some(sweep));
+            }
+            tell("replaying", sweep.replay.tick(), to);
+            let to = to.min(next_checkpoint(sweep.replay.tick()));
+            sweep.run((&mut self.timeline, &self.ends), to, |_, _, _, _| Ok(()))?;
+        }
+    }
+}
