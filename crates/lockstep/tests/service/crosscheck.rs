@@ -35,7 +35,7 @@ fn change_wrongly(planned_text: &str, rows: &str) -> Result<u64, String> {
     let wrong_rows = Migration::open(&site.path("wrong.csv")).unwrap();
     change.course = Course::Even(Carry::new(&model, &model, &wrong_rows, &now).unwrap().into());
 
-    let outcome = change.make((&planned, &[]), &next, &tell).map_err(|it| it.to_string());
+    let outcome = change.make((&planned, &[]), next, &tell).map_err(|it| it.to_string());
     site.await_more("run", 20);
     let saved = site.ok("export --dir run");
     assert!(

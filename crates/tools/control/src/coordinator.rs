@@ -509,12 +509,18 @@ impl Coordinator {
     }
 
     fn keep(&mut self, volumes: &Volumes, ending: Box<Ending>) {
-        self.ending = Some(ending);
         let mut requests = self.deliveries(volumes, Some(self.proposal.next));
         let count = requests.len();
         // A decider that has fallen silent would leave the outcome unknown until the hold lapses.
         requests.extend(self.deciders.iter().take(SEATS).map(|it| (it.host, Step::Ask)));
         self.enter(Phase::Keep(count), requests, SOON);
+        // Nothing waits for these. A host that has not been primed does that work at the switch.
+        for (&host, arrival) in &ending.arrivals {
+            if !self.down.contains_key(&host) {
+                self.send(host, Step::Prime(self.ballot, arrival.clone().into()), SOON, None);
+            }
+        }
+        self.ending = Some(ending);
     }
 
     /// Puts the decision to the next recorder.

@@ -2,7 +2,7 @@
 
 use super::driver::lock;
 use super::events::copy_to;
-use super::{Host, Prestart};
+use super::{Host, Prestart, node_files};
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
@@ -175,7 +175,10 @@ pub async fn run(host: Arc<Host>, job: Job) -> Event {
         ensure!(!own.processes().is_halted(), "it is stopping");
         match job {
             Job::Stage { files, stores, ahead, .. } => own.stage(files, &stores, ahead),
-            Job::Switch { arrival, needs_peers } => own.switch(*arrival, needs_peers),
+            Job::Prime(arrival) => own.prime(*arrival),
+            Job::Switch { arrival, is_primed, needs_peers } => {
+                own.switch(*arrival, is_primed, needs_peers)
+            }
         }
     });
     let outcome = outcome.await;
@@ -216,14 +219,28 @@ impl Host {
         self.processes().prestart.replace(Prestart::default());
     }
 
-    fn switch(&self, arrival: Arrival, needs_peers: bool) -> Result<()> {
+    /// The room that is set aside stays so, for the switch and for the plan's start.
+    fn prime(&self, arrival: Arrival) -> Result<()> {
+        let mut staged = lock(&self.driver.staging.bundle);
+        let bundle = staged.as_mut().expect("only a staged plan is primed");
+        let ports = self.processes().prestart.ports().context("its nodes have ended")?;
+        bundle.complete(arrival)?;
+        node_files::open(&ports, bundle)?;
+        // No other nodes are staged during this job, so any that still wait have those files.
+        self.processes().prestart.note_opening();
+        Ok(())
+    }
+
+    fn switch(&self, arrival: Arrival, is_primed: bool, needs_peers: bool) -> Result<()> {
         let mut staged = lock(&self.driver.staging.bundle);
         let bundle = staged.as_mut().expect("only a staged plan is switched to");
         if needs_peers {
             bundle.check_peers(arrival.succession.turn)?;
         }
         *lock(&self.driver.staging.room) = None;
-        bundle.complete(arrival)?;
+        if !is_primed {
+            bundle.complete(arrival)?;
+        }
         let ports = self.memory().take();
         let mut processes = self.processes();
         let controllers = processes.retire();

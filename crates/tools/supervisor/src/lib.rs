@@ -197,7 +197,7 @@ impl Host {
         let node_files = ready.map_or_else(|| NodeFiles::new(bundle), Ok)?;
         let (path, text) = (node_files.memory.path(), node_files.catalogue.text()?);
         let (opened, joined) = rayon::join(
-            || node_files::open(&node_files.memory, bundle),
+            || if node_files.is_open { Ok(()) } else { node_files::open(path, bundle) },
             || bundle.open_field(text),
         );
         opened?;
@@ -206,7 +206,7 @@ impl Host {
         }
         node::hold::write(path, self.machine().hold().map(driver::lease))?;
         self.faults.mark(path)?;
-        let NodeFiles { mut memory, instruments, catalogue } = node_files;
+        let NodeFiles { mut memory, instruments, catalogue, .. } = node_files;
         *self.catalogue() = catalogue;
         memory.take_inventory()?;
         for member @ Member { node, .. } in &bundle.share.members {

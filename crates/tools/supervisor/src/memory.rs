@@ -45,7 +45,7 @@ impl Memory {
     }
 
     pub fn node_file(&self, node: &str) -> PathBuf {
-        self.path.join(format!("{node}.node"))
+        node_file(&self.path, node)
     }
 
     /// Notes the files that are there now. Returns false if one that was noted before is gone.
@@ -75,6 +75,10 @@ impl Drop for Memory {
             let _ = self.cleaner.kill().and_then(|()| self.cleaner.wait());
         }
     }
+}
+
+pub fn node_file(ports: &Path, node: &str) -> PathBuf {
+    ports.join(format!("{node}.node"))
 }
 
 /// A store to a mapped page for which a tmpfs has no room raises SIGBUS, so one that could not

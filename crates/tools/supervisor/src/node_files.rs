@@ -4,7 +4,7 @@
 //! twice, and the plan that it comes from is then checked for damage.
 
 use super::instruments::Instruments;
-use super::memory::Memory;
+use super::memory::{self, Memory};
 use anyhow::{Context, Result};
 use deploy::faults::Fault;
 use deploy::{Config, HostBundle, stored};
@@ -18,6 +18,8 @@ pub struct NodeFiles {
     pub instruments: Instruments,
     /// For the drivers, once the plan begins.
     pub catalogue: Catalogue,
+    /// Whether the nodes have been told where they begin.
+    pub is_open: bool,
 }
 
 /// The text of the drivers' catalogue, in two copies that were made apart.
@@ -79,14 +81,14 @@ impl NodeFiles {
             })?;
         ensure_sound(bundle.is_intact())?;
         memory.take_inventory()?;
-        Ok(Self { catalogue, memory, instruments })
+        Ok(Self { catalogue, memory, instruments, is_open: false })
     }
 }
 
-/// Tells the nodes in `memory` where they begin.
-pub fn open(memory: &Memory, bundle: &HostBundle) -> Result<()> {
+/// Tells the nodes in this directory where they begin.
+pub fn open(ports: &Path, bundle: &HostBundle) -> Result<()> {
     bundle.share.members.par_iter().try_for_each(|member| {
-        let file = opening_file(&memory.node_file(&member.node.name));
+        let file = opening_file(&memory::node_file(ports, &member.node.name));
         let opening = || stored::encode(&bundle.opening.for_jobs([&member.job]));
         write(&file, &opening())?;
         proofread(&file, &opening())

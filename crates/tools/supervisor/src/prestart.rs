@@ -1,7 +1,15 @@
 //! Keeps the starting and ending of hundreds of processes out of the gap at a change.
 //!
 //! The next plan's nodes are started while the old plan still runs. They load their files, and wait for a
-//! byte in a pipe. The old plan's controllers, which are held and have no recorders, end a while after.
+//! byte in a pipe, their *gate*. Each role has a gate, which opens as early as is safe:
+//!
+//! | Nodes | Go on |
+//! |---|---|
+//! | controllers and standbys | once they have an opening, which may be before the decision. With no medium, nobody hears them. |
+//! | recorders | once the plan's files are in place, and the host has noted its start. |
+//! | media and feeders | once the drivers have joined the new ports. |
+//!
+//! The old plan's controllers, which are held and have no recorders, end a while after.
 
 use super::memory::Memory;
 use super::node_files::NodeFiles;
@@ -10,6 +18,7 @@ use deploy::{HostBundle, Role};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::collections::HashMap;
 use std::io::{self, PipeReader, PipeWriter, Write};
+use std::path::PathBuf;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
@@ -22,7 +31,7 @@ const RETIREMENT: Duration = Duration::from_secs(1);
 pub struct Prestart {
     /// The next plan's.
     node_files: Option<NodeFiles>,
-    gate: Option<(PipeReader, PipeWriter)>,
+    gates: Vec<(Role, PipeReader, PipeWriter)>,
     unstarted: Vec<(Role, String)>,
     waiting: HashMap<String, Pid>,
     /// The running plan's children that are no nodes.
@@ -33,12 +42,14 @@ pub struct Prestart {
 }
 
 impl Prestart {
-    /// Standbys are left to start after the others, so that they are not elected.
     pub fn new(bundle: &HostBundle) -> anyhow::Result<Self> {
         let nodes = bundle.share.members.iter().map(|member| &member.node);
-        let nodes = nodes.filter(|node| node.role != Role::Standby);
         let mut prestart = Self::default();
-        (prestart.node_files, prestart.gate) = (Some(NodeFiles::new(bundle)?), Some(io::pipe()?));
+        prestart.node_files = Some(NodeFiles::new(bundle)?);
+        for role in [Role::Controller, Role::Standby, Role::Recorder, Role::Medium, Role::Feeder] {
+            let (reader, writer) = io::pipe()?;
+            prestart.gates.push((role, reader, writer));
+        }
         prestart.unstarted = nodes.map(|node| (node.role, node.name.clone())).collect();
         Ok(prestart)
     }
@@ -55,8 +66,8 @@ impl Prestart {
     /// Starts one node or ends the old controllers, if that is due, and says when more will be. One that
     /// cannot be started now is started after the switch.
     pub fn step(&mut self) -> Option<Instant> {
-        if let Some(((node_files, (gate, _)), (role, name))) =
-            self.node_files.as_ref().zip(self.gate.as_ref()).zip(self.unstarted.pop())
+        if let Some((node_files, (role, name))) = self.node_files.as_ref().zip(self.unstarted.pop())
+            && let Some((_, gate, _)) = self.gates.iter().find(|it| it.0 == role)
         {
             let started = spawn::node(role, &node_files.memory.node_file(&name), Some(gate));
             self.waiting.extend(started.map(|pid| (name, pid)));
@@ -102,11 +113,23 @@ impl Prestart {
     }
 
     /// Where the nodes that wait have their files.
+    pub fn ports(&self) -> Option<PathBuf> {
+        self.node_files.as_ref().map(|it| it.memory.path().into())
+    }
+
+    /// Those files now say where the nodes begin.
+    pub fn note_opening(&mut self) {
+        self.node_files.iter_mut().for_each(|it| it.is_open = true);
+        self.let_go(Role::fires);
+    }
+
+    /// For the start of the plan, once the host has noted that.
     pub fn take_node_files(&mut self) -> Option<NodeFiles> {
         self.unstarted.clear();
         let node_files = self.node_files.take_if(|it| !it.memory.has_lost_a_file());
-        if node_files.is_none() {
-            self.replace(Self::default());
+        match &node_files {
+            Some(files) => self.let_go(|role| files.is_open && role == Role::Recorder),
+            None => self.replace(Self::default()),
         }
         node_files
     }
@@ -119,9 +142,9 @@ impl Prestart {
         self.waiting.remove(name)
     }
 
-    /// They have been told where they begin.
-    pub fn let_go(&mut self) {
-        if let Some((_reader, mut writer)) = self.gate.take() {
+    /// Opens the gates of the chosen roles, whose nodes must have been told where they begin.
+    pub fn let_go(&mut self, chosen: impl Fn(Role) -> bool) {
+        for (_, _reader, mut writer) in self.gates.extract_if(.., |it| chosen(it.0)) {
             writer.write_all(&[1]).expect("the pipe is empty, and has a reader");
         }
     }

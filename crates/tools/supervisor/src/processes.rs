@@ -145,7 +145,9 @@ impl Processes {
                 self.by_pid.insert(pid, index);
             }
         }
-        self.prestart.let_go();
+        self.prestart.let_go(|_| true);
+        // Those that are running may not have seen the host's marks.
+        self.signal_controllers(node::hold::LOOK);
     }
 
     /// Ends all but the controllers, which it takes out of the table, and starts nothing from now on.

@@ -302,7 +302,9 @@ impl Cluster {
                         control.waiting.extend(ahead.then_some(boot));
                         events.push(Event::Done(Ok(())));
                     }
-                    Action::Run(Job::Switch { .. }) => events.push(Event::Done(Ok(()))),
+                    Action::Run(Job::Prime(_) | Job::Switch { .. }) => {
+                        events.push(Event::Done(Ok(())))
+                    }
                     Action::Unstage => _ = control.waiting.remove(&boot),
                     Action::Fetch { succession, .. } => events.push(Event::Fetched(Ok((
                         Some(BTreeMap::new()),

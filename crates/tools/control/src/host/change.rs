@@ -47,9 +47,11 @@ pub enum Job {
     /// Store this plan's files in the place of any that are staged. If it is `ahead` of the decision, also set room
     /// aside for the switch, and start the plan's nodes.
     Stage { plan: u64, files: Files, stores: Stores, ahead: bool },
-    /// Write what the staged plan lacks, end this plan's nodes, and put the staged files in place. If it `needs_peers`
+    /// Write what the staged plan lacks, and let its controllers load that. They have no medium yet, so nobody hears them.
+    Prime(Box<Arrival>),
+    /// Write the same unless it `is_primed`, end this plan's nodes, and put the staged files in place. If it `needs_peers`
     /// and a disk has no store of that plan, fail unless the other hosts of the disk's zone run the plan.
-    Switch { arrival: Box<Arrival>, needs_peers: bool },
+    Switch { arrival: Box<Arrival>, is_primed: bool, needs_peers: bool },
 }
 
 /// Whether a staged plan's recorders get empty stores that count as whole.
@@ -71,7 +73,29 @@ enum Running {
     Staging(RequestId, u64),
     /// A plan that has been decided on.
     Restaging(u64),
+    Priming,
     Switching,
+}
+
+/// A plan whose files are in `next/`.
+struct Staged {
+    plan: u64,
+    /// The succession whose opening those files and the plan's controllers may have.
+    primed_for: Option<Succession>,
+    /// Whether the files are sure to have that.
+    is_primed: bool,
+}
+
+impl Staged {
+    fn new(plan: u64) -> Self {
+        Self { plan, primed_for: None, is_primed: false }
+    }
+
+    /// Two attempts at one plan begin it at different ticks, in different states.
+    fn fits(&self, decided: &Succession) -> bool {
+        self.plan == decided.plan
+            && (self.primed_for.as_ref().is_none_or(|it| it == decided) || without!(OwnOpening))
+    }
 }
 
 #[derive(Default)]
@@ -94,8 +118,7 @@ pub(super) struct Change {
     /// The requests that wait for the leases.
     queue: Vec<(RequestId, Step)>,
     job: Option<Running>,
-    /// The plan whose files are staged.
-    staged: Option<u64>,
+    staged: Option<Staged>,
     may_fetch: bool,
     is_fetching: bool,
     /// What it has of the decided plan.
@@ -179,7 +202,13 @@ impl Host {
             Step::Stage { .. } | Step::HandOver { .. } => {
                 return self.change.queue.push((request, step));
             }
-            Step::Hold { ballot, .. } | Step::Release(ballot) if self.change.is_stale(ballot) => {
+            Step::Hold { ballot, .. } | Step::Prime(ballot, _) | Step::Release(ballot)
+                if self.change.is_stale(ballot) =>
+            {
+                Ok(None)
+            }
+            Step::Prime(ballot, arrival) => {
+                self.prime(ballot.plan, arrival);
                 Ok(None)
             }
             Step::Hold { plan, ballot, limit } => {
@@ -217,6 +246,20 @@ impl Host {
             Ok(Some(chore)) => Action::Serve(request, chore),
             outcome => Action::Reply(request, outcome.map(drop)),
         });
+    }
+
+    /// It does so once, and only for the change whose nodes wait.
+    fn prime(&mut self, plan: u64, arrival: Box<Arrival>) {
+        let own = &mut self.change;
+        let is_free = own.job.is_none() && own.decided.is_none();
+        let is_awaited = own.owner == plan && own.stage_ends.is_some();
+        let is_sound = arrival.opening.digest() == arrival.digest;
+        let staged = own.staged.as_mut().filter(|it| it.plan == plan && it.primed_for.is_none());
+        if let Some(staged) = staged.filter(|_| is_free && is_awaited && is_sound) {
+            (staged.primed_for, own.job) =
+                (Some(arrival.succession.clone()), Some(Running::Priming));
+            self.actions.push(Action::Run(Job::Prime(arrival)));
+        }
     }
 
     fn renew(&mut self, plan: u64, limit: Option<Limit>) -> Result<(), Refusal> {
@@ -338,7 +381,8 @@ impl Host {
         else {
             return;
         };
-        let (plan, is_staged) = (decided.plan, own.staged == Some(decided.plan));
+        let (plan, staged) = (decided.plan, own.staged.as_ref().filter(|it| it.fits(decided)));
+        let (is_staged, is_primed) = (staged.is_some(), staged.is_some_and(|it| it.is_primed));
         if let Some(arrival) = own.arrival.take_if(|_| is_staged) {
             // A recorder with no store of the plan gives up the store that it has only if both peers can fill a new
             // one. Otherwise the plan may be from an abandoned history. A host that has had no part in the plan and
@@ -346,7 +390,7 @@ impl Host {
             let is_unused = arrival.opening.was_absent && profile.recorders.is_empty();
             let needs_peers = !is_unused && !without!(PeersFirst);
             own.job = Some(Running::Switching);
-            actions.push(Action::Run(Job::Switch { arrival, needs_peers }));
+            actions.push(Action::Run(Job::Switch { arrival, is_primed, needs_peers }));
         } else if let Some(arrival) = &own.arrival
             && let Some(files) = own.files.take()
         {
@@ -388,14 +432,18 @@ impl Host {
         let own = &mut self.change;
         match (own.job.take().expect("a job was running"), outcome) {
             (Running::Staging(request, plan), outcome) => {
-                own.staged = outcome.is_ok().then_some(plan);
+                own.staged = outcome.is_ok().then(|| Staged::new(plan));
                 own.stage_ends = own.stage_ends.map(|_| self.now + STAGE_LEASE);
                 // The change may have been given up meanwhile.
                 self.actions.extend(own.stage_ends.is_none().then_some(Action::Unstage));
                 self.actions.push(Action::Reply(request, outcome.map_err(|it| it.cause)));
             }
+            (Running::Priming, outcome) => own
+                .staged
+                .iter_mut()
+                .for_each(|it| it.is_primed = outcome.is_ok() || without!(WriteAgain)),
             (_, Err(failure)) => return self.fail_to_follow(failure),
-            (Running::Restaging(plan), Ok(())) => own.staged = Some(plan),
+            (Running::Restaging(plan), Ok(())) => own.staged = Some(Staged::new(plan)),
             (Running::Switching, Ok(())) => {
                 let origin =
                     if own.switchers.is_empty() { Origin::Followed } else { Origin::Announced };

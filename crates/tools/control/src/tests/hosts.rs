@@ -42,6 +42,8 @@ pub struct Process {
     pub recorder: Recorder,
     /// The plan whose nodes have been started ahead.
     pub waiting: Option<u64>,
+    /// The succession whose opening the staged files and those nodes have.
+    pub opening: Option<Succession>,
     /// As the controllers know it.
     pub hold: Option<Hold>,
     /// The attempts that have told it that they have given up, each with its plan.
@@ -191,12 +193,14 @@ impl World {
             }
             Some(Err(end)) => self.end(number, end),
             Some(Ok(host)) => {
-                let (recorder, waiting, hold, released, timer, callers) = Default::default();
+                let (recorder, waiting, opening, hold, released, timer, callers) =
+                    Default::default();
                 let process = Process {
                     host: Some(host),
                     profile,
                     recorder,
                     waiting,
+                    opening,
                     hold,
                     released,
                     timer,
@@ -463,9 +467,11 @@ impl World {
                     self.check_founding(&next);
                     self.machine_mut(host).data.found(&next, &absent);
                 }
-                self.process(host).waiting = ahead.then_some(plan);
+                let process = self.process(host);
+                (process.waiting, process.opening) = (ahead.then_some(plan), None);
             }
-            Job::Switch { arrival, needs_peers } => {
+            Job::Prime(arrival) => self.process(host).opening = Some(arrival.succession),
+            Job::Switch { arrival, is_primed, needs_peers } => {
                 let Arrival { succession, opening: Opening { was_absent, .. }, .. } = *arrival;
                 let next = self.plans[succession.plan as usize].profile(host);
                 let is_bare = |disk| {
@@ -485,6 +491,11 @@ impl World {
                 }
                 self.check(self.history.decisions.contains(&succession), Violation::UndecidedPlan);
                 self.check(succession.turn > own.turn(), Violation::OlderPlan);
+                let opening = self.process(host).opening.take();
+                self.check(
+                    opening.map_or(!is_primed, |it| it == succession),
+                    Violation::WrongOpening,
+                );
                 self.machine_mut(host).data.brought =
                     Some(Brought { succession, was_absent, is_damaged: false });
             }

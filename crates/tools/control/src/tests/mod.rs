@@ -55,6 +55,10 @@ rules! {
     WaitForHold: dead_host => Unsettled,
     /// The last volumes count only beside a recorder that waits (d2-overlapping-changes).
     KeeperWaits: single_fault => Unsettled,
+    /// A host that was primed for another attempt stages the plan again.
+    OwnOpening: missed_attempt => WrongOpening,
+    /// A host that has failed to write its opening ahead writes it at the switch.
+    WriteAgain: missed_attempt => WrongOpening,
     /// A dead coordinator's leases end.
     LeasesLapse: crashes => Unsettled,
     /// A host learns of a decision from its own recorders.
@@ -172,6 +176,11 @@ fn the_railway_goes_on_beside_a_dead_host_whatever_happens_to_its_changes() {
 #[test]
 fn one_fault_during_a_change_stops_no_stream_for_good() {
     assert_holds(single_fault);
+}
+
+#[test]
+fn a_host_begins_in_the_decided_state_whichever_attempts_have_primed_it() {
+    assert_holds(missed_attempt);
 }
 
 #[test]

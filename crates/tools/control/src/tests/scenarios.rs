@@ -239,6 +239,23 @@ pub fn single_fault(world: &mut World) {
     world.settle();
 }
 
+/// A host is primed, or fails to be. Then it may miss the end of that attempt, and all of the next.
+pub fn missed_attempt(world: &mut World) {
+    let host = world.any_member();
+    world.begin_change(false);
+    world.run_until(|world| world.limit(host).is_some());
+    world.machine_mut(host).is_full = world.chance(0.3);
+    world.run_until(|world| !world.coordinators.takeovers.is_empty());
+    world.wait(0..100);
+    if world.chance(0.7) {
+        world.machine_mut(host).is_cut_off = true;
+        // The hold lapses meanwhile.
+        world.coordinators.all[0].wakes_at = world.time_in(6_000..8_000);
+    }
+    world.wait(0..30_000);
+    world.settle();
+}
+
 /// Several hosts are wiped, or put back from before a change. They may stall, but must make no tick anew.
 pub fn many_bad_disks(world: &mut World) {
     let before = world.images();

@@ -19,6 +19,8 @@ pub enum Violation {
     /// A host switches to a plan that the railway's history does not have.
     UndecidedPlan,
     OlderPlan,
+    /// A host begins a plan in another state than the one that was decided on.
+    WrongOpening,
     /// A coordinator says that a change was made and it was not, or that it was not and it is.
     WrongOutcome,
     /// A zone serves without a tick that was saved.

@@ -1,8 +1,8 @@
 //! What `change` asks of the hosts, and how one plan comes to follow another.
 //!
 //! ```text
-//! Keep, Stage  ->  Hold K  ->  all is saved up to K  ->  Keep  ->  Decide  ->  Switch
-//! `------ if `change` dies here, the old plan goes on ----------'  `- an era -'
+//! Keep, Stage  ->  Hold K  ->  all is saved up to K  ->  Keep, Prime  ->  Decide  ->  Switch
+//! `------ if `change` dies here, the old plan goes on -----------------'  `- an era -'
 //! ```
 //!
 //! The recorders decide, by an era of all zones that ends the old plan's logs and names a [`Succession`].
@@ -98,6 +98,9 @@ pub enum Step {
     },
     /// Ends this plan's hold, and its nodes that were started ahead.
     Release(Ballot),
+    /// Write the staged plan's opening and load its controllers, in case that plan is decided on. It is only to save
+    /// time, so a host may ignore it. Its succession is no word of a decision.
+    Prime(Ballot, Box<Arrival>),
     /// Have the recorder at this port connect to all others, for the next step.
     Connect(u16),
     /// Have the recorder at this port open the era, if each zone is still in the one that is given here, and the logs
@@ -118,7 +121,7 @@ impl Step {
     pub fn succession(&self) -> Option<&Succession> {
         match self {
             Self::Decide { succession, .. } | Self::Retire(succession) => Some(succession),
-            Self::Switch(arrival) => Some(&arrival.succession),
+            Self::Prime(_, arrival) | Self::Switch(arrival) => Some(&arrival.succession),
             _ => None,
         }
     }
