@@ -81,9 +81,10 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, logs };
     let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
     cells::priority::raise(cells::priority::Rank::Recorder);
+    let mut woken_by = None;
     loop {
         let mut questions = Vec::new();
-        for message in peers.inbox.try_iter() {
+        for message in woken_by.take().into_iter().chain(peers.inbox.try_iter()) {
             if let Message::Request(request, _) = &message {
                 store.reader().hear_clock(request);
             }
@@ -149,7 +150,12 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
         store.tend()?;
         store.close_journal(IDLE)?;
-        core.guard(|| timer.wait_at(port.cells()));
+        // The streams stand still through an era's rounds, so no message of those waits for the timer.
+        if core.era().is_none() || core.is_proposing() {
+            woken_by = core.guard(|| peers.inbox.recv_timeout(config.clock.period).ok());
+        } else {
+            core.guard(|| timer.wait_at(port.cells()));
+        }
     }
 }
 

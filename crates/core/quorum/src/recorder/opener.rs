@@ -207,6 +207,9 @@ impl Opener {
     pub fn hear(&mut self, from: Address, answer: &Answer, tuning: &Tuning, now: Duration) {
         let Ok(place) = self.zones.binary_search(&from.zone) else { return };
         let (era, is_in_first_zone) = (self.era, from.zone == self.scope.linked[0]);
+        // The streams are held for an ending, and a promise has its report only when it is asked for again.
+        let is_urgent = self.has_proposal() && !self.is_canvassing() || self.is_ending();
+        let pause = if is_urgent { Duration::ZERO } else { tuning.start_retry / 4 };
         let member = &mut self.members[SEATS * place + usize::from(from.seat)];
         match answer {
             Answer::EraStatus(era_status) => {
@@ -233,7 +236,9 @@ impl Opener {
                     (Round::Go(_), _) => !member.is_open(era),
                 };
                 if is_awaited {
-                    member.ask_at = member.ask_at.min(now + tuning.start_retry / 4);
+                    let is_starting = era_status.stage == Stage::Starting;
+                    let pause = if is_starting { tuning.start_retry / 4 } else { pause };
+                    member.ask_at = member.ask_at.min(now + pause);
                 }
                 if self.round != Round::Canvass && member.missing(era) != before {
                     self.moved_at = now;
