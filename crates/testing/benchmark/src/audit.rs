@@ -3,6 +3,7 @@
 use crate::observer::is_echo;
 use crate::program::{Process, output};
 use crate::record::{self, Entry, Record, select};
+use crate::sensors::{SCAN_MS, Timetable};
 use crate::trial::{SafeSignals, Trial};
 use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader};
@@ -13,6 +14,8 @@ use std::process::Stdio;
 
 /// The ticks in which a change already starts processes and holds controllers.
 const BEFORE_A_CHANGE: u64 = 200;
+/// How long after it has left a train may still be saved.
+const LATE_TRAIN_SCANS: u64 = 25;
 
 pub fn finish(trial: &Trial) -> Result<()> {
     let entries = record::read_all(std::slice::from_ref(&trial.records))?;
@@ -51,13 +54,21 @@ pub fn finish(trial: &Trial) -> Result<()> {
     Ok(())
 }
 
+/// It leaves out a real train that the leader's own driver had not shown, since that is marked in the same way.
 fn count_substitutes(trial: &Trial, from: u64) -> Result<u64> {
     let mut command = trial.client("export");
-    command.args(["--inputs", "--substitutes", &format!("--from={from}")]);
+    command.args(["--inputs", "--times", "--substitutes", &format!("--from={from}")]);
     let (export, inputs) = Process::piped(&mut command)?;
     let (mut inputs, mut row, mut count) = (Reader::from_reader(inputs), ByteRecord::new(), 0);
+    let names = inputs.headers()?.clone();
     while inputs.read_byte_record(&mut row)? {
-        count += row.iter().skip(2).step_by(2).filter(|&mark| mark == b"true").count() as u64;
+        for value in (1..row.len()).step_by(3).filter(|&it| &row[it + 2] == b"true") {
+            let scan = str::from_utf8(&row[value + 1])?.parse::<u64>()? / SCAN_MS;
+            let trains = Timetable::of(&names[value], trial.setup.seed);
+            let is_train = names[value].starts_with("track_")
+                && (scan - LATE_TRAIN_SCANS..=scan).any(|it| trains.is_occupied(it));
+            count += u64::from(!is_train);
+        }
     }
     export.succeed().map(|()| count)
 }

@@ -37,7 +37,7 @@ pub enum Entry {
     Change {
         tick: u64,
     },
-    /// How many values of inputs were substitutes, from shortly before the first change on.
+    /// How many values of inputs were substitutes with no train behind them, from shortly before the first change on.
     Substitutes(u64),
     Client {
         verb: String,

@@ -46,3 +46,77 @@ fn a_lamp_is_kept_safe_while_its_watchdog_is_too_slow_for_the_limit_of_a_resumed
     }
     await_words(&device, RED, &[1]);
 }
+
+/// Sixteen signals and tracks of a generated railway are on one device, and all other inputs are random.
+/// `CONTROLLERS` and `CHANGES` set the size.
+#[test]
+#[ignore = "needs an idle machine, since any pause of it drops a lamp"]
+fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
+    const HEADS: usize = 16;
+    let size = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let (site, controllers, changes) =
+        (Sandbox::new(), size("CONTROLLERS", 640), size("CHANGES", 100));
+    site.ok(&format!("generate junctions --controllers {controllers} --ticks 1 --out rail"));
+    let read = |name| std::fs::read_to_string(site.path(name)).unwrap();
+    let (model, placement) = (read("rail/model.lus"), read("rail/placement.csv"));
+    let each = |text: &dyn Fn(usize) -> String| String::from_iter((0..HEADS).map(text));
+    // Unlike Red, the safe value of these lamps is no value of the model.
+    let outputs = each(&|n| format!(" lamp_{n}: subrange [0, 2] of int;"));
+    let lamps = each(&|n| format!("  lamp_{n} = if aspect_{n} = Red then 1 else 2;\n"));
+    let model = model.replace("\n) returns (\n", &format!("\n) returns ({outputs}\n"));
+    let model = format!("{}{lamps}tel\n", model.strip_suffix("tel\n").unwrap());
+    let home = |n| placement.lines().find_map(|it| it.strip_prefix(&format!("aspect_{n},")));
+    site.write("model.lus", &model);
+    site.write(
+        "placement.csv",
+        &(placement.clone() + &each(&|n| format!("lamp_{n},{}\n", home(n).unwrap()))),
+    );
+    site.write(
+        "safe.csv",
+        &format!("signal,value\nlamp_*,0\n{}", each(&|n| format!("track_{n},true\n"))),
+    );
+    let fields = each(&|n| format!(" --field track_{n}"));
+    let _run = site.spawn(&format!("{RUN} --standby --random-inputs --safe safe.csv{fields}"));
+
+    let (device, address) = device(Limits::default());
+    device.delay(Delays { read: ms(19), write: ms(19), ..Delays::default() });
+    let rows = each(&|n| {
+        format!("\ntrack_{n},discrete,{n},,20,60,300\nlamp_{n},holding,{n},u16,20,60,300")
+    });
+    let map = format!("signal,table,address,type,answer_ms,timeout_ms,watchdog_ms{rows}");
+    let gateway = gateway(&site, address, &map);
+    let is_lit = || !device.get(Table::Holding.at(0), HEADS).contains(&0);
+    eventually("all lamps are lit", || is_lit().then_some(()));
+    site.await_more("run", 250);
+    let first = site.count("run");
+    device.take_record();
+
+    let (mut tracks, mut dark_writes) = ((0..HEADS as u16).cycle(), Vec::new());
+    for number in 0..changes {
+        site.write("model.lus", &format!("{model}-- Change {number}.\n"));
+        std::thread::scope(|scope| {
+            let change = scope
+                .spawn(|| site.ok("change model.lus --placement placement.csv --dir run --yes"));
+            while !change.is_finished() {
+                // No train is so short that it is over before the pause is.
+                let track = Table::Discrete.at(tracks.next().unwrap());
+                device.set(track, &[rand::random_bool(0.3).into()]);
+                std::thread::sleep(ms(50));
+            }
+        });
+        site.await_more("run", 50);
+        let dark = take_writes(&device).iter().filter(|it| it.words.contains(&0)).count();
+        dark_writes.extend((dark > 0).then_some((number, dark)));
+    }
+    let inputs = site.ok(&format!(
+        "export --dir run --inputs --substitutes --from {first}{}",
+        each(&|n| format!(" track_{n}"))
+    ));
+    let marks = inputs.lines().skip(1).flat_map(|row| row.split(',').skip(2).step_by(2));
+    let substitutes = marks.filter(|&it| it == "true").count();
+    println!(
+        "{changes} changes: {substitutes} substitutes; safe writes by change: {dark_writes:?}"
+    );
+    assert!(substitutes == 0 && dark_writes.is_empty(), "{}", gateway.stderr());
+    site.ok("verify --dir run");
+}

@@ -38,7 +38,7 @@ rules! {
     /// A change needs two recorders of each zone.
     EnoughHosts: dead_host => Unsettled,
     /// Two recorders have the takeover before the decision.
-    TwoKeepers: dead_host => Unsettled,
+    TwoKeepers: lost_keeper => Unsettled,
     /// A host that copies history must show that it lives (n-change-waits-for-a-silent-host).
     Probe: single_fault => Unsettled,
     /// The decider is a recorder that has answered (d5-first-recorder-down).
@@ -181,6 +181,11 @@ fn one_fault_during_a_change_stops_no_stream_for_good() {
 #[test]
 fn a_host_begins_in_the_decided_state_whichever_attempts_have_primed_it() {
     assert_holds(missed_attempt);
+}
+
+#[test]
+fn a_decided_change_is_finished_although_a_keeper_dies_with_the_coordinator() {
+    assert_holds(lost_keeper);
 }
 
 #[test]

@@ -27,6 +27,14 @@ impl World {
         self.check(has_come, Violation::ChangeFails);
     }
 
+    /// Returns whether it has come to hold.
+    fn run_briefly_until(&mut self, holds: impl Fn(&Self) -> bool) -> bool {
+        (0..1_000).any(|_| {
+            self.run_for(1);
+            holds(self)
+        })
+    }
+
     fn switch_off(&mut self, host: u32) {
         self.machine_mut(host).is_off = true;
         self.crash(host);
@@ -253,6 +261,20 @@ pub fn missed_attempt(world: &mut World) {
         world.coordinators.all[0].wakes_at = world.time_in(6_000..8_000);
     }
     world.wait(0..30_000);
+    world.settle();
+}
+
+/// The last volumes may not reach every keeper. One keeper dies with the coordinator, once the change is decided.
+pub fn lost_keeper(world: &mut World) {
+    world.begin_change(false);
+    world.run_until(|world| world.hosts().all(|it| world.limit(it).is_some()));
+    world.noise = 0.3;
+    world.run_briefly_until(|world| !world.coordinators.takeovers.is_empty());
+    world.noise = 0.0;
+    if world.run_briefly_until(|world| !world.history.decisions.is_empty()) {
+        world.coordinators.all.iter_mut().for_each(|it| it.coordinator = None);
+        world.switch_off(0);
+    }
     world.settle();
 }
 
