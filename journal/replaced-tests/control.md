@@ -7,3 +7,18 @@ No test was removed or renamed.
 | `a_change_that_gives_up_leaves_the_waiting_nodes_of_another`, and the test of a hold's token in `service/change.rs` | Their hand-made steps name the plan in a `Ballot`. |
 | `change_each_file`, in `provision/tests/bundles.rs` | It reads the damaged `disk.json` with `read_record`, since `deploy::Disk` is gone. What a start makes of a damaged record is in the simulator's `one_bad_disk`, and in `service/files/copies.rs`. |
 | `no_column_shows_a_change_of_plan_under_any_faults`, and all of `sim/tests/simulation/changes.rs` | Their text, seeds and limits are the same, but the real coordinator and hosts make the changes. So a killed coordinator's hold now lasts its 5 s. The scenario waits for that before it heals. Otherwise a commit that was set to fail came only when a second recorder was lost on purpose. |
+
+## Second reading
+
+Checked against the diffs of `414df224` and `ed0b644e`. The list is complete, and every scenario is kept. The two tests with a `Ballot` are as strict. `change_each_file` no longer sees what a start makes of a
+damaged record, which the two tests that are named do see. The cluster's simulator now waits out a dead coordinator's hold before it heals, which drops no fault.
+
+# Tests that the shorter gap at a change has altered
+
+These have had no second reading.
+
+| Test | What differs |
+|---|---|
+| The two tests in `service/keep.rs` that bound the size of `past.bin` | They add the size of `earlier.bin` before compression. The bounds are the same. |
+| The rule `TwoKeepers`, in the control plane's simulator | It has a scenario of its own, `lost_keeper`. In `dead_host` its harm showed so rarely that one more message in each change moved it beyond 3,000 seeds. |
+| `a_change_goes_round_a_dead_pair_which_never_runs_again_until_it_is_added_anew` | The retired pair's drivers may write the safe value, and still no live value. A new driver that learns of no other writer writes the safe value after 700 ms, by design. The test asserted that they write nothing, which held only if the retired hosts ended within that time. It failed once on a loaded machine, with just those safe values. |

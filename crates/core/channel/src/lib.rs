@@ -49,22 +49,15 @@ pub struct Channel {
 }
 
 impl Channel {
-    /// `job` begins with a [`Job`] in postcard's format, and `starts` with a map from controllers to their
-    /// [`Start`]s. `left` copies what the last boot left in an outgoing cell of a port, and gives its length.
-    /// `nonce` is as for a [`Controller`]. None if the bytes do not decode.
+    /// `job` begins with a [`Job`] in postcard's format. `left` copies what the last boot left in an outgoing cell
+    /// of a port, and gives its length. `nonce` is as for a [`Controller`]. None if the bytes do not decode.
     #[inline(never)]
     pub fn load(
         job: &[u8],
-        starts: &[u8],
         nonce: u64,
         left: &dyn Fn(usize, usize, &mut [u8]) -> usize,
     ) -> Option<Self> {
-        let Job { mut image, field, run, tick_limit, committed } =
-            postcard::from_bytes(job).ok()?;
-        let starts: BTreeMap<u32, Start> = postcard::from_bytes(starts).ok()?;
-        if let Some(start) = starts.get(&image.controller) {
-            image.start = start.filling(&mut image.program);
-        }
+        let Job { image, field, run, tick_limit, committed } = postcard::from_bytes(job).ok()?;
         let ports = [(0, &image.layout), (1, &field.shape().layout())].map(|(port, layout)| {
             Sealed::new(Mailbox::new(layout, |cell, into| left(port, cell, into)), layout, run)
         });
@@ -75,6 +68,14 @@ impl Channel {
         controller.connect(field);
         let parts = ProgramPart::all(&image.program);
         Some(Self { controller, ports, timekeeper: Timekeeper::default(), parts, turn: 0 })
+    }
+
+    /// Before the first trigger. `starts` begins with a map from controllers to their [`Start`]s. None if it does not.
+    #[inline(never)]
+    pub fn begin(&mut self, starts: &[u8]) -> Option<()> {
+        let starts: BTreeMap<u32, Start> = postcard::from_bytes(starts).ok()?;
+        starts.get(&self.controller.number()).inspect(|start| self.controller.begin_at(start));
+        Some(())
     }
 
     /// Before the first trigger. Trigger `k` is due within `jitter_ns` of period `k` after `origin_ns`.

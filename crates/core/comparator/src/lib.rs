@@ -14,12 +14,8 @@ use core::time::Duration;
 use port::{Cells, MAX_PAYLOAD, SEAL_BYTES};
 use protocol::Controller;
 
-/// What [`channel::Channel::load`] decodes. Each channel's bytes come from a read of their own.
-#[derive(Clone, Copy)]
-pub struct Files<'a> {
-    pub job: &'a [u8],
-    pub starts: &'a [u8],
-}
+/// A file's bytes for each channel, from a read of its own.
+pub type Copies<'a> = [&'a [u8]; 2];
 
 /// What both channels are told of a boot.
 #[derive(Clone, Copy)]
@@ -55,22 +51,32 @@ pub struct Comparator {
     scratch: [u8; SEAL_BYTES + MAX_PAYLOAD],
 }
 
-impl Comparator {
-    /// None if the files do not decode.
-    pub fn load(
-        [a, b]: [Files; 2],
+/// Both channels, before they know where their plan begins.
+pub struct Loaded(Comparator);
+
+impl Loaded {
+    /// None if the job does not decode.
+    pub fn new(
+        [a, b]: Copies,
         Boot { nonce, timetable }: Boot,
         ports: [&dyn Cells; PORTS],
     ) -> Option<Self> {
         let left = |port: usize, cell, into: &mut [u8]| ports[port].read_back(cell, into);
-        let mut a = channel::Channel::load(a.job, a.starts, nonce, &left)?;
-        let mut b = channel_b::Channel::load(b.job, b.starts, nonce, &left)?;
+        let mut a = channel::Channel::load(a, nonce, &left)?;
+        let mut b = channel_b::Channel::load(b, nonce, &left)?;
         let Timetable { origin_ns, period_ns, jitter_ns } = timetable;
         a.expect_triggers(origin_ns, period_ns, jitter_ns);
         b.expect_triggers(origin_ns, period_ns, jitter_ns);
-        Some(Self { a, b, triggers: 0, scratch: [0; _] })
+        Some(Self(Comparator { a, b, triggers: 0, scratch: [0; _] }))
     }
 
+    /// As [`channel::Channel::begin`].
+    pub fn begin(mut self, [a, b]: Copies) -> Option<Comparator> {
+        self.0.a.begin(a).and(self.0.b.begin(b)).map(|()| self.0)
+    }
+}
+
+impl Comparator {
     /// Channel A's, for observers.
     pub fn controller(&self) -> &Controller {
         self.a.controller()

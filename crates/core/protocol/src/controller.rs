@@ -206,6 +206,16 @@ impl Controller {
         }
     }
 
+    /// Before the first trigger, for a plan that takes over from another.
+    pub fn begin_at(&mut self, start: &crate::Start) {
+        self.image.start = start.filling(&mut self.image.program);
+    }
+
+    /// The number that its plan gives it.
+    pub fn number(&self) -> u32 {
+        self.image.controller
+    }
+
     /// Before the first trigger. Without it, the feeder supplies every input and none has a safe value.
     pub fn connect(&mut self, field: FieldImage) {
         self.io.connect(&self.image, field);

@@ -152,19 +152,32 @@ impl Port {
     }
 }
 
-/// Has `replace` put a new catalogue at `path`, and returns once the drivers that supply inputs have
-/// joined it. A controller that started before them would take them for failed.
-pub fn publish(path: &Path, replace: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+/// Has `replace` put a new catalogue at `path`.
+pub fn publish(path: &Path, replace: impl FnOnce() -> io::Result<()>) -> io::Result<Joining> {
     let last = File::open(path).ok();
     replace()?;
     path.parent().map_or(Ok(()), Prospect::withdraw)?;
-    let began = Instant::now();
-    while let Some(last) = last.as_ref().filter(|_| began.elapsed() < JOINING)
-        && cells::lock::has_locks(last)?
-    {
-        std::thread::sleep(Duration::from_millis(1));
+    Ok(Joining { last, began: Instant::now() })
+}
+
+/// The drivers' move from the last catalogue to one that has just been published.
+#[must_use]
+pub struct Joining {
+    last: Option<File>,
+    began: Instant,
+}
+
+impl Joining {
+    /// Returns once the drivers that supply inputs have joined. A controller that ran before them would take them
+    /// for failed.
+    pub fn wait(&self) -> io::Result<()> {
+        while let Some(last) = self.last.as_ref().filter(|_| self.began.elapsed() < JOINING)
+            && cells::lock::has_locks(last)?
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// How far this process's boot clock is set from the machine's, as in some containers. Empty if not at all.

@@ -7,8 +7,8 @@ use crate::fault::{self, Fault, FaultyMark, LastTick};
 use crate::hold::{self, Hold};
 use cells::NodeSide;
 use cells::code::{self, Rotation};
-use comparator::{Boot, Comparator, Host};
-pub use comparator::{Files, Job};
+pub use comparator::Job;
+use comparator::{Boot, Comparator, Copies, Host, Loaded};
 use protocol::ROTATION;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
@@ -62,20 +62,24 @@ pub struct Process {
 }
 
 impl Process {
-    /// The job of each channel's files is a [`Config`].
-    pub fn load(files: [Files; 2]) -> Result<Self, Error> {
+    /// Each of the `jobs` is a [`Config`]. The `starts` are read last, since a change may have yet to settle them.
+    pub fn load<E: From<Error>>(
+        jobs: Copies,
+        starts: impl FnOnce() -> Result<[Vec<u8>; 2], E>,
+    ) -> Result<Self, E> {
         let Config { job, port, field_port, clock } =
-            postcard::from_bytes(files[0].job).map_err(|_| Error::Undecodable)?;
+            postcard::from_bytes(jobs[0]).map_err(|_| Error::Undecodable)?;
         let layouts = [job.image.layout.clone(), job.field.shape().layout()];
         drop(job);
-        let ports =
-            [NodeSide::open(&port, &layouts[0])?, NodeSide::open(&field_port, &layouts[1])?];
+        let open = |path, layout| NodeSide::open(path, layout).map_err(Error::from);
+        let ports = [open(&port, &layouts[0])?, open(&field_port, &layouts[1])?];
         let shared_code = Rotation::new(code::shared_by_channels().map_err(Error::OwnCode)?, 1);
         let code = Rotation::new(code::of_channels(), ROTATION);
         let timer = Timer::new(clock);
         let boot = Boot { nonce: rand::random(), timetable: timer.timetable() };
-        let channels =
-            Comparator::load(files, boot, [&ports[0], &ports[1]]).ok_or(Error::Undecodable)?;
+        let loaded = Loaded::new(jobs, boot, [&ports[0], &ports[1]]).ok_or(Error::Undecodable)?;
+        let [a, b] = starts()?;
+        let channels = loaded.begin([&a, &b]).ok_or(Error::Undecodable)?;
         let (hold, machine) = (Hold::beside(&port), ThisMachine { shared_code });
         let (mark, last_tick) =
             (FaultyMark::among(&port.with_file_name("")), LastTick::beside(&port));

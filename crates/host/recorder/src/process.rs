@@ -136,10 +136,13 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 let _ = asker.send(reply);
             }
         }
-        for (logs, asker) in wishes.try_iter().filter(|_| core.era().is_some()) {
+        let serves = core.era().is_some();
+        for (logs, asker) in wishes.try_iter().filter(|_| serves) {
             let ends =
                 logs.into_iter().map(|(log, most)| core.committed_replay(&mut store, log, most));
             let _ = asker.send(ends.collect::<Result<_>>()?);
+            // Only a change asks, shortly before it proposes the ending.
+            core.summarize(&mut store)?;
         }
         // Its clients are still served from the store that it has given up.
         if !Arc::ptr_eq(&reader, store.reader()) {

@@ -31,11 +31,14 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
     rustix::thread::set_name(c"lockstep")?;
     let be = || match kind {
         Kind::Controller => at(Rank::Trigger, load_controller(&file, wait)?).run(),
-        Kind::Medium => anyhow::Ok(node::medium::run(at(Rank::Medium, load(&file, wait)?.0))?),
+        Kind::Medium => anyhow::Ok(node::medium::run_after(deploy::read(&file)?, || {
+            pass_gate(wait);
+            at(Rank::Medium, ())
+        })?),
         Kind::Feeder => Ok(node::feeder::run(at(Rank::Trigger, load(&file, wait)?.0))?),
         Kind::Recorder => {
-            let (config, opening) = load(&file, wait)?;
             node::fault::watch_code()?;
+            let (config, opening) = load(&file, wait)?;
             match recorder::run(opening.begin_recorder(config), wait) {
                 Err(error @ recorder::Error::Faulty(_)) => {
                     node::stderr::say(error.to_string(), std::time::Duration::from_millis(50));
@@ -86,30 +89,29 @@ fn give_up_port(error: &anyhow::Error, file: &Path) {
 /// A node's configuration, and where it begins.
 fn load<T: DeserializeOwned>(file: &Path, waits: bool) -> anyhow::Result<(T, Opening)> {
     let config = deploy::read(file)?;
-    pass_gate(waits)?;
+    pass_gate(waits);
     Ok((config, deploy::read(&node_files::opening_file(file))?))
 }
 
 /// Each channel gets the files from a read of its own, so that no damaged buffer can mislead both.
 fn load_controller(file: &Path, waits: bool) -> anyhow::Result<controller::Process> {
     let twice = |file: &Path| anyhow::Ok([read_undecoded(file)?, read_undecoded(file)?]);
-    let jobs = twice(file)?;
-    pass_gate(waits)?;
-    let starts = twice(&node_files::opening_file(file))?;
-    let files = [0, 1].map(|it| controller::Files { job: &jobs[it], starts: &starts[it] });
-    Ok(controller::Process::load(files)?)
+    let [a, b] = twice(file)?;
+    controller::Process::load([&a, &b], || {
+        pass_gate(waits);
+        twice(&node_files::opening_file(file))
+    })
 }
 
 /// Where a node begins is known only once the gate has a byte in it, which is left for the other nodes.
-fn pass_gate(waits: bool) -> io::Result<()> {
+fn pass_gate(waits: bool) {
     if waits {
         let stdin = io::stdin();
         let mut gate = [PollFd::new(&stdin, PollFlags::IN)];
-        rustix::io::retry_on_intr(|| poll(&mut gate, None))?;
+        rustix::io::retry_on_intr(|| poll(&mut gate, None)).expect("a pipe can be polled");
         if !gate[0].revents().contains(PollFlags::IN) {
             // The supervisor has died, which closes the gate before it ends its children.
             std::process::exit(0);
         }
     }
-    Ok(())
 }

@@ -162,14 +162,14 @@ fn a_change_goes_round_a_dead_pair_which_never_runs_again_until_it_is_added_anew
     assert!(matches!(&changes[..], [only] if only["tick"] == tick), "{changes:?}");
     assert_eq!(sums[sums.len() - 1] - sums[sums.len() - 2], 5, "the value that was set holds");
 
-    // The pair is back, with its drivers, which write nothing.
+    // The pair is back, with its drivers. Those write the safe value if they wait for long, and never a live value.
     let drivers = [1, 2].map(|host| driver(&it, host, "sum --lamps west"));
     [1, 2].into_iter().for_each(|host| it.start(host));
     (0..2).for_each(|host| _ = it.hosts[host].take().unwrap().expect(2, "retired"));
     for driver in drivers {
         signal(driver.pid(), Signal::TERM);
         let lines = driver.expect(0, "");
-        assert!(!lines.contains("value"), "{lines}");
+        assert!(lines.lines().all(|it| !it.contains("value") || it.contains("safe")), "{lines}");
     }
 
     // One of them is mended, and comes back with the new model.

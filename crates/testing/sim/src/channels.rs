@@ -5,7 +5,7 @@
 use crate::Cluster;
 use crate::boot::Machine;
 use crate::medium::SimCells;
-use comparator::{Boot, Comparator, Fault, Files, Host, Job};
+use comparator::{Boot, Comparator, Fault, Host, Job, Loaded};
 use defects::{Defect, Flip};
 use node::clock::Schedule;
 use port::{Cells, NodeId};
@@ -83,9 +83,9 @@ impl Channels {
     fn new(job: &Job, nonce: u64, schedule: &Schedule) -> Self {
         let job = postcard::to_stdvec(job).expect("a job serializes");
         let blank = Memory { carried: None, shown: &mut BTreeMap::new() };
-        let (files, boot) =
-            (Files { job: &job, starts: &[0] }, Boot { nonce, timetable: schedule.timetable() });
-        let comparator = Comparator::load([files; 2], boot, [&blank; 2]).expect("a job decodes");
+        let boot = Boot { nonce, timetable: schedule.timetable() };
+        let loaded = Loaded::new([&job; 2], boot, [&blank; 2]);
+        let comparator = loaded.and_then(|it| it.begin([&[0]; 2])).expect("a job decodes");
         Self { comparator, shown: Default::default() }
     }
 

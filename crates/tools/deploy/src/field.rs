@@ -367,6 +367,11 @@ impl HostBundle {
     /// Gives this machine's drivers a catalogue. No earlier controller may still latch inputs, since the
     /// drivers leave those.
     pub fn open_field(&self, json: &[u8]) -> Result<(), Error> {
+        self.publish_field(json)?.wait().at(&self.data)
+    }
+
+    /// The same, without waiting for them.
+    pub fn publish_field(&self, json: &[u8]) -> Result<catalogue::Joining, Error> {
         let path = self.data.join(catalogue::FILE);
         let text = catalogue::text(&self.data, json).at(&self.data)?;
         catalogue::publish(&path, || net::files::write_private(&path, &text)).at(&path)

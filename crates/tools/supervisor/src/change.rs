@@ -245,9 +245,18 @@ impl Host {
         let mut processes = self.processes();
         let controllers = processes.retire();
         processes.prestart.retire(controllers, ports);
+        let catalogue = processes.prestart.catalogue().ok().flatten().map(Vec::from);
         drop(processes);
+        // If the drivers cannot be told now, the plan's start tries again.
+        let publish = || catalogue.and_then(|it| bundle.publish_field(&it).ok());
+        let (joining, switched) = std::thread::scope(|scope| {
+            let (joining, switched) =
+                (scope.spawn(publish), deploy::handover::switch(&bundle.data));
+            (joining.join().expect("a panic ends the process"), switched)
+        });
+        self.processes().prestart.note_joining(joining);
         // The old plan's nodes have ended, so the host cannot try again.
-        deploy::handover::switch(&bundle.data)
+        switched
             .context("cannot switch to the new plan")
             .inspect_err(|error| self.driver.end(Err(anyhow::anyhow!("{error:#}"))))
     }

@@ -30,7 +30,7 @@ mod witness;
 use control::host::Origin;
 use deploy::events::Fact;
 use deploy::share::Member;
-use deploy::{HostBundle, Role, api};
+use deploy::{At, HostBundle, Role, api};
 use driver::Driver;
 use events::EventLog;
 use instruments::Instruments;
@@ -198,7 +198,10 @@ impl Host {
         let (path, text) = (node_files.memory.path(), node_files.catalogue.text()?);
         let (opened, joined) = rayon::join(
             || if node_files.is_open { Ok(()) } else { node_files::open(path, bundle) },
-            || bundle.open_field(text),
+            || match &node_files.joining {
+                Some(joining) => joining.wait().at(&bundle.data),
+                None => bundle.open_field(text),
+            },
         );
         opened?;
         if let Err(cause) = joined {

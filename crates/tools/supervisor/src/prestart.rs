@@ -5,25 +5,29 @@
 //!
 //! | Nodes | Go on |
 //! |---|---|
-//! | controllers and standbys | once they have an opening, which may be before the decision. With no medium, nobody hears them. |
+//! | controllers and standbys | as the old plan's nodes stop, if they have been primed. With no medium, nobody hears them yet. |
 //! | recorders | once the plan's files are in place, and the host has noted its start. |
 //! | media and feeders | once the drivers have joined the new ports. |
 //!
-//! The old plan's controllers, which are held and have no recorders, end a while after.
+//! The old plan's controllers are only suspended at the switch, and end one by one a while after.
 
 use super::memory::Memory;
 use super::node_files::NodeFiles;
 use crate::spawn;
 use deploy::{HostBundle, Role};
+use field::catalogue::Joining;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::collections::HashMap;
 use std::io::{self, PipeReader, PipeWriter, Write};
+use std::mem::take;
 use std::path::PathBuf;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
 /// The new plan is running by then.
 const RETIREMENT: Duration = Duration::from_secs(1);
+/// Between the ends of two old controllers. Ending hundreds at once would make the new controllers late.
+const BETWEEN_ENDS: Duration = Duration::from_millis(10);
 
 /// Dropping it ends the processes that it still has. Like all children, they must be started on the
 /// main thread, and their ids hold only until they are reaped.
@@ -37,7 +41,8 @@ pub struct Prestart {
     /// The running plan's children that are no nodes.
     current: Vec<Pid>,
     retired: Vec<Pid>,
-    /// When they are to end, and all else of their plan that takes long to drop.
+    killed: Vec<Pid>,
+    /// When the next of the retired is to end, and all else of their plan that takes long to drop.
     retirement: Option<(Instant, Vec<Box<dyn Send>>)>,
 }
 
@@ -73,8 +78,15 @@ impl Prestart {
             self.waiting.extend(started.map(|pid| (name, pid)));
             return Some(Instant::now());
         }
-        if self.retirement.take_if(|(due, _)| *due <= Instant::now()).is_some() {
-            self.retired.iter().copied().for_each(kill);
+        if let Some((due, _)) = self.retirement.as_mut().filter(|it| it.0 <= Instant::now()) {
+            *due = Instant::now() + BETWEEN_ENDS;
+            match self.retired.pop() {
+                Some(pid) => {
+                    kill(pid);
+                    self.killed.push(pid);
+                }
+                None => self.retirement = None,
+            }
         }
         self.retirement.as_ref().map(|(due, _)| *due)
     }
@@ -83,6 +95,7 @@ impl Prestart {
         self.waiting.retain(|_, it| *it != pid);
         self.current.retain(|it| *it != pid);
         self.retired.retain(|it| *it != pid);
+        self.killed.retain(|it| *it != pid);
     }
 
     /// Takes a child that is no node, and ends by itself with its plan. One at idle priority may be slow
@@ -92,9 +105,14 @@ impl Prestart {
     }
 
     pub fn retire(&mut self, controllers: Vec<Pid>, ports: Option<Memory>) {
+        controllers.iter().for_each(|&pid| _ = kill_process(pid, Signal::STOP));
+        let is_open = self.node_files.as_ref().is_some_and(|it| it.is_open);
+        self.let_go(|role| is_open && role.fires());
         self.retired.extend(controllers);
         self.retired.append(&mut self.current);
-        self.retirement = Some((Instant::now() + RETIREMENT, vec![Box::new(ports)]));
+        let mut remains = self.retirement.take().map_or_else(Vec::new, |it| it.1);
+        remains.push(Box::new(ports));
+        self.retirement = Some((Instant::now() + RETIREMENT, remains));
     }
 
     /// Until the old controllers end.
@@ -106,9 +124,8 @@ impl Prestart {
 
     /// Ends any nodes that wait, in favour of the next ones. Old controllers keep their retirement.
     pub fn replace(&mut self, mut next: Self) {
-        (next.retired, next.retirement) =
-            (std::mem::take(&mut self.retired), self.retirement.take());
-        next.current = std::mem::take(&mut self.current);
+        (next.retired, next.retirement) = (take(&mut self.retired), self.retirement.take());
+        (next.current, next.killed) = (take(&mut self.current), take(&mut self.killed));
         *self = next;
     }
 
@@ -120,7 +137,12 @@ impl Prestart {
     /// Those files now say where the nodes begin.
     pub fn note_opening(&mut self) {
         self.node_files.iter_mut().for_each(|it| it.is_open = true);
-        self.let_go(Role::fires);
+    }
+
+    pub fn note_joining(&mut self, joining: Option<Joining>) {
+        if let Some(node_files) = &mut self.node_files {
+            node_files.joining = joining;
+        }
     }
 
     /// For the start of the plan, once the host has noted that.
@@ -152,7 +174,8 @@ impl Prestart {
 
 impl Drop for Prestart {
     fn drop(&mut self) {
-        let all = || self.waiting.values().chain(&self.current).chain(&self.retired).copied();
+        let others = [&self.current, &self.retired, &self.killed].into_iter().flatten();
+        let all = || self.waiting.values().chain(others.clone()).copied();
         all().for_each(kill);
         for pid in all() {
             let _ = rustix::io::retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));

@@ -93,7 +93,8 @@ impl Recorder {
         may_promise && self.has_read_cells
     }
 
-    fn summarize<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
+    /// A report does this too. Calling it earlier, once the logs stand still, takes its time out of an era's rounds.
+    pub fn summarize<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
         let Some(auditor) = &self.audit.0 else { return Ok(()) };
         for (log, replica) in self.ledger.replicas.iter().enumerate() {
             let of @ (end, settled) = (replica.ranked(), replica.meta().settled);

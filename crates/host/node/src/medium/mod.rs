@@ -40,7 +40,7 @@ pub use gauge::Quality;
 pub use outlets::Outlets;
 pub use panel::{Counts, Cut, Cuts, LinkReport, Panel, Report};
 pub(crate) use process::bind;
-pub use process::run;
+pub use process::{run, run_after};
 pub use rest::Rest;
 pub use segment::Medium;
 pub use session::Boot;

@@ -24,15 +24,21 @@ const SECOND_NS: u64 = 1_000 * super::MILLISECOND_NS;
 
 /// Serves the segment until the process is ended or the host is replaced.
 pub fn run(config: Config) -> Result<(), Error> {
+    run_after(config, || ())
+}
+
+/// The same, but it opens its ports, and then takes no socket until the `gate` lets it.
+pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
     let started_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
     let mut medium = Medium::open(&config, Boot { started_ns, nonce: rand::random() })?;
+    fault::watch_code()?;
+    gate();
     let address = config.listen;
     let failed = |cause| Error::Socket { address, cause };
     let socket = bind(address).map_err(failed)?;
     let bound = socket.local_addr().map_err(failed)?;
     medium.note_buffer(socket_recv_buffer_size(&socket).unwrap_or(0));
     let mut timer = Timer::new(config.clock);
-    fault::watch_code()?;
     let located = locator::spawn(&config).map_err(Error::Thread)?;
     // Within one host, a hop is so short that a dense group's rate would show any wait.
     let is_networked = config.peers.iter().any(|it| it.endpoint.host != config.endpoint.host);

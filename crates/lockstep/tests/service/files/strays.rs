@@ -61,7 +61,7 @@ fn each_file_of_a_run_and_of_its_backup_is_tied_to_its_plan() {
 
     let (run, resume) =
         (("run", &["older", "abandoned"][..]), "run new.lus --controllers 1 --ticks 1");
-    let files = [&OF_CLIENT[..], &OF_HOST[..2], &["origin.bin"]].concat();
+    let files = [&OF_CLIENT[..], &OF_HOST[..2], &["origin.bin", "earlier.bin"]].concat();
     assert_refuses(&site, run, &files, &format!("{resume} --dir run"));
     assert_refuses(&site, run, &["past.bin", "settings.json"], "export --dir run");
     assert_refuses(&site, run, &["atlas.bin"], "why --dir run sum");

@@ -47,7 +47,7 @@ pub enum Job {
     /// Store this plan's files in the place of any that are staged. If it is `ahead` of the decision, also set room
     /// aside for the switch, and start the plan's nodes.
     Stage { plan: u64, files: Files, stores: Stores, ahead: bool },
-    /// Write what the staged plan lacks, and let its controllers load that. They have no medium yet, so nobody hears them.
+    /// Write what the staged plan and its nodes lack.
     Prime(Box<Arrival>),
     /// Write the same unless it `is_primed`, end this plan's nodes, and put the staged files in place. If it `needs_peers`
     /// and a disk has no store of that plan, fail unless the other hosts of the disk's zone run the plan.
@@ -80,7 +80,7 @@ enum Running {
 /// A plan whose files are in `next/`.
 struct Staged {
     plan: u64,
-    /// The succession whose opening those files and the plan's controllers may have.
+    /// The succession whose opening those files may have.
     primed_for: Option<Succession>,
     /// Whether the files are sure to have that.
     is_primed: bool,

@@ -98,7 +98,7 @@ pub enum Step {
     },
     /// Ends this plan's hold, and its nodes that were started ahead.
     Release(Ballot),
-    /// Write the staged plan's opening and load its controllers, in case that plan is decided on. It is only to save
+    /// Write the staged plan's opening, in case that plan is decided on. It is only to save
     /// time, so a host may ignore it. Its succession is no word of a decision.
     Prime(Ballot, Box<Arrival>),
     /// Have the recorder at this port connect to all others, for the next step.

@@ -16,9 +16,12 @@ use deploy::past::Base;
 use provision::{NextPlan, Planned};
 use recorder::api::Seal;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use volumes::{Name, Volume};
 
 const ATTEMPTS: u32 = 5;
+/// Longer than a new plan takes to save its first ticks.
+const START: Duration = Duration::from_millis(300);
 
 struct Attempts<'a, 'b> {
     change: &'b mut Change<'a>,
@@ -274,6 +277,10 @@ impl Attempts<'_, '_> {
 
     fn publish(&self) {
         let closed = self.closed.as_ref().expect("the old plan has closed");
+        if !self.next.manifest.local {
+            // Any hosts on this machine need its processors and its disk first.
+            std::thread::sleep(START);
+        }
         let past = (closed.succession.turn, &closed.takeover.past[..]);
         if let Err(error) = self.next.publish(past, |host| closed.arrival(host)) {
             let warning =

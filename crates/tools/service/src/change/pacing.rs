@@ -18,6 +18,11 @@ const SHORT_LEAD: u64 = 25;
 const WINDOW: Duration = Duration::from_secs(1);
 /// How far beyond what is saved a controller may have fired.
 const UNSAVED_TICKS: u64 = 5;
+/// In calm running, some streams are several ticks behind the sensors, and the first would stand still while those
+/// catch up. So the last limit rises a little more slowly than the ticks do, and they catch up on the way.
+const CLOSING_MS_PER_TICK: u64 = 30;
+/// With so many ticks, the first streams meet that limit about 20 ticks before its end.
+const HEAD_START: u64 = 22;
 
 /// How many ticks the furthest region is ahead of the last column. A region is as far as its last stream,
 /// since a long path's first stream is ahead at any rate.
@@ -76,7 +81,10 @@ impl Change<'_> {
         match pace {
             // No column would come to a later tick.
             _ if self.ends.last().is_none() => Limit::at(most),
-            None => Limit::at(end(most + NOTICE_TICKS)),
+            None => {
+                let to = end(most + NOTICE_TICKS);
+                Limit { from: to.min(most + HEAD_START), to, ms_per_tick: CLOSING_MS_PER_TICK }
+            }
             Some(pace) => {
                 let (from, ms_per_tick) = (pace.now().max(most), pace.0.ms_per_tick);
                 let notice = (NOTICE_TICKS * TICK_MS as u64).div_ceil(ms_per_tick);
