@@ -47,3 +47,17 @@ In run 3 the links of the changed area were invalid for 5 and 6 ticks, and that 
 plan's allowance for a link's readers is a little short, so that the boundary's lamp falls just before the link does.
 
 With the area frozen, `status` of the railway took 0.7 to 0.8 s, and `events` 3.3 s. A linker costs 2.5 to 3% of a core, and has not been tuned.
+
+## A trial by faults
+
+Two areas of three hosts had links both ways. The drivers fed in the true time, so each latched value showed its real age. A script killed, froze and cut off hosts, linkers and areas, changed and moved both ends,
+and restored one area. In about 40,000 valid ticks, no link showed a value that its output had not saved, or an older value after a newer. It found these faults:
+
+| Fault | Cause | Cure |
+|---|---|---|
+| After a change in which two outputs traded names, a link followed the name to the other output. This was found by reading. | A link knows its output by name and type alone. | `change` refuses that, as it does for lamps. An identity for each output would have to pass between areas that share no plan. |
+| A paused linker dropped its links for as long as the pause. | Nothing watched it. | Its supervisor ends it after 2 s with no beat. |
+| A cut between the two leaders' hosts dropped the links for as long as the cut, although the reader's standby heard them. | A lack of a link's value causes no takeover. | The standby's linker passes values on when it is asked. A takeover would drop the link first, and might go back and forth between two links. |
+| The lamps at a boundary fell by their own age just before the link did: 14 times in 20. | The link's limit left the lamps exactly their planned time. | 40 ms of margin. In the next two runs, 0 of 20, and 8 of 20 while the whole machine was too slow for 48.5 Hz. |
+
+With an age limit of 10 s, 16 moves of a link's ends to other hosts dropped no tick of a link. With the default limit, a link falls at a change whenever the change's pause is longer than that limit allows.

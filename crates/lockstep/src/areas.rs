@@ -91,8 +91,8 @@ impl Railway<'_> {
                 .map(|it| &it.output.area)
                 .chain(links.outgoing().map(|it| &it.input.area));
             let mut linked = BTreeSet::from_iter(far_ends);
-            let peers = self.deployment.link_peers(&linked);
             linked.insert(&links.area);
+            let peers = self.deployment.link_peers(&linked);
             let network_ms = self.deployment.longest_delay_ms(&linked).ceil() as u64;
             let surroundings = Surroundings {
                 links: Links { peers, network_ms, ..links },

@@ -17,7 +17,7 @@ pub struct Links {
     pub limit_ms: u64,
     /// The longest one-way delay to a linked area.
     pub network_ms: u64,
-    /// The address and base port of each host that may have a link's other end.
+    /// The address and base port of each host that may have an end of its links.
     pub peers: BTreeSet<(String, u16)>,
 }
 

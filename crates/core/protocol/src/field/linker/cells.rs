@@ -4,6 +4,8 @@
 //! |---|---|---|
 //! | request | the input's host | its clock, and the links that it wants |
 //! | values | the output's host | for each link, its last ticks, dated on that clock. With no tick, it only offers the link. |
+//! | plea | an input's host that gets no new tick | as a request, to the other hosts that want those links |
+//! | passed values | such a host | as values, from those that it has heard |
 //!
 //! A cell names no plan, run or controller. So either end may change its plan without the other.
 
@@ -18,9 +20,11 @@ use port::{MAX_PAYLOAD, SEAL_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Raise it with any change to these cells. Areas that differ in it hear nothing of each other.
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 pub(super) const REQUEST: u8 = 0;
 pub(super) const VALUES: u8 = 1;
+pub(super) const PLEA: u8 = 2;
+pub(super) const PASSED: u8 = 3;
 
 /// Adds `item` to the last cell, or to a new cell that begins with `head`.
 pub(super) fn pack(cells: &mut Vec<Vec<u8>>, head: &[u8], item: &[u8]) {
@@ -28,6 +32,35 @@ pub(super) fn pack(cells: &mut Vec<Vec<u8>>, head: &[u8], item: &[u8]) {
         Some(cell) => cell.extend_from_slice(item),
         None => cells.push([&[0; SEAL_BYTES], head, item].concat()),
     }
+}
+
+/// A request or a plea.
+pub(super) fn asking<'a>(
+    kind: u8,
+    clock: Code,
+    links: impl Iterator<Item = &'a LinkId>,
+) -> Vec<Vec<u8>> {
+    let (mut cells, mut head, mut item) = (Vec::new(), Vec::new(), Vec::new());
+    for link in links {
+        if head.is_empty() {
+            head.push(kind);
+            head.put(clock);
+        }
+        item.clear();
+        item.put(link.0);
+        pack(&mut cells, &head, &item);
+    }
+    cells
+}
+
+pub(super) fn offers<'a>(links: impl Iterator<Item = &'a LinkId>) -> Vec<Vec<u8>> {
+    let (mut cells, mut item) = (Vec::new(), Vec::new());
+    for &link in links {
+        item.clear();
+        put_values(link, [].iter(), |_| None, &mut item);
+        pack(&mut cells, &[VALUES], &item);
+    }
+    cells
 }
 
 fn seal_of(payload: &[u8]) -> [u8; SEAL_BYTES] {

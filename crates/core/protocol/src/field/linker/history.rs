@@ -22,8 +22,8 @@ pub(super) struct History {
     pub restores: u64,
     /// A time by which the last tick had been saved.
     saved_by: Duration,
-    /// The birth of the first value since the last restore.
-    restored: Option<Duration>,
+    /// At the input's end: when the output's own host last showed that it has no later tick.
+    pub confirmed: Duration,
 }
 
 impl History {
@@ -34,11 +34,12 @@ impl History {
 
     /// Takes a value from any instance of the output's controller. `now` is a time after it was sampled.
     pub fn take(&mut self, Entry { saved, mut since }: Entry, now: Duration) {
+        let last_born = self.last_dated().map(|it| it.1);
         match self.entries.back_mut() {
             // A tick that is made anew, from later readings, shows that the run has been put back.
             Some(last) if saved.tick <= last.saved.tick && saved.born > Some(self.saved_by) => {
                 self.entries.clear();
-                (self.restores, self.restored) = (self.restores + 1, saved.born);
+                self.restores += 1;
             }
             Some(last) if saved.tick <= last.saved.tick => {
                 let is_same = (saved.tick, saved.bits) == (last.saved.tick, last.saved.bits);
@@ -47,8 +48,8 @@ impl History {
                 }
                 return;
             }
-            // It may be of the abandoned history.
-            Some(last) if saved.tick > last.saved.tick + 1 && saved.born < self.restored => return,
+            // It may be of a history that a restore has abandoned.
+            Some(last) if saved.tick > last.saved.tick + 1 && saved.born < last_born => return,
             Some(last) if since <= last.saved.tick + 1 && saved.bits == last.saved.bits => {
                 since = since.min(last.since);
             }

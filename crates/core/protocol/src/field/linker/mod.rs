@@ -15,13 +15,12 @@ mod trunk;
 use super::{Saved, Watch};
 use crate::age::{Dial, Echo, Stamp};
 use alloc::collections::BTreeMap;
-use alloc::vec;
 use alloc::vec::Vec;
-use cells::{REQUEST, VALUES, pack, put_values, seal, take_values, unseal};
+use cells::{PLEA, REQUEST, VALUES, asking, offers, seal, take_values, unseal};
 use core::time::Duration;
 use history::{Entry, History};
 use peer::Peer;
-use port::bytes::{Put, Take};
+use port::bytes::Take;
 use trunk::{Counter, Trunk};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,6 +28,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const REQUEST_PERIOD: Duration = Duration::from_millis(50);
 /// Between two searches, in which every host is told of all links that are wanted or offered.
 const SEARCH_PERIOD: Duration = Duration::from_secs(1);
+/// After so long with no word from a link's output, the link's other readers are asked too.
+const UNANSWERED: Duration = Duration::from_millis(80);
 /// A host whose offer is so much older than another's is asked only in searches.
 const OUTDATED: Duration = Duration::from_secs(60);
 
@@ -141,19 +142,36 @@ impl Linker {
         let (mut bytes, dial) = (unseal(cell)?, self.dial);
         self.meet(host + 1);
         let peer = &mut self.peers[host];
-        if bytes.number::<u8>()? == REQUEST {
+        let kind = bytes.number::<u8>()?;
+        if matches!(kind, REQUEST | PLEA) {
             peer.hear_clock(Echo { reader: bytes.number()?, writer: dial.at(now) });
-            let links = core::iter::from_fn(|| bytes.number().map(LinkId));
-            links.filter(|it| self.outputs.contains_key(it)).for_each(|link| peer.want(link, now));
+            for link in core::iter::from_fn(|| bytes.number().map(LinkId)) {
+                match (kind, self.heard.contains_key(&link)) {
+                    (PLEA, true) => peer.plead(link, now),
+                    (REQUEST, true) => _ = peer.shared.insert(link, now),
+                    _ => {}
+                }
+                if kind == REQUEST && self.outputs.contains_key(&link) {
+                    peer.want(link, now);
+                }
+            }
         }
         while !bytes.is_empty() {
             // A time from the future shows that this clock has stood still.
             let time_of =
                 |code| dial.stamp(code, Stamp::at(now)).time().filter(|_| code <= dial.at(now));
             let link = take_values(&mut bytes, time_of, |link, entry| {
-                self.heard.get_mut(&link).into_iter().for_each(|it| it.take(entry, now));
+                let Some(history) = self.heard.get_mut(&link) else { return };
+                history.take(entry, now);
+                let last = history.entries.back().map(|it| it.saved.tick);
+                if kind == VALUES && last == Some(entry.saved.tick) {
+                    history.confirmed = now;
+                }
             })?;
-            if self.heard.contains_key(&link) && peer.offers.insert(link, now).is_none() {
+            if kind == VALUES
+                && self.heard.contains_key(&link)
+                && peer.offers.insert(link, now).is_none()
+            {
                 self.next_request = now;
             }
         }
@@ -179,27 +197,25 @@ impl Linker {
         let requests = searches || now >= self.next_request;
         if searches {
             self.next_search = now + SEARCH_PERIOD;
-            self.forget_offers();
+            self.forget(now);
         }
         if requests {
             self.next_request = now + REQUEST_PERIOD;
         }
-        let (mut head, mut item) = (vec![REQUEST], Vec::new());
-        head.put(self.dial.at(now));
+        let clock = self.dial.at(now);
+        let is_starved = |link: &&LinkId| now >= self.heard[link].confirmed + UNANSWERED;
         for (host, peer) in self.peers.iter_mut().enumerate() {
-            let (mut values, mut wanted) = (peer.values(&self.outputs, self.dial, now), Vec::new());
-            for &link in self.outputs.keys().take_while(|_| searches) {
-                item.clear();
-                put_values(link, [].iter(), |_| None, &mut item);
-                pack(&mut values, &[VALUES], &item);
+            let mut cells = peer.values([&self.outputs, &self.heard], self.dial, now);
+            if searches {
+                cells.append(&mut offers(self.outputs.keys()));
+                cells.append(&mut asking(REQUEST, clock, self.heard.keys()));
+            } else if requests {
+                cells.append(&mut asking(REQUEST, clock, peer.offers.keys()));
             }
-            let offered = peer.offers.keys().take_while(|_| requests && !searches);
-            for link in self.heard.keys().take_while(|_| searches).chain(offered) {
-                item.clear();
-                item.put(link.0);
-                pack(&mut wanted, &head, &item);
+            if requests {
+                cells.append(&mut asking(PLEA, clock, peer.shared.keys().filter(is_starved)));
             }
-            values.into_iter().chain(wanted).for_each(|cell| give(host, seal(cell)));
+            cells.into_iter().for_each(|cell| give(host, seal(cell)));
         }
     }
 
@@ -211,7 +227,7 @@ impl Linker {
     }
 
     /// The last hosts that had a link are asked for it however long they are silent, so it returns with them.
-    fn forget_offers(&mut self) {
+    fn forget(&mut self, now: Duration) {
         let mut latest = BTreeMap::new();
         for (&link, &time) in self.peers.iter().flat_map(|it| &it.offers) {
             latest.entry(link).and_modify(|it| *it = time.max(*it)).or_insert(time);
@@ -220,6 +236,8 @@ impl Linker {
             peer.offers.retain(|link, time| {
                 self.heard.contains_key(link) && latest[link] < *time + OUTDATED
             });
+            peer.shared
+                .retain(|link, time| self.heard.contains_key(link) && now < *time + OUTDATED);
         }
     }
 }

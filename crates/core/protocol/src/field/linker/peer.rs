@@ -1,6 +1,6 @@
 //! What a linker knows of another host: the links that it wants and offers, and its clock.
 
-use super::cells::{VALUES, pack, put_values};
+use super::cells::{PASSED, VALUES, pack, put_values};
 use super::history::History;
 use super::{LinkId, REQUEST_PERIOD, SEARCH_PERIOD};
 use crate::age::{Code, Dial, Echo, HORIZON_MS};
@@ -21,7 +21,11 @@ const COMPARED: usize = 4;
 pub(super) struct Peer {
     /// When it last offered each link.
     pub offers: BTreeMap<LinkId, Duration>,
+    /// When it last requested each link that this host wants too.
+    pub shared: BTreeMap<LinkId, Duration>,
+    /// What it has requested of this host's outputs, and what it has pleaded for.
     wants: BTreeMap<LinkId, Want>,
+    pleas: BTreeMap<LinkId, Want>,
     echoes: VecDeque<Echo>,
 }
 
@@ -47,35 +51,46 @@ impl Peer {
         self.wants.entry(link).or_default().asked = now;
     }
 
-    /// The cells of the links that have a new tick for it, or a request that no cell has answered.
+    pub fn plead(&mut self, link: LinkId, now: Duration) {
+        self.pleas.entry(link).or_default().asked = now;
+    }
+
+    /// The cells of the links that have a new tick for it, or a request or plea that no cell has answered.
     pub fn values(
         &mut self,
-        outputs: &BTreeMap<LinkId, History>,
+        [outputs, heard]: [&BTreeMap<LinkId, History>; 2],
         dial: Dial,
         now: Duration,
     ) -> Vec<Vec<u8>> {
-        let (mut cells, mut item) = (Vec::new(), Vec::new());
-        self.wants.retain(|link, want| now < want.asked + WANTED && outputs.contains_key(link));
-        for (&link, want) in &mut self.wants {
-            let entries = &outputs[&link].entries;
-            let latest = entries.back().map(|it| it.saved.tick);
-            if want
-                .sent
-                .is_some_and(|(tick, at)| tick == latest && want.asked < at + REQUEST_PERIOD)
-            {
-                continue;
-            }
-            want.sent = Some((latest, now));
-            let newest = entries.iter().rev().take(REPEATED).zip(0..);
-            let count =
-                newest.take_while(|(it, back)| Some(it.saved.tick + back) == latest).count();
-            item.clear();
-            let date = |born| date(&self.echoes, dial.at(born));
-            put_values(link, entries.range(entries.len() - count..), date, &mut item);
-            pack(&mut cells, &[VALUES], &item);
-        }
+        let date = |born| date(&self.echoes, dial.at(born));
+        let mut cells = answer((VALUES, &mut self.wants), outputs, date, now);
+        cells.append(&mut answer((PASSED, &mut self.pleas), heard, date, now));
         cells
     }
+}
+
+fn answer(
+    (kind, wants): (u8, &mut BTreeMap<LinkId, Want>),
+    histories: &BTreeMap<LinkId, History>,
+    date: impl Fn(Duration) -> Option<Code>,
+    now: Duration,
+) -> Vec<Vec<u8>> {
+    let (mut cells, mut item) = (Vec::new(), Vec::new());
+    wants.retain(|link, want| now < want.asked + WANTED && histories.contains_key(link));
+    for (&link, want) in wants {
+        let entries = &histories[&link].entries;
+        let latest = entries.back().map(|it| it.saved.tick);
+        if want.sent.is_some_and(|(tick, at)| tick == latest && want.asked < at + REQUEST_PERIOD) {
+            continue;
+        }
+        want.sent = Some((latest, now));
+        let newest = entries.iter().rev().take(REPEATED).zip(0..);
+        let count = newest.take_while(|(it, back)| Some(it.saved.tick + back) == latest).count();
+        item.clear();
+        put_values(link, entries.range(entries.len() - count..), &date, &mut item);
+        pack(&mut cells, &[kind], &item);
+    }
+    cells
 }
 
 /// The earliest that the peer's clock can have read at `born`. Only echoes from before that time count, so a

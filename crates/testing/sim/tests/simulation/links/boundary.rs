@@ -33,6 +33,8 @@ pub struct Host {
     pub is_frozen: bool,
     /// Of the cells that are sent to it.
     pub loss: f64,
+    /// A host whose cells never reach it.
+    pub deaf_to: Option<usize>,
     pub damage: f64,
     pub delay_ms: std::ops::Range<u64>,
 }
@@ -114,6 +116,7 @@ impl Boundary {
             is_paused: false,
             is_frozen: false,
             loss: 0.0,
+            deaf_to: None,
             damage: 0.0,
             delay_ms: 1..5,
         }));
@@ -176,7 +179,7 @@ impl Boundary {
                 let bit = random.random_range(0..8 * cell.len());
                 cell[bit / 8] ^= 1 << (bit % 8);
             }
-            if !random.random_bool(*loss) {
+            if !random.random_bool(*loss) && self.hosts[to].deaf_to != Some(host) {
                 self.under_way.push((
                     now_ms + random.random_range(delay_ms.clone()),
                     host,

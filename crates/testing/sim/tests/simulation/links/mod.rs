@@ -54,6 +54,20 @@ fn a_link_rides_through_a_takeover_at_either_end() {
 }
 
 #[test]
+fn a_link_rides_through_a_cut_between_its_two_leaders_by_way_of_the_readers_standby() {
+    let ends = [2 * SOURCE, 2 * READER];
+    for seed in 0..12 {
+        assert_rides_through(seed, |it| {
+            // One way, the other way, or both.
+            for side in (0..2).filter(|&side| side != seed as usize % 3) {
+                it.hosts[ends[side]].deaf_to = Some(ends[1 - side]);
+            }
+            it.run(3_000);
+        });
+    }
+}
+
+#[test]
 fn a_link_counts_the_trains_that_pass_while_its_reader_stands_still() {
     assert_rides_through(1, |it| {
         INSTANCES.into_iter().for_each(|node| it.areas[READER].pause(node, true));
@@ -125,7 +139,7 @@ fn a_value_from_before_its_machine_froze_is_not_taken_for_new() {
 }
 
 /// `Boundary::rows` has the checks.
-fn storm(seed: u64) {
+fn storm(seed: u64, has_cuts: bool) {
     println!("seed {seed}");
     let mut boundary = Boundary::new(seed);
     for _ in 0..40 {
@@ -144,8 +158,12 @@ fn storm(seed: u64) {
             7 => boundary.hosts[host].delay_ms = ms / 3..ms,
             _ => calm(&mut boundary, host),
         }
+        if has_cuts {
+            boundary.hosts[host].deaf_to = Some(boundary.random.random_range(0..6));
+        }
         boundary.run(ms);
     }
+    boundary.hosts.iter_mut().for_each(|host| host.deaf_to = None);
     (0..4).for_each(|host| calm(&mut boundary, host));
     boundary.run(4_000);
     let rows = boundary.rows(boundary.now_ms() - 1_000);
@@ -162,5 +180,6 @@ fn calm(boundary: &mut Boundary, host: usize) {
 #[test]
 fn no_storm_of_faults_makes_a_link_show_a_false_an_older_or_an_expired_value() {
     let seeds = std::env::var("LINK_STORMS").map_or(16, |it| it.parse().unwrap());
-    (0..seeds).for_each(storm);
+    (0..seeds)
+        .for_each(|seed| [false, true].into_iter().for_each(|has_cuts| storm(seed, has_cuts)));
 }
