@@ -61,3 +61,8 @@ and restored one area. In about 40,000 valid ticks, no link showed a value that 
 | The lamps at a boundary fell by their own age just before the link did: 14 times in 20. | The link's limit left the lamps exactly their planned time. | 40 ms of margin. In the next two runs, 0 of 20, and 8 of 20 while the whole machine was too slow for 48.5 Hz. |
 
 With an age limit of 10 s, 16 moves of a link's ends to other hosts dropped no tick of a link. With the default limit, a link falls at a change whenever the change's pause is longer than that limit allows.
+
+## A later tick with an earlier date
+
+Passing values on made links fall under loss, in 8 of 100 simulated seeds. A host that is seldom asked has few echoes, so it may date a value a second too early. That tick then replaced a young value with an expired value.
+Showing only ticks within the limit left 1 seed of 300, in which a value of 395 ms replaced a value of 162 ms. A linker now shows no tick that seems older than an earlier tick, and none of 400 seeds has a fall.

@@ -1,6 +1,6 @@
 //! The latest ticks of one linked output, as either end of the link knows them.
 
-use crate::field::Saved;
+use crate::field::{Saved, TICK};
 use alloc::collections::VecDeque;
 use core::time::Duration;
 
@@ -22,34 +22,43 @@ pub(super) struct History {
     pub restores: u64,
     /// A time by which the last tick had been saved.
     saved_by: Duration,
+    latest_birth: Option<Duration>,
     /// At the input's end: when the output's own host last showed that it has no later tick.
     pub confirmed: Duration,
 }
 
 impl History {
-    /// The last tick whose age is known, and its birth. A new leader's first ticks have no age.
-    pub fn last_dated(&self) -> Option<(u64, Duration)> {
-        self.entries.iter().rev().find_map(|it| Some((it.saved.tick, it.saved.born?)))
+    /// It passes over ticks that seem older than an earlier tick, since they would expire sooner. A new leader's first
+    /// ticks have no age, and lost requests make a date too early.
+    pub fn last_young(&self, is_young: impl Fn(Duration) -> bool) -> Option<u64> {
+        let latest = self.latest_birth.filter(|&it| is_young(it))?;
+        let is_fit = |born| is_young(born) && born + TICK >= latest;
+        Some(self.entries.iter().rfind(|it| it.saved.born.is_some_and(is_fit))?.saved.tick)
     }
 
     /// Takes a value from any instance of the output's controller. `now` is a time after it was sampled.
     pub fn take(&mut self, Entry { saved, mut since }: Entry, now: Duration) {
-        let last_born = self.last_dated().map(|it| it.1);
-        match self.entries.back_mut() {
+        self.latest_birth = self.latest_birth.max(saved.born);
+        match self.entries.back() {
             // A tick that is made anew, from later readings, shows that the run has been put back.
             Some(last) if saved.tick <= last.saved.tick && saved.born > Some(self.saved_by) => {
                 self.entries.clear();
                 self.restores += 1;
             }
             Some(last) if saved.tick <= last.saved.tick => {
-                let is_same = (saved.tick, saved.bits) == (last.saved.tick, last.saved.bits);
-                if is_same && saved.born > last.saved.born {
-                    last.saved = saved;
+                let known = self.entries.iter_mut().rfind(|it| it.saved.tick <= saved.tick);
+                if let Some(Entry { saved: known, .. }) = known
+                    && (saved.tick, saved.bits) == (known.tick, known.bits)
+                    && saved.born > known.born
+                {
+                    *known = saved;
                 }
                 return;
             }
             // It may be of a history that a restore has abandoned.
-            Some(last) if saved.tick > last.saved.tick + 1 && saved.born < last_born => return,
+            Some(last) if saved.tick > last.saved.tick + 1 && saved.born < self.latest_birth => {
+                return;
+            }
             Some(last) if since <= last.saved.tick + 1 && saved.bits == last.saved.bits => {
                 since = since.min(last.since);
             }
@@ -84,6 +93,17 @@ mod tests {
         assert_eq!(last(&history), (7, 8));
         take(&mut history, (10, 1), 160, 210);
         assert_eq!(last(&history), (10, 10));
+    }
+
+    #[test]
+    fn a_tick_that_is_dated_too_early_waits_for_a_better_date() {
+        let mut history = History::default();
+        take(&mut history, (7, 1), 1_100, 1_150);
+        take(&mut history, (8, 1), 900, 1_170);
+        take(&mut history, (9, 1), 900, 1_190);
+        assert_eq!(history.last_young(|_| true), Some(7));
+        take(&mut history, (8, 1), 1_120, 1_200);
+        assert_eq!(history.last_young(|_| true), Some(8));
     }
 
     #[test]

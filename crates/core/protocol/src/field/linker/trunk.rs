@@ -31,8 +31,7 @@ impl Trunk {
     ) -> bool {
         let young = self.0.iter().filter_map(|counter| {
             let history = &histories[&counter.input.link];
-            let (tick, born) = history.last_dated()?;
-            is_young(born).then_some((tick, counter.last_tick(history)))
+            Some((history.last_young(&is_young)?, counter.last_tick(history)))
         });
         let shown = young.clone().filter_map(|it| it.1).max();
         let Some(tick) = young.map(|it| it.0).min().max(shown) else {
