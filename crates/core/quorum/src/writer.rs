@@ -400,11 +400,18 @@ impl Writer {
                 if without!(TakeoverIsKept) { self.latest() } else { self.latest().max(earlier) };
         }
         let latest = self.highest;
-        for (seat, link) in self.wiring.links.iter().enumerate() {
-            let alert =
-                self.beats.answer(seat, self.statuses[seat].and_then(|it| Some(it.alert()?.0)));
-            let control = Control { epoch: self.epoch, demand, note: self.note, alert, latest };
-            self.encoder.put(&control).show(port, link.control);
+        let alerts: [_; SEATS] = core::array::from_fn(|seat| {
+            self.beats.answer(seat, self.statuses[seat].and_then(|it| Some(it.alert()?.0)))
+        });
+        let control = |alert| Control { epoch: self.epoch, demand, note: self.note, alert, latest };
+        let cells = self.wiring.links.each_ref().map(|link| link.control);
+        // Encoding is most of the work, and the three seldom differ.
+        if alerts == [alerts[0]; SEATS] {
+            self.encoder.put(&control(alerts[0])).show_in_each(port, cells);
+        } else {
+            for (alert, cell) in alerts.into_iter().zip(cells) {
+                self.encoder.put(&control(alert)).show(port, cell);
+            }
         }
         let beats = match (self.wiring.instance, demand) {
             (Some(_), Demand::Write { .. }) => self.beats.next(

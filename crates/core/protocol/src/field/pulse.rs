@@ -207,14 +207,15 @@ impl Pulses {
     }
 
     pub fn sample(&mut self, shape: Shape, port: &mut impl Port, now: Duration, stands_by: bool) {
-        for (number, seat) in self.seats.iter_mut().enumerate() {
-            for (cell, part) in shape.pulse_cells(number).zip(&mut self.lamps) {
-                let Some(news) = port.news(cell).and_then(Shown::take) else { continue };
-                if seat.shown.until <= now {
-                    seat.trusted_from = now + PROBATION;
-                }
-                ((seat.shown, part[number]), self.used) = (news, self.used.max(number + 1));
+        let (first, parts) = (shape.pulse_cells(0).start, self.lamps.len());
+        for at in 0..MAX_DRIVERS * parts {
+            let Some(news) = port.news(first + at).and_then(Shown::take) else { continue };
+            let (number, part) = (at / parts, &mut self.lamps[at % parts]);
+            let seat = &mut self.seats[number];
+            if seat.shown.until <= now {
+                seat.trusted_from = now + PROBATION;
             }
+            ((seat.shown, part[number]), self.used) = (news, self.used.max(number + 1));
         }
         let seats = &mut self.seats[..self.used];
         seats.iter_mut().for_each(|seat| seat.is_alive = now < seat.shown.until);
