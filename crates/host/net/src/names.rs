@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::watch;
 
 /// How long a connection waits for its address to be stored. A slow disk finishes that later.
@@ -26,6 +26,8 @@ type Answer = Result<Vec<IpAddr>, String>;
 struct Name {
     last_answer: watch::Sender<Option<Answer>>,
     is_pending: bool,
+    /// When the last look-up ended, if it found the name.
+    found: Option<Instant>,
     /// For a bundle that cannot be written.
     proven: Option<IpAddr>,
 }
@@ -49,12 +51,24 @@ fn ask(name: &str) -> watch::Receiver<Option<Answer>> {
         });
         let mut all = names();
         let known = all.entry(name).or_default();
-        known.is_pending = false;
+        (known.is_pending, known.found) = (false, answer.is_ok().then(Instant::now));
         known.last_answer.send_replace(Some(answer));
     };
     known.is_pending =
         known.is_pending || std::thread::Builder::new().name("look-up".into()).spawn(work).is_ok();
     known.last_answer.subscribe()
+}
+
+/// The last answer, without waiting. Names that were found are looked up again at one a second, all together.
+fn last_answer(name: &str) -> Option<Answer> {
+    let all = names();
+    let round = Duration::from_secs(all.len() as u64);
+    if let Some(known) = all.get(name).filter(|it| it.found.is_some_and(|at| at.elapsed() < round))
+    {
+        return known.last_answer.borrow().clone();
+    }
+    drop(all);
+    ask(name).borrow().clone()
 }
 
 /// A name service that is very slow still serves the next call.
@@ -88,7 +102,7 @@ impl AddressBook {
 
     /// The best that is known of a [`crate::Host::address`], without waiting. A later call may know more.
     pub fn best(&self, address: &str) -> Option<IpAddr> {
-        let first_found = || ask(address).borrow().clone()?.ok()?.first().copied();
+        let first_found = || last_answer(address)?.ok()?.first().copied();
         address.parse().ok().or_else(|| self.proven(address)).or_else(first_found)
     }
 
@@ -111,5 +125,21 @@ impl AddressBook {
 
     fn path(&self, name: &str) -> Option<PathBuf> {
         Some(self.0.as_ref()?.with_file_name(format!("address-of-{name}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_was_just_found_is_not_looked_up_again_for_its_best_address() {
+        for number in 0..1_000 {
+            names().entry(format!("peer-{number}")).or_default();
+        }
+        crate::runtime().unwrap().block_on(look_up("localhost")).unwrap();
+        let answers = names()["localhost"].last_answer.subscribe();
+        assert!(AddressBook::default().best("localhost").unwrap().is_loopback());
+        assert!(!is_pending("localhost") && !answers.has_changed().unwrap());
     }
 }
