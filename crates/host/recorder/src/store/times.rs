@@ -33,8 +33,14 @@ type Ask = Box<dyn Fn(&[Question]) -> Vec<Answers> + Send + Sync>;
 #[derive(Default)]
 pub struct Witnesses {
     ask: OnceLock<Ask>,
-    /// Since when a question has had no answer. Whoever asks holds this.
-    unanswered: Mutex<Option<Instant>>,
+    /// Whoever asks holds this.
+    unanswered: Mutex<Option<Unanswered>>,
+}
+
+struct Unanswered {
+    /// Each log's last jump. A new one starts the wait again, or a cut would use up the wait for its own catch-up.
+    jumps: Vec<Option<u64>>,
+    since: Instant,
 }
 
 /// Of one log.
@@ -142,7 +148,12 @@ impl Reader {
         let mut unanswered = self.witnesses.unanswered.lock().expect("nothing panics with it");
         if self.compare_times(ask) {
             *unanswered = None;
-        } else if unanswered.get_or_insert_with(Instant::now).elapsed() < PATIENCE {
+            return Ok(());
+        }
+        let jumps = Vec::from_iter(self.mirror().views.iter().map(|it| it.jumps.last));
+        unanswered.take_if(|it| it.jumps != jumps);
+        let waiting = unanswered.get_or_insert(Unanswered { jumps, since: Instant::now() });
+        if waiting.since.elapsed() < PATIENCE {
             // They may have sealed those entries.
             self.repair.note_lag();
             return Err(Error::Starting("asking its peers when values were stored".into()));

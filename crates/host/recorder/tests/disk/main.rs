@@ -14,5 +14,6 @@ mod logs;
 mod mixes;
 mod replacements;
 mod stopped;
+mod times;
 mod traffic;
 mod wide;
