@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
 use toml::{Table, Value};
 
-const FIRST_PORT: usize = 7_400;
+pub const FIRST_PORT: usize = 7_400;
 /// For each of the hosts that share an address.
 const PORTS: usize = 64;
 /// What the planner assumes of a host whose address is not a loopback one.

@@ -48,7 +48,7 @@ pub fn run(args: &Args) -> Result<()> {
     for name in args.kill.iter().chain(&args.clients_on) {
         ensure!(!named(&trial.setup.hosts, name).is_empty(), "there is no host or domain `{name}`");
     }
-    let outcome = machine::probe_during(&trial, "local", || deploy(args, &trial))
+    let outcome = machine::probe_during(&trial, "local", None, || deploy(args, &trial))
         .and_then(|()| report::print(&[trial.records], &[]));
     scratch.disable_cleanup(outcome.is_err() && args.out.is_none());
     outcome

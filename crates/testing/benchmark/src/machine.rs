@@ -1,15 +1,13 @@
-//! One machine: its hosts, and a bare timer that shows how long the machine itself stood still.
+//! One machine: its hosts, and its record of the probes.
 
+use crate::probes::{self, Ring, Worst};
 use crate::record::{Entry, Record, await_multiple};
 use crate::trial::Trial;
 use crate::{host, usage};
 use anyhow::{Result, ensure};
 use procfs::CurrentSI;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::net::IpAddr;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
-
-const TIMER: Duration = Duration::from_millis(10);
 
 /// Runs the hosts at this address until all have ended.
 pub fn serve(trial: &Trial, address: &str) -> Result<()> {
@@ -18,7 +16,12 @@ pub fn serve(trial: &Trial, address: &str) -> Result<()> {
     let names = Vec::from_iter(hosts.map(|it| it.name.as_str()));
     ensure!(!names.is_empty(), "no host has the address `{address}`");
     let wirings = host::wire(trial, &names)?;
-    probe_during(trial, address, || {
+    let all = trial.setup.hosts.iter().map(|it| it.address.as_ref().unwrap_or(&it.name));
+    let mut later = all.clone().skip_while(|&it| it != address).chain(all);
+    // Hosts at loopback addresses share a machine.
+    let is_remote = |it: &str| !it.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+    let next = later.find(|&it| it != address && is_remote(it));
+    probe_during(trial, address, next.map(|it| Ring::before(it)).transpose()?, || {
         std::thread::scope(|scope| {
             let start = |(&name, wiring)| scope.spawn(move || host::run(trial, name, wiring));
             let hosts = Vec::from_iter(names.iter().zip(&wirings).map(start));
@@ -28,31 +31,28 @@ pub fn serve(trial: &Trial, address: &str) -> Result<()> {
 }
 
 /// Keeps the machine's record while the work lasts.
-pub fn probe_during(trial: &Trial, name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
-    let (record, late_ms) = (Record::create(trial, &format!("machine-{name}"))?, AtomicU64::new(0));
+pub fn probe_during(
+    trial: &Trial,
+    name: &str,
+    ring: Option<Ring>,
+    work: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let record = Record::create(trial, &format!("machine-{name}"))?;
+    let delays @ [timer, fsync, silence] = &<[Worst; 3]>::default();
     let working = Arc::new(());
     let alive = Arc::downgrade(&working);
     std::thread::scope(|scope| {
-        // The timer has a thread of its own, so that a slow disk cannot hold it up.
-        scope.spawn(|| {
-            // Nor can the nodes, which may have real-time priority.
-            cells::priority::raise(cells::priority::Rank::Medium);
-            let mut woken = Instant::now();
-            while alive.strong_count() > 0 {
-                std::thread::sleep(TIMER);
-                let before = std::mem::replace(&mut woken, Instant::now());
-                let late = (woken - before).saturating_sub(TIMER);
-                late_ms.fetch_max(late.as_millis() as u64, Relaxed);
-            }
-        });
-        let keeper = scope.spawn(|| keep(&record, name, &late_ms, &alive));
+        scope.spawn(|| probes::tick(ring, timer, silence, &alive));
+        let writer = scope.spawn(|| probes::write(&trial.data, fsync, &alive));
+        let keeper = scope.spawn(|| keep(&record, name, delays, &alive));
         let outcome = work();
         drop(working);
-        outcome.and(keeper.join().expect("the probe panicked"))
+        let ended = [writer, keeper].map(|it| it.join().expect("a probe panicked"));
+        ended.into_iter().fold(outcome, Result::and)
     })
 }
 
-fn keep(record: &Record, name: &str, late_ms: &AtomicU64, alive: &Weak<()>) -> Result<()> {
+fn keep(record: &Record, name: &str, delays: &[Worst; 3], alive: &Weak<()>) -> Result<()> {
     let myself = procfs::process::Process::myself()?;
     let totals = || -> Result<[u64; 3]> {
         // Only the busiest device counts, since a tunnel's packets pass through two.
@@ -65,7 +65,7 @@ fn keep(record: &Record, name: &str, late_ms: &AtomicU64, alive: &Weak<()>) -> R
         let (second, after) = (await_multiple(1_000) - 1, totals()?);
         let [packets, own_cpu_ms, stolen_ms] =
             [0, 1, 2].map(|it| after[it].saturating_sub(before[it]));
-        let (name, late_ms) = (name.into(), late_ms.swap(0, Relaxed));
+        let (name, late_ms) = (name.into(), delays.each_ref().map(Worst::take_ms));
         record.write([Entry::Machine { name, second, late_ms, packets, own_cpu_ms, stolen_ms }])?;
         before = after;
     }

@@ -12,6 +12,7 @@ mod lamps;
 mod local;
 mod machine;
 mod observer;
+mod probes;
 mod program;
 mod record;
 mod report;

@@ -80,7 +80,8 @@ pub enum Entry {
     Machine {
         name: String,
         second: u64,
-        late_ms: u64,
+        /// The worst delays of the bare timer, fsync and datagrams.
+        late_ms: [u64; 3],
         packets: u64,
         own_cpu_ms: u64,
         /// The CPU time that a hypervisor gave to others while this machine had work.

@@ -146,7 +146,7 @@ impl Report<'_> {
 
     fn print_phases(&self, phases: &[Phase]) {
         println!(
-            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer"
+            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network"
         );
         let (mut fault_gaps, mut unknown) = (Histogram::default(), 0);
         for Phase { label, seconds, is_fault } in phases {
@@ -159,12 +159,14 @@ impl Report<'_> {
             let lamp_gap = breaks.clone().filter_map(|it| it.gap_ms).fold(seen.gap_ms, u64::max);
             let within = |(second, ms): (&u64, &u64)| seconds.contains(second).then_some(*ms);
             let gaps = select!(self.entries, Entry::Gap { second, ms } => (second, ms));
-            let timers =
-                select!(self.entries, Entry::Machine { second, late_ms, .. } => (second, late_ms));
+            let [timer, fsync, network] = [0, 1, 2].map(|probe| {
+                let delays = select!(self.entries, Entry::Machine { second, late_ms, .. } => (second, &late_ms[probe]));
+                or_dash(delays.filter_map(within).max())
+            });
             let takeovers = self.events(seconds).filter(|it| it.kind == "takeover");
             let saved_gap = gaps.filter_map(within).max();
             println!(
-                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {:>6}",
+                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8}",
                 seconds.start - self.window.start,
                 or_dash(self.slowest(seconds).map(|it| format!("{:.2}", it.0))),
                 or_dash(seen.ages.percentile(99)),
@@ -172,7 +174,6 @@ impl Report<'_> {
                 count(Outcome::Fell),
                 count(Outcome::Blinked),
                 takeovers.map(|it| it.controllers.len()).sum::<usize>(),
-                or_dash(timers.filter_map(within).max()),
             );
             unknown += count(Outcome::Unknown);
             saved_gap.into_iter().filter(|_| *is_fault).for_each(|it| fault_gaps.add(it));
@@ -242,9 +243,12 @@ impl Report<'_> {
         let machines = Vec::from_iter(
             select!(self.entries, Entry::Machine { name, second, late_ms, packets, own_cpu_ms, stolen_ms } if calm.contains(second) => (name, *late_ms, [*packets, *own_cpu_ms, *stolen_ms])),
         );
-        let mut timer = Histogram::default();
-        machines.iter().for_each(|it| timer.add(it.1));
-        println!("bare timer's worst delay in each second: {timer}");
+        let probes = ["timer's worst delay", "fsync's worst time", "datagrams' longest silence"];
+        for (probe, label) in probes.into_iter().enumerate() {
+            let mut delays = Histogram::default();
+            machines.iter().for_each(|it| delays.add(it.1[probe]));
+            println!("bare {label} in each second: {delays}");
+        }
         let [packets, own_cpu_ms, stolen_ms] = [0, 1, 2].map(|figure| {
             let most = greatest(totals(machines.iter().map(|it| (it.0, it.2[figure] as f64))));
             most.map_or(0.0, |it| it.1 / calm.clone().count() as f64)
