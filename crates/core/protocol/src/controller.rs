@@ -27,6 +27,7 @@ use crate::engine::{Engine, RowLog};
 use crate::field::FieldImage;
 use crate::health::{self, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
 use crate::image::ControllerImage;
+use crate::inviter::Inviter;
 use crate::link::ages::LinkAges;
 use crate::link::{Receivers, Senders};
 use crate::probe::Probe;
@@ -60,8 +61,7 @@ pub struct Controller {
     running: Option<(Running, Routes)>,
     /// For each buffer, the last tick at which it has met a sign of two histories.
     forks: Box<[Option<Tick>]>,
-    /// Whether it has invited its neighbours, for the recorders' present alert.
-    has_invited: bool,
+    inviter: Inviter,
     /// The last era in which it has stood by and shown reports.
     reported_in: Option<[u8; 8]>,
     summary: Summary,
@@ -183,7 +183,7 @@ impl Controller {
             lapses: Lapses::default(),
             probe: Probe::new(image, nonce),
             running: None,
-            has_invited: false,
+            inviter: Inviter::default(),
             reported_in: None,
             forks,
             summary,
@@ -313,8 +313,8 @@ impl Controller {
         }
         if self.summary.is_paired {
             let unheard = self.probe(port, now);
-            self.invite_if_alerted(port, now);
-            let writer = &mut self.log.writer;
+            let (writer, clock) = (&mut self.log.writer, Dial::new(self.nonce).at(now));
+            self.inviter.step((&self.image.routes, port), writer, clock, self.io.probes);
             self.punctuality.observe(count);
             let timing = self.punctuality.timing(writer.stands_by(), || writer.other_note());
             writer.set_note(Note { timing, unheard, ..self.io.note() });
@@ -407,21 +407,6 @@ impl Controller {
         io.probes = is_wanted;
         self.running.iter_mut().for_each(|(_, routes)| routes.resamples = is_wanted);
         probe.unheard()
-    }
-
-    #[inline]
-    fn invite_if_alerted(&mut self, port: &mut impl Port, now: Duration) {
-        let era = self.log.writer.alerted_in();
-        match (era, core::mem::replace(&mut self.has_invited, era.is_some())) {
-            (Some(era), false) => {
-                port.enter_era(era);
-                self.image.routes.invite(Dial::new(self.nonce).at(now), port);
-            }
-            (None, true) if self.log.writer.stands_by() && !self.io.probes => {
-                self.image.routes.withdraw(port)
-            }
-            _ => {}
-        }
     }
 
     fn recover(&mut self, now: Duration) -> Running {

@@ -32,6 +32,7 @@ mod controller;
 mod engine;
 mod feeder;
 mod image;
+mod inviter;
 mod link;
 mod lists;
 mod offer;

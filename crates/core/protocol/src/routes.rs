@@ -4,7 +4,7 @@
 //! An instance that starts *announces* its epoch to both. The highest epoch leads, so a deposed
 //! instance holds nobody back, and one that stands by costs no traffic.
 //!
-//! An instance that may be elected soon *invites* its neighbours instead. Each then shows it once what
+//! An instance that may be elected soon *invites* its neighbours instead. Each answers with what
 //! a restart needs, which is there by the election, and saves a round trip.
 //!
 //! An announcement may also have a [`Ping`]. For as long as it does, the neighbour's link cells end with that.

@@ -56,6 +56,12 @@ fn the_same_holds_for_seeds_that_once_failed() {
 }
 
 #[test]
+fn a_link_cell_that_late_ages_fill_has_room_for_its_annex() {
+    let scenario = Scenario { seed: 7_310_142, family: Family::Language, standby: true };
+    scenario::run(scenario, false).unwrap();
+}
+
+#[test]
 fn no_column_shows_a_change_of_plan_under_any_faults() {
     let kinds = [(Family::Language, false), (Family::Language, true), (Family::Network, true)];
     let run = |seed: u64| {
