@@ -37,7 +37,7 @@ struct Args {
     /// How many machines lose half their core.
     #[arg(long)]
     bad: Option<usize>,
-    /// The percent of the machines that lose a fifth of it.
+    /// The percent of the machines that have busy neighbours.
     #[arg(long)]
     crowded_percent: Option<f64>,
     #[arg(long)]
@@ -70,7 +70,7 @@ fn main() -> Result<()> {
         Ok(count) => small_machines::one_core_hosts(count, 1.0),
         Err(_) => read_to_string(&args.hosts)?,
     };
-    let usual = if args.quiet { Hardware::QUIET } else { Hardware::RENTED };
+    let usual = if args.quiet { Hardware::QUIET } else { Hardware::LOADED };
     let trial = Trial {
         model: &read_to_string(folder.join("model.lus"))?,
         placement: &read_to_string(folder.join("placement.csv"))?,

@@ -17,7 +17,7 @@ pub use timeline::Timeline;
 
 use anyhow::Result;
 use deploy::share::{Job, Share};
-use machines::{Machines, Network, Port};
+use machines::{Machines, Network, Port, Prices};
 use planner::{Options, Placement};
 use port::NodeId;
 use processor::{Processor, Stalls};
@@ -28,6 +28,7 @@ use rand::{Rng, SeedableRng};
 use sim::{Cluster, Inputs, Setup};
 use station::Station;
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
 /// What a deployment file does not say about its machines. The network's delays are those of the file.
@@ -42,15 +43,23 @@ pub struct Hardware {
     pub crowded: f64,
     /// Whether all machines stand still together in every other second.
     pub stall_together: bool,
+    /// Whether machines differ in speed, and processes cost and stall as they do with cold caches. A crowded machine
+    /// then loses less of its time, but is also slower.
+    pub is_loaded: bool,
 }
 
 impl Hardware {
     pub const QUIET: Self =
-        Self { loss: 0.0, fsync_ms: 1.0, bad: 0, crowded: 0.0, stall_together: false };
+        Self { loss: 0.0, fsync_ms: 1.0, bad: 0, crowded: 0.0, stall_together: false, is_loaded: false };
     /// Fitted to runs on rented machines at three sites (journal/small-machine-simulator.md).
     pub const RENTED: Self =
         Self { fsync_ms: 2.0, crowded: 0.05, stall_together: true, ..Self::QUIET };
+    /// Fitted to the processes' times and a bare timer's delays, in a later run at three sites.
+    pub const LOADED: Self = Self { fsync_ms: 2.0, crowded: 0.2, is_loaded: true, ..Self::QUIET };
 }
+
+/// How long the same work takes on a loaded machine, and on one that is crowded too.
+const SLOWNESS: [Range<f64>; 2] = [0.7..1.2, 1.2..1.5];
 
 /// A deployment file with standbys, in which each host is a domain of its own.
 pub fn one_core_hosts(count: usize, network_ms: f64) -> String {
@@ -105,12 +114,18 @@ impl Site {
 
         let memory = tempfile::TempDir::new_in("/dev/shm")?;
         let mut random = SmallRng::seed_from_u64(trial.seed);
-        let Hardware { bad, crowded, stall_together, .. } = trial.hardware;
+        let Hardware { bad, crowded, stall_together, is_loaded, .. } = trial.hardware;
         let busy = bad + (crowded * cores.len() as f64).round() as usize;
         let busy = rand::seq::index::sample(&mut random, cores.len(), busy.min(cores.len()));
-        let processor = |(host, cores)| {
-            let stalls = match busy.iter().position(|it| it == host) {
+        let processor = |(host, mut cores): (usize, f64)| {
+            let place = busy.iter().position(|it| it == host);
+            if is_loaded {
+                cores /= random.random_range(SLOWNESS[usize::from(place.is_some())].clone());
+            }
+            let stalls = match place {
                 Some(place) if place < bad => Stalls::BAD,
+                Some(_) if is_loaded => Stalls::LOADED_AND_CROWDED,
+                None if is_loaded => Stalls::LOADED,
                 Some(_) => Stalls::CROWDED,
                 None => Stalls::USUAL,
             };
@@ -150,7 +165,8 @@ impl Site {
             loss: trial.hardware.loss,
             cut_off: None,
         };
-        let machines = Machines::new(processors, stations, ports, network, random.random());
+        let prices = if is_loaded { Prices::LOADED } else { Prices::IDLE };
+        let machines = Machines::new(processors, stations, ports, network, prices, random.random());
         let machines = Rc::new(RefCell::new(machines));
 
         let values = random_models::Case::new(trial.seed).inputs(&model.inputs(), 50);

@@ -16,15 +16,31 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-/// Waking a process, and each cell that it writes.
-const WAKE_NS: u64 = 30 * MICROSECOND;
+/// Each cell that a process writes.
 const CELL_NS: u64 = MICROSECOND;
-/// What its second channel adds to each trigger of a controller.
-const CHANNELS_NS: u64 = 30 * MICROSECOND;
-/// The processor's part in a recorder's fsync.
-const FSYNC_NS: u64 = 150 * MICROSECOND;
+/// From one medium to another on its host.
+const LOOPBACK_NS: u64 = 30 * MICROSECOND;
 /// A measured round trip includes its two datagrams' time at both ends.
 const STACKS_NS: u64 = 4 * 140 * MICROSECOND;
+
+/// What the processes take of a processor, in microseconds.
+#[derive(Clone, Copy)]
+pub(crate) struct Prices {
+    wake: u64,
+    /// A medium's refresh, with the driver's step that goes with it.
+    refresh: u64,
+    /// What its second channel adds to each trigger of a controller.
+    channels: u64,
+    /// The processor's part in a recorder's fsync.
+    fsync: u64,
+    /// How many times the planner's figure a leader's stages and links take.
+    work: u64,
+}
+
+impl Prices {
+    pub const IDLE: Self = Self { wake: 30, refresh: 30, channels: 30, fsync: 150, work: 1 };
+    pub const LOADED: Self = Self { wake: 45, refresh: 200, channels: 50, fsync: 400, work: 3 };
+}
 
 pub(crate) struct Network {
     pub hosts: Arc<Hosts>,
@@ -88,6 +104,7 @@ pub struct Machines {
     positions: FxHashMap<u32, usize>,
     station_at: FxHashMap<SocketAddr, usize>,
     pub(crate) network: Network,
+    prices: Prices,
     random: SmallRng,
     now_ns: u64,
     /// By time, and then by the order of scheduling.
@@ -101,6 +118,7 @@ impl Machines {
         stations: Vec<Station>,
         ports: FxHashMap<NodeId, Port>,
         network: Network,
+        prices: Prices,
         seed: u64,
     ) -> Self {
         let cells = ports.values().flat_map(|port| port.layout.outgoing.iter().enumerate());
@@ -111,6 +129,7 @@ impl Machines {
             stations,
             ports,
             network,
+            prices,
             random: SmallRng::seed_from_u64(seed),
             now_ns: 0,
             events: BTreeMap::new(),
@@ -158,7 +177,7 @@ impl Machines {
         if admitted_ns > self.now_ns {
             return self.schedule(admitted_ns, Event::Refresh { station, is_admitted: true });
         }
-        processor.spend(self.now_ns, WAKE_NS);
+        processor.spend(self.now_ns, self.prices.refresh * MICROSECOND);
         let (sent, next_ns) = self.stations[station].refresh(self.now_ns);
         self.send(station, sent);
         self.schedule(next_ns, Event::Refresh { station, is_admitted: false });
@@ -170,7 +189,7 @@ impl Machines {
             let station = self.station_at[&to];
             let other = self.stations[station].host;
             if other == host {
-                self.schedule(self.now_ns + WAKE_NS, Event::Arrive { station, datagram });
+                self.schedule(self.now_ns + LOOPBACK_NS, Event::Arrive { station, datagram });
             } else if let Some(left_ns) = self.processors[host].pass(self.now_ns)
                 && !self.random.random_bool(self.network.loss)
                 && !self.network.is_cut(host, other)
@@ -226,10 +245,11 @@ impl Carrier for Machines {
             matches!(reader, Some(NodeId::Controller(_) | NodeId::Standby(_)))
         };
         let leads = u64::from(cells.iter().any(is_link));
-        let own_ns = port.work_ns.map_or(0, |it| CHANNELS_NS + leads * it);
-        let work_ns = WAKE_NS + own_ns + CELL_NS * cells.len() as u64;
+        let Prices { wake, channels, fsync, work, .. } = self.prices;
+        let own_ns = port.work_ns.map_or(0, |it| channels * MICROSECOND + leads * work * it);
+        let work_ns = wake * MICROSECOND + own_ns + CELL_NS * cells.len() as u64;
         let processor = &mut self.processors[port.host];
-        processor.spend(self.now_ns, work_ns + if has_synced { FSYNC_NS } else { 0 });
+        processor.spend(self.now_ns, work_ns + if has_synced { fsync * MICROSECOND } else { 0 });
         let ready_ns = if has_synced { times.ready_ns } else { self.now_ns + work_ns };
         self.schedule(ready_ns, Event::Show { node, cells, next_ns: times.next_ns });
     }
