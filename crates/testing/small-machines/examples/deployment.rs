@@ -55,6 +55,9 @@ struct Args {
     /// Then cuts this many domains off, for two seconds each.
     #[arg(long, default_value_t = 0)]
     cuts: u32,
+    /// Then measures for so many seconds more, in which the leads go home by themselves.
+    #[arg(long, default_value_t = 0)]
+    healed: u64,
 }
 
 fn main() -> Result<()> {
@@ -147,7 +150,7 @@ fn simulate(site: &mut Site, field: &mut Field, args: &Args) -> Result<()> {
             go_home(site, field)?;
         }
     }
-    Ok(())
+    (0..args.healed / 5).try_for_each(|_| measure("healed", site, field, 5).map(drop))
 }
 
 /// Runs and prints. Also returns the hosts, the busiest first.
@@ -181,5 +184,5 @@ fn go_home(site: &mut Site, field: &mut Field) -> Result<()> {
     field.run(site, 2 * SECOND)?;
     let standbys = site.cluster.nodes().into_iter().filter(|it| it.is_standby());
     standbys.for_each(|it| site.cluster.resign(it));
-    field.run(site, 2 * SECOND).map(drop)
+    measure("switched home", site, field, 2).map(drop)
 }

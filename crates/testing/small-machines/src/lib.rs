@@ -49,8 +49,14 @@ pub struct Hardware {
 }
 
 impl Hardware {
-    pub const QUIET: Self =
-        Self { loss: 0.0, fsync_ms: 1.0, bad: 0, crowded: 0.0, stall_together: false, is_loaded: false };
+    pub const QUIET: Self = Self {
+        loss: 0.0,
+        fsync_ms: 1.0,
+        bad: 0,
+        crowded: 0.0,
+        stall_together: false,
+        is_loaded: false,
+    };
     /// Fitted to runs on rented machines at three sites (journal/small-machine-simulator.md).
     pub const RENTED: Self =
         Self { fsync_ms: 2.0, crowded: 0.05, stall_together: true, ..Self::QUIET };

@@ -49,7 +49,8 @@ impl Stalls {
     /// A fifth of the time.
     pub const CROWDED: Self = Self { mean_gap_ms: 20.0, shortest_ms: 3.0, ..Self::BAD };
     /// Under a deployment's load. In half of all seconds, none is over 2 ms.
-    pub const LOADED: Self = Self { mean_gap_ms: 500.0, shortest_ms: 1.5, shape: 1.8, ..Self::USUAL };
+    pub const LOADED: Self =
+        Self { mean_gap_ms: 500.0, shortest_ms: 1.5, shape: 1.8, ..Self::USUAL };
     /// The same with busy neighbours. A twelfth of the time, and in most seconds one of 10 ms.
     pub const LOADED_AND_CROWDED: Self =
         Self { mean_gap_ms: 45.0, shortest_ms: 2.5, shape: 2.4, ..Self::USUAL };
