@@ -134,8 +134,8 @@ impl Running {
             rows_left = self.sample(port, &clock);
         }
         self.snapshots.note_commit(&mut self.engine, log);
-        for &invitation in port.invitations() {
-            self.receivers.rewind(invitation, &mut self.engine, &mut self.ages, &clock);
+        for guest in port.guests() {
+            self.receivers.hear_guest(guest, (&mut self.ages, &mut log.ages), &clock);
         }
         self.ages.follow(&mut log.ages);
         self.senders.acknowledge(&mut self.engine);
@@ -155,6 +155,11 @@ impl Running {
         }
         log.tips.note(&log.writer);
         self.senders.show(&mut self.engine, log, &mut self.ages, port);
+        for guest in port.guests() {
+            self.receivers.stand_in(guest, (&mut self.engine, &mut self.ages), |engine, ages| {
+                self.senders.show_guest(guest, engine, log, ages, port.unrouted())
+            });
+        }
     }
 }
 
@@ -293,7 +298,7 @@ impl Controller {
                 &clock,
             );
             self.io.show(feed, port, Some((&mut running.engine, &mut self.log)), now);
-            running.finish(&mut self.log, &mut routes.route_cells(port));
+            running.finish(&mut self.log, &mut routes.route_cells(&self.image.routes, port));
             // An audit has passed since a fork that it meets again, so that is a node's fault.
             if let Some((buffer, tick)) = running.engine.take_fork()
                 && self.forks[buffer] < Some(tick)

@@ -9,7 +9,7 @@ use port::Port;
 use quorum::{Writer, WriterPhase};
 
 /// The most for one election, since an alert may last for seconds, and each answer is long.
-const MOST_INVITATIONS: u8 = 3;
+const MOST_INVITATIONS: u8 = 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Inviter {

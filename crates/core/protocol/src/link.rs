@@ -18,10 +18,11 @@ pub(crate) mod ages;
 use crate::age::{Arrival, Code};
 use crate::appender::Appender;
 use crate::engine::{Ack, Choices, DATED_ROWS, Engine, RowDigest};
+use crate::entry::LogAges;
 use crate::gate;
 use crate::lists::Lists;
 use crate::ring::{Rings, Tick};
-use crate::routes::Routed;
+use crate::routes::{Guest, Pongs, Routed};
 use crate::rows::{is_partial, is_wide, longest_row, put_row, take_row};
 use ages::{LinkAges, STAMPS_BYTES};
 use alloc::boxed::Box;
@@ -236,33 +237,62 @@ impl Senders {
         ages: &mut LinkAges,
         port: &mut Routed<impl Port>,
     ) {
-        let committed = log.committed();
-        for (link, &(cell, bytes)) in self.cells.iter().enumerate() {
-            let (cell, bytes) = (cell as usize, bytes as usize);
-            let mut out = Pen { bytes: &mut self.scratch, at: 0 };
-            if let acks @ [_, ..] = &self.acks[link] {
-                let got = acks.iter().map(|&ack| self.encoded.got[ack as usize]);
-                ages.put_clock(link, got.fold(0, Tick::wrapping_add), &mut out);
-            }
-            self.acks[link].iter().for_each(|&ack| self.encoded.copy(ack as usize, &mut out));
-            let mut runs = Runs {
-                runs: &self.runs[link],
-                memos: &mut self.memos,
-                engine,
-                ages,
-                link,
-                last_stamp: 0,
-            };
-            let pongs = port.pongs(cell);
-            let room = bytes - pongs.map_or(0, |it| size_of_val(&it));
-            let needs = runs.put(&mut out, room - LEAST_ENDING, None, committed);
-            let needs = needs.filter(|_| self.has_instalments);
-            let awaited = log.tips.put_instalments((&mut out, room), needs, |out, [from, to]| {
-                runs.put(out, out.at + bytes, Some(from), to).is_some()
-            });
-            pongs.into_iter().flatten().for_each(|pong| out.put_array(pong));
-            gate::show(port, cell, out.written(), awaited);
+        for link in 0..self.cells.len() {
+            let cell = self.cells[link].0 as usize;
+            self.show_link((link, port.pongs(cell)), engine, log, ages, (port, cell));
         }
+    }
+
+    /// The same for a guest's cells, while [it stands in](Receivers::stand_in).
+    #[cold]
+    pub fn show_guest(
+        &mut self,
+        guest: Guest,
+        engine: &mut Engine,
+        log: &Appender,
+        ages: &mut LinkAges,
+        port: &mut impl Port,
+    ) {
+        for pair in &guest.cells.outgoing {
+            let link = self.cells.iter().position(|it| it.0 as usize == pair[0]);
+            let link = link.expect("it is a link's");
+            ages.renew_clock(link);
+            self.show_link((link, None), engine, log, ages, (port, pair[guest.instance as usize]));
+        }
+    }
+
+    #[inline(always)]
+    fn show_link(
+        &mut self,
+        (link, pongs): (usize, Option<Pongs>),
+        engine: &mut Engine,
+        log: &Appender,
+        ages: &mut LinkAges,
+        (port, cell): (&mut impl Port, usize),
+    ) {
+        let (committed, bytes) = (log.committed(), self.cells[link].1 as usize);
+        let mut out = Pen { bytes: &mut self.scratch, at: 0 };
+        if let acks @ [_, ..] = &self.acks[link] {
+            let got = acks.iter().map(|&ack| self.encoded.got[ack as usize]);
+            ages.put_clock(link, got.fold(0, Tick::wrapping_add), &mut out);
+        }
+        self.acks[link].iter().for_each(|&ack| self.encoded.copy(ack as usize, &mut out));
+        let mut runs = Runs {
+            runs: &self.runs[link],
+            memos: &mut self.memos,
+            engine,
+            ages,
+            link,
+            last_stamp: 0,
+        };
+        let room = bytes - pongs.map_or(0, |it| size_of_val(&it));
+        let needs = runs.put(&mut out, room - LEAST_ENDING, None, committed);
+        let needs = needs.filter(|_| self.has_instalments);
+        let awaited = log.tips.put_instalments((&mut out, room), needs, |out, [from, to]| {
+            runs.put(out, out.at + bytes, Some(from), to).is_some()
+        });
+        pongs.into_iter().flatten().for_each(|pong| out.put_array(pong));
+        gate::show(port, cell, out.written(), awaited);
     }
 }
 
@@ -398,22 +428,48 @@ impl Receivers {
         self.mirrors.warm();
     }
 
-    /// Until the next sample, acts as if the writer of `cell` had restarted, with this clock.
+    fn link_of(&self, cell: usize) -> usize {
+        self.cells.iter().position(|it| it.0 as usize == cell).expect("it is a link's")
+    }
+
+    /// Takes a guest's clock, before the trigger's roll call.
     #[cold]
-    pub fn rewind(
-        &mut self,
-        (cell, theirs): (usize, Code),
-        engine: &mut Engine,
-        ages: &mut LinkAges,
+    pub fn hear_guest(
+        &self,
+        guest: Guest,
+        (ages, log): (&mut LinkAges, &mut LogAges),
         clock: impl Fn() -> Duration,
     ) {
-        let link = self.cells.iter().position(|it| it.0 as usize == cell).expect("it is a link's");
-        self.cells[link].1 = true;
-        ages.renew_clocks();
-        for &(buffer, export) in &self.acks[link] {
-            ages.hear_clock(link, theirs, None, &clock);
-            engine.rewind(buffer as usize, export as usize);
+        if let Some(link) = self.acknowledging(guest) {
+            ages.hear_guest(link, guest.clock, log, clock);
         }
+    }
+
+    /// One of the neighbour's cells with acknowledgements, if it reads anything.
+    fn acknowledging(&self, guest: Guest) -> Option<usize> {
+        let mut links = guest.cells.incoming.iter().map(|pair| self.link_of(pair[0]));
+        links.find(|&link| !self.acks[link].is_empty())
+    }
+
+    /// Calls `show` as if the guest had started in its leader's place. The next sample brings the leader's acknowledgements back.
+    #[cold]
+    pub fn stand_in(
+        &mut self,
+        guest: Guest,
+        (engine, ages): (&mut Engine, &mut LinkAges),
+        show: impl FnOnce(&mut Engine, &mut LinkAges),
+    ) {
+        for pair in &guest.cells.incoming {
+            let link = self.link_of(pair[0]);
+            self.cells[link].1 = true;
+            for &(buffer, export) in &self.acks[link] {
+                engine.rewind(buffer as usize, export as usize);
+            }
+        }
+        let link = self.acknowledging(guest);
+        link.into_iter().for_each(|link| ages.swap_guest(link));
+        show(engine, ages);
+        link.into_iter().for_each(|link| ages.swap_guest(link));
     }
 
     /// Returns whether a cell holds rows that there was no room for yet.

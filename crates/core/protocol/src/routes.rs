@@ -4,8 +4,8 @@
 //! An instance that starts *announces* its epoch to both. The highest epoch leads, so a deposed
 //! instance holds nobody back, and one that stands by costs no traffic.
 //!
-//! An instance that may be elected soon *invites* its neighbours instead. Each answers with what
-//! a restart needs, which is there by the election, and saves a round trip.
+//! An instance that may be elected soon *invites* its neighbours instead, and is their *guest*. Each answers in the guest's
+//! cells with what a restart needs, which is there by the election, and saves a round trip. The leader notices nothing.
 //!
 //! An announcement may also have a [`Ping`]. For as long as it does, the neighbour's link cells end with that.
 //!
@@ -80,7 +80,7 @@ pub struct Routes {
     /// Whether every cell counts as changed.
     pub resamples: bool,
     is_first_trigger: bool,
-    /// This trigger's invitations: a home's incoming cell, and the clock of the instance that invites.
+    /// This trigger's invitations: a neighbour's position, and the clock of its instance that invites.
     invitations: Vec<(usize, Code)>,
     /// For each neighbour, the clock in its last invitation. That stays in its cell if the instance
     /// dies, and a medium carries every cell again from time to time.
@@ -132,7 +132,7 @@ impl Routes {
             incoming: table(|it| &it.incoming),
             has_twins: false,
             is_first_trigger: true,
-            invitations: Vec::with_capacity(neighbours().map(|it| it.incoming.len()).sum()),
+            invitations: Vec::with_capacity(wiring.neighbours.len()),
             answered: neighbours().map(|_| None).collect(),
         };
         for (at, neighbour) in neighbours().enumerate() {
@@ -159,13 +159,13 @@ impl Routes {
     #[inline]
     pub fn follow<'a, P: Port>(
         &'a mut self,
-        wiring: &RouteWiring,
+        wiring: &'a RouteWiring,
         port: &'a mut P,
     ) -> Routed<'a, P> {
         if core::mem::take(&mut self.has_twins) {
             self.twins.fill(None);
-            self.invitations.clear();
         }
+        self.invitations.clear();
         // A neighbour that starts at the same time has not announced itself yet.
         let is_first_trigger = core::mem::take(&mut self.is_first_trigger);
         if is_first_trigger {
@@ -177,13 +177,17 @@ impl Routes {
                 self.hear(at, &wiring.neighbours[at], port);
             }
         }
-        self.route_cells(port)
+        self.route_cells(wiring, port)
     }
 
     /// The same again, later in that trigger.
     #[inline]
-    pub fn route_cells<'a, P: Port>(&'a self, port: &'a mut P) -> Routed<'a, P> {
-        Routed { routes: self, port }
+    pub fn route_cells<'a, P: Port>(
+        &'a self,
+        wiring: &'a RouteWiring,
+        port: &'a mut P,
+    ) -> Routed<'a, P> {
+        Routed { routes: self, wiring, port }
     }
 
     fn write_both(&mut self, neighbour: &Neighbour) {
@@ -217,8 +221,8 @@ impl Routes {
         self.hear_pings(neighbour, port);
         if let Some(clock) = self.invitation(at, port) {
             if self.answered[at].replace(clock) != Some(clock) {
-                self.write_both(neighbour);
-                self.invitations.extend(neighbour.incoming.iter().map(|&[home, _]| (home, clock)));
+                neighbour.outgoing.iter().for_each(|&[home, _]| self.twins[home] = None);
+                self.invitations.push((at, clock));
             }
         } else {
             self.choose(at, neighbour, port);
@@ -247,16 +251,39 @@ impl Routes {
     }
 }
 
+/// A neighbour's instance that has just invited.
+#[derive(Clone, Copy)]
+pub struct Guest<'a> {
+    pub cells: &'a Neighbour,
+    pub instance: Instance,
+    pub clock: Code,
+}
+
 pub struct Routed<'a, P> {
     routes: &'a Routes,
+    wiring: &'a RouteWiring,
     port: &'a mut P,
 }
 
 impl<'a, P> Routed<'a, P> {
-    /// For each incoming cell of a neighbour that has just invited, the clock that it has shown.
     #[inline]
-    pub fn invitations(&self) -> &'a [(usize, Code)] {
-        &self.routes.invitations
+    pub fn guests(&self) -> impl Iterator<Item = Guest<'a>> + use<'a, P> {
+        let Self { routes, wiring, .. } = *self;
+        routes.invitations.iter().map(move |&(at, clock)| {
+            let cells = &wiring.neighbours[at];
+            let is_home =
+                routes.watched[at][0] as usize == cells.announces[Instance::Home as usize];
+            Guest {
+                cells,
+                instance: if is_home { Instance::Home } else { Instance::Standby },
+                clock,
+            }
+        })
+    }
+
+    /// For a guest's cells.
+    pub fn unrouted(&mut self) -> &mut P {
+        self.port
     }
 
     /// What an outgoing cell is to end with.
@@ -323,6 +350,10 @@ mod tests {
         }
     }
 
+    fn clocks(port: Routed<Repeating>) -> Vec<Code> {
+        port.guests().map(|it| it.clock).collect()
+    }
+
     #[test]
     fn an_invitation_is_answered_once_however_often_it_is_carried() {
         let neighbour = Neighbour { announces: [0, 1], outgoing: vec![], incoming: vec![[2, 3]] };
@@ -332,11 +363,11 @@ mod tests {
         let mut routes = Routes::start(&own, Epoch::default(), &mut port);
         for clock in [500, 900] {
             standby.invite(clock, &mut port);
-            assert_eq!(routes.follow(&own, &mut port).invitations(), [(2, clock)]);
-            assert_eq!(routes.follow(&own, &mut port).invitations(), []);
+            assert_eq!(clocks(routes.follow(&own, &mut port)), [clock]);
+            assert_eq!(clocks(routes.follow(&own, &mut port)), []);
         }
         let mut restarted = Routes::start(&own, Epoch::default(), &mut port);
-        assert_eq!(restarted.follow(&own, &mut port).invitations(), []);
+        assert_eq!(clocks(restarted.follow(&own, &mut port)), []);
     }
 
     #[test]
@@ -346,10 +377,10 @@ mod tests {
         let standby = RouteWiring { announce: vec![1], neighbours: vec![] };
         let mut port = Repeating::default();
         standby.invite(500, &mut port);
-        for expected in [&[(2, 500)][..], &[]] {
+        for expected in [&[500][..], &[]] {
             let mut routes = Routes::start(&own, Epoch::default(), &mut port);
             routes.answer_standing_invitations();
-            assert_eq!(routes.follow(&own, &mut port).invitations(), expected);
+            assert_eq!(clocks(routes.follow(&own, &mut port)), expected);
             standby.withdraw(&mut port);
         }
     }

@@ -34,6 +34,12 @@ pub struct Lead {
 }
 
 impl Lead {
+    /// The last sample.
+    #[inline]
+    pub(crate) fn last(&self) -> Code {
+        self.last
+    }
+
     /// After a leap, its length.
     pub fn gain(&self) -> Duration {
         Duration::from_millis(self.gain.max(0) as u64)

@@ -11,7 +11,7 @@
 //! Rows do not wait for the roll call that a new reader's clock needs. Their stamps follow them, in the next few cells.
 
 use super::{ExportAt, Links};
-use crate::age::{Arrival, Code, Dial, HORIZON_MS, Peer, Stamp, Stamps};
+use crate::age::{Arrival, Code, Dial, HORIZON_MS, Peer, RECENT_MS, Stamp, Stamps};
 use crate::entry::LogAges;
 use crate::ring::{Rings, Tick};
 use alloc::boxed::Box;
@@ -43,7 +43,9 @@ pub struct LinkAges {
     since: (Stamp, Duration),
     /// One for each controller that reads this one.
     readers: Box<[Peer]>,
-    /// For each of those, the triggers at which it is still to be shown late stamps.
+    /// For each of those, its instance that last [invited](crate::routes).
+    guests: Box<[Peer]>,
+    /// For each reader, the triggers at which it is still to be shown late stamps.
     repeats: Box<[u8]>,
     /// Whether one of those has shown that its own clock has stood still.
     pub has_thawed: bool,
@@ -58,6 +60,12 @@ struct Outgoing {
     /// The clock that the cell shows, and the sum of the acknowledgements that it came with.
     clock: Code,
     got: Tick,
+}
+
+/// Whether a reading comes soon after the last of that clock.
+#[inline(always)]
+fn goes_on(peer: &Peer, code: Code) -> bool {
+    (0..RECENT_MS).contains(&code.wrapping_sub(peer.lead.last()))
 }
 
 impl LinkAges {
@@ -80,6 +88,7 @@ impl LinkAges {
             incoming: heard().map(|reader| (position(reader), 0)).collect(),
             outgoing: outgoing.collect(),
             readers: vec![Peer::default(); readers.len()].into(),
+            guests: vec![Peer::default(); readers.len()].into(),
             repeats: vec![0; readers.len()].into(),
             has_thawed: false,
         }
@@ -96,7 +105,7 @@ impl LinkAges {
     /// with the next acknowledgement.
     pub fn forget(&mut self) {
         (self.dial, self.has_thawed) = (self.dial.next(), false);
-        self.readers.iter_mut().for_each(Peer::forget_echoes);
+        self.readers.iter_mut().chain(&mut self.guests).for_each(Peer::forget_echoes);
         self.incoming.iter_mut().for_each(|(_, clock)| *clock = 0);
     }
 
@@ -120,12 +129,11 @@ impl LinkAges {
         out.put(shown.clock);
     }
 
-    /// Has every cell show the present time, for a reader that has had none.
-    pub fn renew_clocks(&mut self) {
-        self.outgoing.iter_mut().for_each(|it| it.got = Tick::MIN);
+    /// Has a cell show the present time, for a reader that has had none.
+    pub fn renew_clock(&mut self, link: usize) {
+        self.outgoing[link].got = Tick::MIN;
     }
 
-    /// A dead leader's last sample must not displace the clock in its standby's invitation.
     #[inline(always)]
     pub fn is_news(&mut self, link: usize, theirs: Code) -> bool {
         core::mem::replace(&mut self.incoming[link].1, theirs) != theirs
@@ -145,8 +153,33 @@ impl LinkAges {
             return;
         }
         let arrived = arrival.and_then(|it| it.time(last, now));
-        let reader = &mut self.readers[self.incoming[link].0 as usize];
-        self.has_thawed |= reader.hear(theirs, self.dial, (arrived, now), clock);
+        let at = self.incoming[link].0 as usize;
+        if !goes_on(&self.readers[at], theirs) && goes_on(&self.guests[at], theirs) {
+            (self.readers[at], self.repeats[at]) = (core::mem::take(&mut self.guests[at]), REPEATS);
+        }
+        self.has_thawed |= self.readers[at].hear(theirs, self.dial, (arrived, now), clock);
+    }
+
+    /// The guest's echo gets its roll call while the leader's stays in use, and takes that one's place at the guest's start.
+    pub fn hear_guest(
+        &mut self,
+        link: usize,
+        theirs: Code,
+        log: &mut LogAges,
+        clock: impl Fn() -> Duration,
+    ) {
+        let guest = &mut self.guests[self.incoming[link].0 as usize];
+        if !goes_on(guest, theirs) {
+            *guest = Peer::default();
+        }
+        self.has_thawed |= guest.hear(theirs, self.dial, (None, self.since.1), clock);
+        guest.believe(&mut log.calls);
+    }
+
+    /// Has rows be dated for the guest of an incoming cell's writer, or for that writer again.
+    pub fn swap_guest(&mut self, link: usize) {
+        let at = self.incoming[link].0 as usize;
+        core::mem::swap(&mut self.readers[at], &mut self.guests[at]);
     }
 
     /// Call it before rows are shown.

@@ -31,6 +31,9 @@ use crate::wiring::Link;
 use core::time::Duration;
 use port::Port;
 
+/// A leader that resigns runs on for this long after the other instance's echo. That one's neighbours then have their rows ready, with ages.
+const PREPARATION: Duration = Duration::from_millis(60);
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Election {
     detector: Detector,
@@ -249,6 +252,9 @@ impl Election {
         self.outdone =
             if is_outdone { self.outdone + self.detector.step() } else { Duration::ZERO };
         let expecting = match self.beat {
+            Beat::Resign(_) if !self.alert.is_raised || self.alert.answered < PREPARATION => {
+                return Verdict::Overdue;
+            }
             Beat::Resign(_) => return Verdict::Gone,
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
