@@ -79,7 +79,7 @@ impl Cells {
         let mut logs: Vec<_> = wiring.logs.iter().map(log).collect();
         for StandbyLink { log, link, route_wait } in &wiring.standbys {
             logs[*log].election =
-                Some(Box::new(Election::new(link.clone(), beat_gap + *route_wait)));
+                Some(Box::new(Election::new(link.clone(), beat_gap, *route_wait)));
         }
         Self {
             logs,

@@ -10,7 +10,8 @@
 //! silence may well be longer, so patience grows by a multiple of the excess, up to a cap.
 //!
 //! A machine's own past is a poor guide to its next stall, though. So a recorder also counts how often any of its zone's
-//! writers is late, as the [`Unrest`]. Where that is common, every writer gets the cap.
+//! writers is late, as the [`Unrest`]. Where that is common, every writer gets the cap. And a plan has cells wait only where machines
+//! are small or busy, so such a wait counts as a late beat from the start.
 //!
 //! No cap suits every machine. So the time-out also doubles with each leader that does not last,
 //! until one does. A leader that keeps restarting is gone whatever the time-out, which its pauses might never reach.
@@ -19,7 +20,7 @@ use core::time::Duration;
 
 /// A writer may miss one trigger.
 const GRACE: Duration = Duration::from_millis(20);
-/// The most that patience grows by.
+/// The most that patience grows by. A route's wait takes up to half of it, since the longest wait seldom meets a long stall.
 const MOST_LEARNT: Duration = Duration::from_millis(80);
 /// The observer's own steps blur a silence by about this much, so no smaller excess counts.
 const BLUR: Duration = Duration::from_millis(5);
@@ -95,7 +96,9 @@ impl Unrest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Detector {
+    /// It includes the route's wait.
     gap: Duration,
+    route_wait: Duration,
     /// The [`Unrest::allowance`], and whether a beat has been late since that was last told.
     allowance: Duration,
     was_late: bool,
@@ -129,10 +132,11 @@ impl Span {
 }
 
 impl Detector {
-    pub fn new(gap: Duration) -> Self {
+    pub fn new(gap: Duration, route_wait: Duration) -> Self {
         let (silence, steps, earlier, recent, trial) = Default::default();
         Self {
-            gap,
+            gap: gap + route_wait,
+            route_wait,
             allowance: Duration::ZERO,
             was_late: false,
             silence,
@@ -227,11 +231,12 @@ impl Detector {
         }
         let patience = match expecting {
             Expecting::Beat => self.learnt(),
-            Expecting::Answer => self.gap + MOST_LEARNT.max(2 * self.step()),
+            Expecting::Answer => self.gap + self.cap().max(2 * self.step()),
             Expecting::Start => 2 * longest_time_out(self.gap),
         };
-        // Where machines stall, an alert and its echo take longer too.
-        let head_start = self.allowance / 4;
+        // Where machines stall or disks are slow, the standby needs longer to prepare.
+        let head_start =
+            ((self.learnt() - self.gap) / 2).max(self.step().saturating_sub(QUICK_STEP));
         match (silence + head_start).saturating_sub(patience * self.back_off) {
             Duration::ZERO => Verdict::Alive,
             late if late < GRACE + head_start => Verdict::Overdue,
@@ -241,7 +246,12 @@ impl Detector {
 
     fn learnt(&self) -> Duration {
         let excess = self.earlier.max(self.recent.longest).saturating_sub(self.gap);
-        self.gap + (TIMES_THE_EXCESS * excess).clamp(self.allowance, MOST_LEARNT)
+        let excess = if self.route_wait > BLUR { excess.max(self.route_wait) } else { excess };
+        self.gap + (TIMES_THE_EXCESS * excess).max(self.allowance).min(self.cap())
+    }
+
+    fn cap(&self) -> Duration {
+        MOST_LEARNT - self.route_wait.min(MOST_LEARNT / 2)
     }
 }
 
@@ -252,7 +262,7 @@ mod tests {
     const STEP: Duration = Duration::from_millis(2);
 
     fn detector() -> Detector {
-        Detector::new(Duration::from_millis(28))
+        Detector::new(Duration::from_millis(28), Duration::ZERO)
     }
 
     fn beat(detector: &mut Detector, times: u32, gap_ms: u32) {
@@ -277,6 +287,13 @@ mod tests {
     }
 
     #[test]
+    fn a_route_with_planned_waits_has_a_long_time_out_before_any_beat_is_late() {
+        let ms = Duration::from_millis;
+        let time_outs = [4, 10, 25, 60].map(|wait| limits_ms(&Detector::new(ms(28), ms(wait)))[1]);
+        assert_eq!(time_outs, [52, 98, 128, 148]);
+    }
+
+    #[test]
     fn late_beats_in_several_seconds_give_every_writer_the_cap_and_an_earlier_alert_for_a_minute() {
         let (mut unrest, mut detector) = (Unrest::default(), detector());
         let mut limits_after = |seconds, was_late| {
@@ -285,8 +302,8 @@ mod tests {
             limits_ms(&detector)
         };
         assert_eq!(limits_after(1, true), [29, 48]);
-        assert_eq!(limits_after(5, true), [89, 128]);
-        assert_eq!(limits_after(50, false), [89, 128]);
+        assert_eq!(limits_after(5, true), [69, 128]);
+        assert_eq!(limits_after(50, false), [69, 128]);
         assert_eq!(limits_after(14, false), [29, 48]);
     }
 

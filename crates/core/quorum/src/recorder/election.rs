@@ -87,10 +87,10 @@ impl Alert {
 }
 
 impl Election {
-    /// For a log whose cells in use are its home's, and whose beats come at most `gap` apart.
-    pub fn new(standby: Link, gap: Duration) -> Self {
+    /// For a log whose cells in use are its home's, and whose beats come at most `gap` apart on a direct route.
+    pub fn new(standby: Link, gap: Duration, route_wait: Duration) -> Self {
         Self {
-            detector: Detector::new(gap),
+            detector: Detector::new(gap, route_wait),
             leader: Instance::Home,
             promised: Epoch::default(),
             is_vacant: false,
