@@ -25,7 +25,8 @@ use crate::age::{Bridge, Dial};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
 use crate::field::FieldImage;
-use crate::health::{self, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
+use crate::health::{self, Failing, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
+use crate::homing::Homing;
 use crate::image::ControllerImage;
 use crate::inviter::Inviter;
 use crate::link::ages::LinkAges;
@@ -42,7 +43,7 @@ use alloc::vec;
 use core::time::Duration;
 use port::Port;
 use port::cache::warm;
-use quorum::{Claim, Event, Note, Timing, Unheard, Writer, WriterPhase};
+use quorum::{Claim, Event, Instance, Note, Timing, Unheard, Writer, WriterPhase};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
@@ -55,6 +56,7 @@ pub struct Controller {
     log: Appender,
     io: ProcessIo,
     punctuality: Punctuality,
+    homing: Homing,
     lapses: Lapses,
     /// Only with a standby.
     probe: Option<Probe>,
@@ -185,6 +187,7 @@ impl Controller {
             log,
             io,
             punctuality,
+            homing: Homing::default(),
             lapses: Lapses::default(),
             probe: Probe::new(image, nonce),
             running: None,
@@ -320,9 +323,7 @@ impl Controller {
             let unheard = self.probe(port, now);
             let (writer, clock) = (&mut self.log.writer, Dial::new(self.nonce).at(now));
             self.inviter.step((&self.image.routes, port), writer, clock, self.io.probes);
-            self.punctuality.observe(count);
-            let timing = self.punctuality.timing(writer.stands_by(), || writer.other_note());
-            writer.set_note(Note { timing, unheard, ..self.io.note() });
+            self.compare_instances(count, unheard);
         }
         self.log.writer.show(port);
         self.report(port, now);
@@ -354,7 +355,11 @@ impl Controller {
             }
             Some(Event::Superseded) => {
                 let lacks_more = others.is_some_and(|it| it.lacks < self.io.note().lacks);
-                (self.running, self.summary.failing) = (None, self.lapses.failing(now, lacks_more));
+                let went_home = self.log.writer.has_resigned()
+                    && others.is_some_and(|it| it.timing == Timing::Ready);
+                let failing = went_home.then_some(Failing::WentHome);
+                (self.running, self.summary.failing) =
+                    (None, failing.or(self.lapses.failing(now, lacks_more)));
             }
             None => {}
         }
@@ -367,6 +372,32 @@ impl Controller {
         let answered = settled || self.log.committed() > committed;
         self.summary.log_silence =
             if answered { 0 } else { self.summary.log_silence.saturating_add(1) };
+    }
+
+    /// Notes how well this instance would lead, and resigns if it is a standby whose home is ready.
+    #[inline]
+    fn compare_instances(&mut self, count: u64, unheard: Unheard) {
+        let (writer, note) = (&mut self.log.writer, self.io.note());
+        let (stands_by, others) = (writer.stands_by(), writer.other_note());
+        let is_home = self.image.instance() == Some(Instance::Home);
+        self.punctuality.observe(count);
+        self.homing.observe(stands_by, || {
+            let lacks_no_more = others.is_some_and(|it| note.lacks <= it.lacks);
+            is_home && lacks_no_more && self.punctuality.is_sound() && !writer.has_resigned()
+        });
+        let timing = match self.homing.has_turn(self.image.controller) && unheard.count() == Some(0)
+        {
+            true => Timing::Ready,
+            false => self.punctuality.timing(stands_by, || others),
+        };
+        writer.set_note(Note { timing, unheard, ..note });
+        if others.is_some_and(|it| it.timing == Timing::Ready)
+            && self.running.is_some()
+            && self.summary.hold.is_none()
+            && self.homing.gives_way()
+        {
+            writer.resign();
+        }
     }
 
     /// Cells between controllers count only within an era, so an instance that stands by follows the leader's.
@@ -393,7 +424,9 @@ impl Controller {
             let is_sounder = |it: Note| it.timing == Timing::Faulty && !self.punctuality.is_faulty;
             let is_asked =
                 writer.other_notes().any(|it| it.unheard.count().is_some() || is_sounder(it));
-            let is_wanted = is_asked || probe.is_on() && probe.unheard().count() != Some(0);
+            let is_wanted = is_asked
+                || self.homing.probes()
+                || probe.is_on() && probe.unheard().count() != Some(0);
             if is_wanted {
                 port.enter_era(era);
             }

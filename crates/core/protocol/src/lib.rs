@@ -31,6 +31,7 @@ mod commit_time;
 mod controller;
 mod engine;
 mod feeder;
+mod homing;
 mod image;
 mod inviter;
 mod link;

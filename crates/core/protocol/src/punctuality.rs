@@ -10,6 +10,8 @@ use quorum::{Note, Timing};
 const SPAN: u64 = 50;
 /// A leader is late if it has slept through a trigger in this many of so many spans.
 const LATE: (u32, u32) = (5, 8);
+/// A home may have the lead back if it has slept through triggers in no more of the last 32 spans.
+const MISHAPS: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Punctuality {
@@ -28,6 +30,10 @@ impl Punctuality {
         let last = self.count.replace(count).unwrap_or(count);
         let spans = (count / SPAN).saturating_sub(last / SPAN).try_into().unwrap_or(u32::MAX);
         self.missed = self.missed.unbounded_shl(spans) | u32::from(count > last + 1);
+    }
+
+    pub fn is_sound(&self) -> bool {
+        !self.is_faulty && self.missed.count_ones() <= MISHAPS
     }
 
     /// What to note. A standby says nothing until the leader's note has asked for it.

@@ -48,6 +48,10 @@ impl Beats {
         self.resigning = RESIGNING;
     }
 
+    pub fn has_resigned(&self) -> bool {
+        self.resigning > 0
+    }
+
     /// The echo for a recorder whose status has this alert.
     #[inline]
     pub fn answer(&mut self, seat: usize, alert: Option<u8>) -> u8 {

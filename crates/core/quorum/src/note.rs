@@ -57,6 +57,8 @@ pub enum Timing {
     Punctual,
     /// It has computed wrongly, and no operator has cleared it since.
     Faulty,
+    /// It is a home that has long been sound, and asks its standby to resign.
+    Ready,
 }
 
 impl Note {
@@ -68,7 +70,8 @@ impl Note {
 
     /// Whether this instance would lead better than the other.
     pub(crate) fn outdoes(&self, other: &Self) -> bool {
-        let is_steadier = (self.timing, other.timing) == (Timing::Punctual, Timing::Late);
+        let is_steadier =
+            matches!((self.timing, other.timing), (Timing::Punctual | Timing::Ready, Timing::Late));
         let is_sounder = other.timing == Timing::Faulty && self.timing != Timing::Faulty;
         let is_better = match (self.unheard.count(), other.unheard.count()) {
             (Some(own), Some(others)) if own != others => own < others,

@@ -207,6 +207,11 @@ impl Writer {
         self.beats.resign();
     }
 
+    /// Whether it asks to be replaced, or did so when it last led.
+    pub fn has_resigned(&self) -> bool {
+        self.beats.has_resigned()
+    }
+
     /// For the recorders and the other instance, from the next [`show`](Self::show) on.
     pub fn set_note(&mut self, note: Note) {
         self.note = note;

@@ -20,6 +20,8 @@ pub enum Failing {
     StoodStill,
     /// It lacked a driver that the other instance had.
     NoDriver,
+    /// It was a standby, and its home was ready to lead again.
+    WentHome,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

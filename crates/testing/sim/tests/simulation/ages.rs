@@ -76,6 +76,25 @@ fn neither_a_restart_nor_a_takeover_of_a_sixteenth_lets_a_lamp_fall() {
     }
 }
 
+/// How many of the values that are saved from now on have no age, after `events`.
+fn unknown_ages(cluster: &mut Cluster, events: impl FnOnce(&mut Cluster)) -> usize {
+    let count = |cluster: &Cluster| {
+        let ages = cluster.saved().outputs.iter().flat_map(|it| &it.ages);
+        ages.filter(|it| it.age_ms.is_none()).count()
+    };
+    let before = count(cluster);
+    events(cluster);
+    count(cluster) - before
+}
+
+#[test]
+fn a_standby_that_invites_in_vain_costs_its_leader_no_age() {
+    let (mut cluster, ..) = start(STOP, PLACED, true, true);
+    (0..3).for_each(|seat| cluster.cut(NodeId::Standby(1), NodeId::Recorder { zone: 0, seat }));
+    cluster.resign(NodeId::Controller(1));
+    assert_eq!(unknown_ages(&mut cluster, |it| it.run_for(SECOND).unwrap()), 0);
+}
+
 const STOP: &str = "
 node main(stop: int) returns (now, before, count, constant: int);
 var relay: int;

@@ -10,6 +10,7 @@ mod eras;
 mod feeders;
 mod field;
 mod gate;
+mod homing;
 mod hosts;
 mod known_issues;
 mod lamps;

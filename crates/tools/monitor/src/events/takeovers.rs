@@ -16,13 +16,14 @@ enum Loss {
     HostSilent,
     NoDriver,
     FaultyHost,
+    WentHome,
     /// Its host saw nothing happen to it.
     Unheard,
     /// Nothing tells where it was, as under an earlier plan of an earlier release.
     Unknown,
 }
 
-pub(crate) const TAKEOVER_CAUSES: [&str; 9] = [
+pub(crate) const TAKEOVER_CAUSES: [&str; 10] = [
     "dead",
     "paused",
     "cut_off",
@@ -30,6 +31,7 @@ pub(crate) const TAKEOVER_CAUSES: [&str; 9] = [
     "host_silent",
     "no_driver",
     "faulty_host",
+    "went_home",
     "unheard",
     "unknown",
 ];
@@ -44,6 +46,7 @@ impl Loss {
             host_silent,
             no_driver,
             faulty_host,
+            went_home,
             unheard,
             unknown,
         ] = TAKEOVER_CAUSES;
@@ -55,6 +58,7 @@ impl Loss {
             Self::HostSilent => (host_silent, "the leader's host fell silent"),
             Self::NoDriver => (no_driver, "the leader lacked a driver that the other had"),
             Self::FaultyHost => (faulty_host, "the leader's host was faulty"),
+            Self::WentHome => (went_home, "the home was ready to lead again"),
             Self::Unheard => (
                 unheard,
                 "the leader ran, but was out of touch with its recorders, a neighbour or its feeder",
@@ -143,6 +147,7 @@ pub(super) fn events(
             (_, Some(old)) if timeline.has_lived_on(old, at) == Some(true) => {
                 match failing.flatten() {
                     Some(Failing::NoDriver) => Loss::NoDriver,
+                    Some(Failing::WentHome) => Loss::WentHome,
                     _ if faulty_hosts.contains(old) => Loss::FaultyHost,
                     Some(Failing::StoodStill) => Loss::HostSilent,
                     None => Loss::Unheard,
