@@ -3,8 +3,7 @@
 //! A plan's rate and ages are those of its homes. A host that leads for another too has twice the work, and over hours
 //! every long stall would add one such host. So a home that has long been sound [notes](Timing::Ready) that, and its standby resigns.
 //!
-//! Neighbours that start together wait for each other. So each controller has its turn, and a return costs lamps
-//! little more than a late trigger does.
+//! Neighbours that start together wait for each other. So each controller has its turn.
 
 /// The triggers for which a home must have stood by: half a minute.
 const REST: u32 = 1_500;

@@ -229,14 +229,13 @@ impl Detector {
         if silence <= self.gap {
             return Verdict::Alive;
         }
-        let patience = match expecting {
-            Expecting::Beat => self.learnt(),
-            Expecting::Answer => self.gap + self.cap().max(2 * self.step()),
-            Expecting::Start => 2 * longest_time_out(self.gap),
-        };
         // Where machines stall or disks are slow, the standby needs longer to prepare.
-        let head_start =
-            ((self.learnt() - self.gap) / 2).max(self.step().saturating_sub(QUICK_STEP));
+        let early = ((self.learnt() - self.gap) / 2).max(self.step().saturating_sub(QUICK_STEP));
+        let (patience, head_start) = match expecting {
+            Expecting::Beat => (self.learnt(), early),
+            Expecting::Answer => (self.gap + self.cap().max(2 * self.step()), early),
+            Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
+        };
         match (silence + head_start).saturating_sub(patience * self.back_off) {
             Duration::ZERO => Verdict::Alive,
             late if late < GRACE + head_start => Verdict::Overdue,

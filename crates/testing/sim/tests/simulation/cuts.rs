@@ -117,6 +117,15 @@ fn nothing_moves_if_the_standby_is_no_better_off() {
         line.cluster.run_for(seed * 31 * MILLISECOND).unwrap();
         line.cluster.wake_all();
         line.cluster.mend_cuts();
+        line.cluster.run_on(200, 2 * PATIENCE).unwrap();
+        // A standby that has woken first may lead, until it gives the lead back.
+        if line.cluster.health(1).unwrap().summary.stands_by {
+            let away = line.epochs()[1];
+            line.cluster.run_for(6 * PATIENCE).unwrap();
+            assert!(
+                !line.cluster.health(1).unwrap().summary.stands_by && line.epochs()[1] == away + 1
+            );
+        }
         line.assert_goes_on();
         assert_eq!([0, 2].map(|it| line.epochs()[it]), [before[0], before[2]], "seed {seed}");
     }
