@@ -310,7 +310,7 @@ mod tests {
     fn a_late_beat_lengthens_the_time_out_up_to_the_cap_until_it_is_forgotten() {
         let mut detector = detector();
         beat(&mut detector, 1, 34);
-        assert_eq!(limits_ms(&detector), [53, 72]);
+        assert_eq!(limits_ms(&detector), [41, 72]);
         beat(&mut detector, 1, 400);
         beat(&mut detector, 500, 20);
         assert_eq!(limits_ms(&detector)[1], longest_time_out(detector.gap).as_millis() as u64);
@@ -331,10 +331,10 @@ mod tests {
     fn leaders_that_do_not_last_get_ever_longer_and_keep_only_what_they_need() {
         let mut detector = detector();
         (0..8).for_each(|_| detector.change_leader(true));
-        assert_eq!(limits_ms(&detector)[0], 28 * 128 + 1);
+        assert_eq!(limits_ms(&detector)[1], 28 * 128 + 20);
         beat(&mut detector, 4, 300);
-        assert_eq!(limits_ms(&detector)[0], 108 * 4 + 1);
+        assert_eq!(limits_ms(&detector)[1], 108 * 4 + 20);
         beat(&mut detector, 50, 20);
-        assert_eq!(limits_ms(&detector)[0], 108 + 1);
+        assert_eq!(limits_ms(&detector)[1], 108 + 20);
     }
 }

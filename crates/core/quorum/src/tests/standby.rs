@@ -204,10 +204,10 @@ fn a_recorder_that_cannot_hear_its_peers_lets_no_instance_outbid_the_other() {
 }
 
 #[test]
-fn a_leader_that_resigns_runs_on_until_the_other_has_echoed_and_needs_no_time_out() {
+fn a_leader_that_resigns_runs_on_for_three_triggers_after_the_other_has_echoed() {
     let mut zone = running();
     zone.controllers[HOME].as_mut().unwrap().writer.resign();
-    zone.run(2);
+    zone.run(2 + 3);
     assert!(leads(&zone, HOME));
     zone.run(1);
     assert!(leads(&zone, STANDBY));
