@@ -3,7 +3,7 @@
 use crate::Config;
 use crate::api::{History, Status};
 use crate::error::{Error, Result};
-use crate::store::Store;
+use crate::store::{CHECKPOINT_BYTES, Store};
 
 /// Deletes the outputs of ticks below `before`, for those of a zone's recorders that are on this machine.
 /// Inputs stay, so every remaining output can still be verified. Their peers may be running. Returns the
@@ -25,11 +25,18 @@ pub fn prune(configs: &[&Config], before: u64) -> Result<Vec<Option<[Status; 2]>
     for store in &mut stores {
         let measure = |store: &Store| (store.reader().measure(), store.reader().status()).1;
         statuses.push(store.as_ref().map(measure).transpose()?);
-        store.iter_mut().try_for_each(|store| store.prune(before))?;
+        match store.iter_mut().try_for_each(|store| store.prune(before)) {
+            Err(Error::Full(_)) => {}
+            pruned => pruned?,
+        }
     }
     let finish = |((store, may_seal), whole): ((Option<Store>, bool), Option<Status>)| {
         let Some((mut store, whole)) = store.zip(whole) else { return Ok(None) };
-        match may_seal.then(|| store.checkpoint().and_then(|()| store.prune(before))) {
+        store.prune(before)?;
+        // On a full disk, a new volume would take the room that has just been made.
+        let has_room = store.reader().status()?.disk.free_bytes >= CHECKPOINT_BYTES;
+        match (may_seal && has_room).then(|| store.checkpoint().and_then(|()| store.prune(before)))
+        {
             None | Some(Ok(()) | Err(Error::Full(_))) => {
                 Ok(Some([whole, store.reader().status()?]))
             }

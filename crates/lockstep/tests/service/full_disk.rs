@@ -58,6 +58,8 @@ fn with_volumes() -> Sandbox {
     let head = format!("node Wide(x: bool) returns ({}: int); var n: int;", names.join(", "));
     site.write("wide.lus", &format!("{head} let n = 9 -> pre n * 31 mod 1009; {equations} tel"));
     site.ok("run wide.lus --controllers 1 --random-inputs --dir run --ticks 40");
+    // A read gives all three the same entries. A prune seals none that only one has.
+    site.ok("export --dir run");
     site.ok("prune --dir run --before 0");
     site
 }
@@ -76,6 +78,18 @@ fn a_prune_needs_no_room() {
     let prune = r#""$0" prune --dir small/run --before 50 >&2"#;
     let Some(shown) = on_a_full_disk(&site, &format!("{prune}; {READ}")) else { return };
     assert_eq!(shown, site.ok("export --dir run --from 50"));
+}
+
+#[test]
+fn a_prune_leaves_the_room_that_it_has_made_although_the_first_recorder_has_none_to_free() {
+    let site = with_volumes();
+    site.ok("run wide.lus --controllers 1 --random-inputs --dir run --ticks 60");
+    std::fs::remove_dir_all(site.path("run/recorders/rec-0a/volumes")).unwrap();
+    let list = "ls small/run/recorders/*/volumes/*/*";
+    let script = format!(r#"{list}; echo; "$0" prune --dir small/run --before 50 >&2; {list}"#);
+    let Some(said) = on_a_full_disk(&site, &script) else { return };
+    let (before, after) = said.split_once("\n\n").unwrap();
+    assert_eq!(before, after.trim_end());
 }
 
 #[test]
