@@ -118,3 +118,24 @@ fn a_power_cut_at_any_fsync_loses_no_confirmed_record_and_never_looks_like_damag
         }
     }
 }
+
+/// The kernel shows the pages of a failed fsync until it needs their memory, and never writes them.
+#[test]
+fn growth_that_a_failed_fsync_has_lost_never_looks_like_damage() {
+    let (live, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let read = || NAMES.map(|name| fs::read(live.path().join(name)).unwrap());
+    let mut journal = Journal::create(live.path(), 1).unwrap();
+    let size = read()[0].len();
+    while read()[0].len() == size {
+        journal.append(b"before").unwrap();
+    }
+    let (mut journal, mut records) = replayed(live.path(), &read(), 1).unwrap();
+    let [mut disk, _] = read();
+    disk[size..].fill(0);
+    fs::write(live.path().join(NAMES[0]), disk).unwrap();
+    for _ in 0..30 {
+        journal.append(b"after").unwrap();
+        records.push(b"after".into());
+        assert_eq!(replayed(other.path(), &read(), 1).unwrap().1, records);
+    }
+}

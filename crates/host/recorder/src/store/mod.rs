@@ -313,9 +313,8 @@ impl Store {
         self.tend()
     }
 
-    /// Puts an empty record behind a commit that has been the last for `idle`. Damage to the last
-    /// record and its spare cannot be told from a torn write, so a journal at rest ends with one that holds
-    /// nothing.
+    /// Puts an empty record behind a commit that has been the last for `idle`. A last record whose
+    /// write the disk has lost cannot be told from a torn one, so a journal at rest ends with one that holds nothing.
     pub fn close_journal(&mut self, idle: Duration) -> Result<()> {
         if self.exposed.is_some_and(|since| since.elapsed() >= idle) {
             self.journal.append(&[])?;

@@ -60,6 +60,18 @@ fn a_lost_page_before_the_last_record_is_damage_and_no_torn_tail() {
 }
 
 #[test]
+fn a_file_that_was_cut_short_of_a_commit_is_damage_and_no_torn_tail() {
+    for length in (PAGE..8 * PAGE).step_by(PAGE / 2) {
+        let dir = tempfile::tempdir().unwrap();
+        filled(dir.path());
+        let file = fs::File::options().write(true).open(dir.path().join("journal-0")).unwrap();
+        file.set_len(length as u64).unwrap();
+        let records = replayed(dir.path(), 1).map(|it| it.1.len());
+        assert!(matches!(records, Err(Error::Damaged(_))), "{length}: {records:?}");
+    }
+}
+
+#[test]
 fn a_file_is_overwritten_only_once_a_checkpoint_covers_it() {
     let dir = tempfile::tempdir().unwrap();
     let (mut records, _) = filled(dir.path());
@@ -90,6 +102,28 @@ fn large_records_that_are_alike_take_one_page_each_and_replay_from_any_checkpoin
     for first in [1, 2, 500, 1_024, 1_025, 1_026, 1_027, 1_099, 1_100] {
         assert!(replayed(dir.path(), first as u64).unwrap().1 == records[first - 1..], "{first}");
     }
+}
+
+#[test]
+fn records_that_are_larger_than_the_compressors_buffers_replay_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut journal = Journal::create(dir.path(), 1).unwrap();
+    let lengths = [15, 17, 18, 21].into_iter().flat_map(|it| (1 << it) - 1..=(1 << it) + 1);
+    let records = Vec::from_iter(lengths.flat_map(|it| [noise(it, it), vec![7; it]]));
+    records.iter().for_each(|record| journal.append(record).unwrap());
+    assert!(replayed(dir.path(), 1).unwrap().1 == records);
+}
+
+#[test]
+fn a_record_whose_stream_has_lost_its_start_is_not_read_by_way_of_an_earlier_stream() {
+    let dir = tempfile::tempdir().unwrap();
+    Journal::create(dir.path(), 1).unwrap().append(&noise(1, 5_000)).unwrap();
+    // A start begins a new stream, whose first record takes pages 3 and 4.
+    let (mut journal, _) = replayed(dir.path(), 1).unwrap();
+    [5_000, 0, 5_000].into_iter().for_each(|length| journal.append(&noise(2, length)).unwrap());
+    put_back_page(dir.path(), 3, &[0; 4 * PAGE]);
+    let is_right = replayed(dir.path(), 4).map(|it| it.1 == [noise(2, 5_000)]);
+    assert!(matches!(is_right, Err(Error::Damaged(_))), "{is_right:?}");
 }
 
 /// A record as release 0.4.0 wrote it, or its spare.

@@ -104,3 +104,19 @@ fn more_damage_to_the_last_record_never_passes_for_a_torn_write() {
         });
     }
 }
+
+#[test]
+fn a_mended_record_does_not_hide_damage_to_the_commit_after_it() {
+    for bytes in [1, PAGE] {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, mut journal) =
+            (dir.path().join("journal-0"), Journal::create(dir.path(), 1).unwrap());
+        (1..=2).for_each(|seed| journal.append(&noise(seed, 100)).unwrap());
+        let mut disk = fs::read(&path).unwrap();
+        disk[PAGE + 30] ^= 1;
+        disk[2 * PAGE..][..bytes].iter_mut().for_each(|byte| *byte ^= 1);
+        fs::write(&path, disk).unwrap();
+        let records = replayed(dir.path(), 1).map(|it| it.1.len());
+        assert!(matches!(records, Err(recorder::Error::Damaged(_))), "{records:?}");
+    }
+}

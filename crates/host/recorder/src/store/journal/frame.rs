@@ -1,7 +1,7 @@
 //! A journal record as whole pages, and what a start can tell from pages that hold no sound record.
 //!
 //! ```text
-//!   frame  | checksum, number, length, place in its stream | body
+//!   frame  | checksum, number, length, link in its stream | body
 //!   pages  | the frame in shares of 504 bytes, zeros, and in the last sector the XOR of all shares
 //!   sector | share | the record's number | checksum of this sector at this offset
 //! ```
@@ -32,8 +32,8 @@ pub enum Layout {
 pub struct Header {
     pub number: u64,
     length: usize,
-    /// From 1, among the records of a compressed stream. 0 if it is not compressed.
-    pub place: u16,
+    /// 0 if it is not compressed, and 1 if it begins a stream. Else 1 more than the distance back to its stream's last record.
+    pub link: u16,
 }
 
 /// A header and a body, with a sound checksum.
@@ -77,7 +77,7 @@ impl Header {
         let words = page[..HEADER].as_chunks().0;
         let [number, rest] = [words[1], words[2]].map(u64::from_le_bytes);
         let length = (rest & ((1 << LENGTH_BITS) - 1)) as usize;
-        Self { number: number & !SPARE, length, place: (rest >> LENGTH_BITS) as u16 }
+        Self { number: number & !SPARE, length, link: (rest >> LENGTH_BITS) as u16 }
     }
 
     pub fn size(&self, layout: Layout) -> usize {
@@ -87,9 +87,9 @@ impl Header {
 
 impl Frame {
     /// `seed` is the layout's.
-    pub fn fill(&mut self, number: u64, place: u16, body: &[u8], seed: u64) {
+    pub fn fill(&mut self, number: u64, link: u16, body: &[u8], seed: u64) {
         self.0.clear();
-        for word in [0, number, body.len() as u64 | u64::from(place) << LENGTH_BITS] {
+        for word in [0, number, body.len() as u64 | u64::from(link) << LENGTH_BITS] {
             self.0.extend_from_slice(&word.to_le_bytes());
         }
         self.0.extend_from_slice(body);
@@ -144,9 +144,10 @@ pub fn blank(number: u64, store: u64, offset: usize) -> [u8; PAGE] {
     page
 }
 
-/// Whether a record that is torn on this page would look torn.
+/// Whether a record that is torn on this page is sure to look torn. A blank page that a start finds may be only in
+/// the kernel's cache, after a failed fsync.
 pub fn is_ready(page: &[u8], store: u64, offset: usize) -> bool {
-    numbers(page, store, offset).all(|it| it.is_some())
+    page[..HEADER] != [0; HEADER] && numbers(page, store, offset).all(|it| it.is_some())
 }
 
 impl Remnant {
@@ -184,7 +185,8 @@ impl Remnant {
                 _ => return Ok(if is_unwritten { Self::Torn } else { Self::Damaged }),
             }
         }
-        Ok(Self::Torn)
+        // A record is written only once the disk has a page behind it.
+        Ok(Self::Damaged)
     }
 }
 

@@ -98,12 +98,20 @@ impl Half {
 
     /// What has become of record `due`, which would lie at the offset.
     pub fn remnant(&self, due: u64) -> Result<Remnant> {
-        let mut offsets = (self.offset..self.size).step_by(PAGE);
+        let remnant = self.remnant_at(due, self.offset)?;
+        let Remnant::Mended(frame) = &remnant else { return Ok(remnant) };
+        let behind =
+            self.remnant_at(due + 1, self.offset + frame.header().size(Layout::Guarded))?;
+        Ok(if matches!(behind, Remnant::Torn) { remnant } else { Remnant::Damaged })
+    }
+
+    fn remnant_at(&self, due: u64, start: usize) -> Result<Remnant> {
+        let mut offsets = (start..self.size).step_by(PAGE);
         let read = |offset| {
             let mut page = [0; PAGE];
             self.file.read_exact_at(&mut page, offset as u64).reading(&self.path).map(|()| page)
         };
-        Remnant::of(due, self.seed, self.offset, || offsets.next().map(read).transpose())
+        Remnant::of(due, self.seed, start, || offsets.next().map(read).transpose())
     }
 
     /// Makes sure that the disk has ready pages for record `number`, and one more for a start to look at.

@@ -73,7 +73,7 @@ impl Journal {
         for (index, found) in records {
             let (half, number) = (&mut journal.halves[index], found.header.number);
             let is_covered = number < first;
-            if is_covered && found.header.place == 0 {
+            if is_covered && found.header.link == 0 {
                 continue;
             }
             if !half.read(found, &mut journal.frame)? || !(is_covered || number == journal.next) {
@@ -132,7 +132,7 @@ impl Journal {
     /// Passes on the frame in hand, if it comes after `first`. Earlier ones may begin its stream.
     fn replay(&mut self, first: u64, replay: &mut impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         let header = self.frame.header();
-        let record = self.unpacker.unpack(header.place, self.frame.body());
+        let record = self.unpacker.unpack(&self.frame);
         let record = record.at(&self.halves[0].path)?;
         if header.number <= first {
             return Ok(());
@@ -175,17 +175,17 @@ impl Journal {
     /// Returns once `record` is durable. After an error the journal must not be used again.
     pub fn append(&mut self, record: &[u8]) -> Result<()> {
         let (is_guarded, path) = (self.layout == Layout::Guarded, &self.halves[0].path);
-        let (mut place, mut body) = (0, record);
+        let (mut link, mut body) = (0, record);
         if is_guarded && self.layout.size(record.len()) > PAGE {
             let packer = self.packer.take().filter(|it| it.has_room_for(self.next));
             let packer = packer.map_or_else(|| Packer::new(self.next), Ok).at(path)?;
-            (place, body) = self.packer.insert(packer).pack(record).at(path)?;
+            (link, body) = self.packer.insert(packer).pack(self.next, record).at(path)?;
         }
-        self.frame.fill(self.next, place, body, self.layout.seed(self.seed));
+        self.frame.fill(self.next, link, body, self.layout.seed(self.seed));
         self.lay_out();
         self.check_pages()?;
         let (header, half) = (self.frame.header(), &mut self.halves[0]);
-        let found = self.unpacker.unpack(header.place, self.frame.body()).at(&half.path)?;
+        let found = self.unpacker.unpack(&self.frame).at(&half.path)?;
         if (header.number, found) != (self.next, Some(record)) {
             return Err(changed());
         }

@@ -3,6 +3,7 @@
 //! An entry is much like its log's last few, which lie in earlier records. So records are compressed as
 //! a stream, and reading one takes those before it. A stream ends after [`SPAN`] records at the latest.
 
+use super::frame::{Frame, Header};
 use std::io::{self, Write};
 use zstd::stream::raw::CParameter;
 use zstd::stream::write::{Decoder, Encoder};
@@ -17,50 +18,51 @@ const PARAMETERS: [CParameter; 3] =
 
 pub struct Packer {
     encoder: Encoder<'static, Vec<u8>>,
-    /// The number of the stream's first record.
+    /// The numbers of the stream's first and latest records.
     first: u64,
-    place: u16,
+    last: u64,
 }
 
 #[derive(Default)]
 pub struct Unpacker {
-    /// With the place of the last record that it has read.
-    stream: Option<(Decoder<'static, Vec<u8>>, u16)>,
+    /// With the number of the last record that it has read.
+    stream: Option<(Decoder<'static, Vec<u8>>, u64)>,
 }
 
 impl Packer {
     pub fn new(first: u64) -> io::Result<Self> {
         let mut encoder = Encoder::new(Vec::new(), LEVEL)?;
         PARAMETERS.into_iter().try_for_each(|it| encoder.set_parameter(it))?;
-        Ok(Self { encoder, first, place: 0 })
+        Ok(Self { encoder, first, last: first })
     }
 
     pub fn has_room_for(&self, number: u64) -> bool {
         number < self.first + SPAN
     }
 
-    /// Returns the record's place in the stream, and its compressed bytes.
-    pub fn pack(&mut self, record: &[u8]) -> io::Result<(u16, &[u8])> {
+    /// Returns the record's link in the stream, and its compressed bytes.
+    pub fn pack(&mut self, number: u64, record: &[u8]) -> io::Result<(u16, &[u8])> {
         self.encoder.get_mut().clear();
         self.encoder.write_all(record)?;
         self.encoder.flush()?;
-        self.place += 1;
-        Ok((self.place, self.encoder.get_ref()))
+        let distance = number - std::mem::replace(&mut self.last, number);
+        Ok((1 + distance as u16, self.encoder.get_ref()))
     }
 }
 
 impl Unpacker {
     /// `None` unless it has been given every earlier record of the stream.
-    pub fn unpack<'a>(&'a mut self, place: u16, body: &'a [u8]) -> io::Result<Option<&'a [u8]>> {
-        let earlier = match place {
+    pub fn unpack<'a>(&'a mut self, frame: &'a Frame) -> io::Result<Option<&'a [u8]>> {
+        let (Header { number, link, .. }, body) = (frame.header(), frame.body());
+        let earlier = match link {
             0 => return Ok(Some(body)),
             1 => Some((Decoder::new(Vec::new())?, 0)),
-            _ => self.stream.take().filter(|it| it.1 == place - 1),
+            _ => self.stream.take().filter(|it| it.1 + u64::from(link - 1) == number),
         };
         self.stream = earlier.and_then(|(mut decoder, _)| {
             decoder.get_mut().clear();
             decoder.write_all(body).and_then(|()| decoder.flush()).ok()?;
-            Some((decoder, place))
+            Some((decoder, number))
         });
         Ok(self.stream.as_ref().map(|(decoder, _)| &decoder.get_ref()[..]))
     }
