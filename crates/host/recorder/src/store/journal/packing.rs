@@ -11,10 +11,11 @@ use zstd::stream::write::{Decoder, Encoder};
 /// A start reads up to so many records from before its checkpoint.
 pub const SPAN: u64 = 1024;
 
-/// The fastest search, for short matches in the last 256 KiB. journal/commits-of-one-page.md has what others give.
+/// The fastest search, for short matches in the last MiB, which has each log's last snapshot.
+/// journal/commits-of-one-page.md has what others give.
 const LEVEL: i32 = 1;
 const PARAMETERS: [CParameter; 3] =
-    [CParameter::MinMatch(5), CParameter::HashLog(15), CParameter::WindowLog(18)];
+    [CParameter::MinMatch(5), CParameter::HashLog(17), CParameter::WindowLog(20)];
 
 pub struct Packer {
     encoder: Encoder<'static, Vec<u8>>,
