@@ -149,9 +149,18 @@ fn bundle_from(site: &Sandbox, name: &str, model: &str) {
     site.ok(&format!("bundle {model} --hosts hosts.toml --from {name} --out new"));
 }
 
+/// A loaded machine may stay short of CPU, which says nothing about an upgrade.
 fn await_health(site: &Sandbox) {
+    let mut summary = serde_json::Value::Null;
     eventually("all is well", || {
-        site.status_of("new/client").filter(|it| it["state"] == "healthy")
+        let status = site.status_of("new/client")?;
+        if std::mem::replace(&mut summary, status["summary"].clone()) != summary {
+            println!("{summary}");
+        }
+        let causes = status["causes"].as_array()?;
+        let is_only_busy = !causes.is_empty() && causes.iter().all(|it| it["kind"] == "busy_host");
+        (status["state"] == "healthy" || status["state"] == "degraded" && is_only_busy)
+            .then_some(())
     });
 }
 
