@@ -30,8 +30,8 @@ pub(super) fn stored_per_second(subject: Subject<'_>, rate_of: impl Fn(StageId) 
     subject.plan.contents.iter().map(of_controller).sum()
 }
 
-/// By a recorder of the busiest zone.
-pub(super) fn written_per_second(subject: Subject<'_>, per_controller: &[Costs]) -> f64 {
+/// By one recorder, for each zone.
+pub(super) fn written_per_second(subject: Subject<'_>, per_controller: &[Costs]) -> Vec<f64> {
     let topology = &subject.plan.stages.topology;
     let mut zones = vec![(0.0, 0.0); topology.seats.len()];
     for (controller, costs) in (0..).zip(per_controller) {
@@ -40,11 +40,14 @@ pub(super) fn written_per_second(subject: Subject<'_>, per_controller: &[Costs])
         *bytes += costs.log_bytes_per_second as f64;
     }
     let written = |(entries, bytes): (f64, f64)| {
+        if entries == 0.0 {
+            return 0.0;
+        }
         // A step has nothing to commit if no controller's trigger falls into it.
         let commits = COMMITS_PER_SECOND * (1.0 - (-entries / COMMITS_PER_SECOND).exp());
         let large = OTHER_PAGES + IN_JOURNAL * bytes / (commits * PAGE_BYTES);
         let pages = (1.0 + large.powi(SHARPNESS)).powf(f64::from(SHARPNESS).recip());
         commits * pages * PAGE_BYTES + IN_OTHER_FILES * bytes
     };
-    zones.into_iter().map(written).fold(0.0, f64::max)
+    zones.into_iter().map(written).collect()
 }

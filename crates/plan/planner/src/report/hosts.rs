@@ -22,6 +22,8 @@ pub struct HostLoad<'a> {
     pub datagrams_per_second: u64,
     pub bytes_per_second: u64,
     pub datagrams_received_per_second: u64,
+    /// By all of its recorders.
+    pub written_bytes_per_day: u64,
 }
 
 /// A host that sends and receives more datagrams than its budget, even with relays.
@@ -59,7 +61,11 @@ pub(super) fn too_small(subject: Subject<'_>, predicted_hz: f64) -> Vec<SmallHos
     small
 }
 
-pub(super) fn describe<'a>(subject: Subject<'a>) -> (Bottleneck, Vec<HostLoad<'a>>) {
+/// `written` has what one recorder of each zone writes in a day.
+pub(super) fn describe<'a>(
+    subject: Subject<'a>,
+    written: &[u64],
+) -> (Bottleneck, Vec<HostLoad<'a>>) {
     let (stages, hosts) = (&subject.plan.stages, &subject.plan.stages.hosts.hosts);
     let load = Load::new(stages, &subject.options.conditions);
     let name = |host: u32| &hosts[host as usize].name;
@@ -84,6 +90,13 @@ pub(super) fn describe<'a>(subject: Subject<'a>) -> (Bottleneck, Vec<HostLoad<'a
         datagrams_per_second: traffic.datagrams_sent as u64,
         bytes_per_second: traffic.bytes_sent as u64,
         datagrams_received_per_second: traffic.datagrams_received as u64,
+        written_bytes_per_day: 0,
     };
-    (Bottleneck { resource, share }, hosts.iter().zip(load.hosts).map(describe).collect())
+    let mut loads = Vec::from_iter(hosts.iter().zip(load.hosts).map(describe));
+    for (seats, bytes) in stages.topology.seats.iter().zip(written) {
+        for segment in seats.map(|it| &stages.topology.segments[it as usize]) {
+            loads[segment.host as usize].written_bytes_per_day += bytes;
+        }
+    }
+    (Bottleneck { resource, share }, loads)
 }

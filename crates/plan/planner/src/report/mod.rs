@@ -134,7 +134,9 @@ impl<'a> Subject<'a> {
             controller: tether.to.controller,
             tether_ticks: tether.delay,
         });
-        let (bottleneck, per_host) = hosts::describe(self);
+        let written = disks::written_per_second(self, &per_controller).into_iter();
+        let written = Vec::from_iter(written.map(|it| (it * SECONDS_PER_DAY) as u64));
+        let (bottleneck, per_host) = hosts::describe(self, &written);
         let leads = plan.stages.stages.iter().map(|stage| stage.ride);
         Report {
             bottleneck,
@@ -157,8 +159,7 @@ impl<'a> Subject<'a> {
             longest_reaction: slowest(|region| region.longest_reaction),
             log_bytes_per_day: (log_bytes * SECONDS_PER_DAY) as u64,
             disk_bytes_per_day: (disks::stored_per_second(self, rate_of) * SECONDS_PER_DAY) as u64,
-            written_bytes_per_day: (disks::written_per_second(self, &per_controller)
-                * SECONDS_PER_DAY) as u64,
+            written_bytes_per_day: written.into_iter().max().unwrap_or(0),
             options: *options,
             shadows: shadows.collect(),
             down: down.map(|it| self.outage(self.controller(it), &[it])),

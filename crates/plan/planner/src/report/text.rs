@@ -198,9 +198,11 @@ impl Report<'_> {
         row("to neighbours, a second", |it| it.link_bytes_per_second, bytes)?;
         row("to its log, a second", |it| it.log_bytes_per_second, bytes)?;
         let [disk, written] = [self.disk_bytes_per_day, self.written_bytes_per_day].map(ByteSize);
+        let most = self.per_host.iter().map(|it| it.written_bytes_per_day).max();
+        let most = ByteSize(most.unwrap_or(0));
         writeln!(
             out,
-            "\nDisk: about {disk} a day for each of three copies; the busiest recorder writes {written} a day"
+            "\nDisk: about {disk} a day for each of three copies; the busiest recorder writes {written} a day, and the busiest host {most}"
         )
     }
 }
