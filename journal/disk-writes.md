@@ -1,5 +1,7 @@
 # What a recorder writes
 
+[Commits of one page](commits-of-one-page.md) has the later design and its figures.
+
 ## Problem
 
 The manual asked for disks that are rated for 100 GB of writes a day. With standbys and live inputs, the recorders of 640 controllers on one

@@ -11,8 +11,8 @@ const COLUMN_BYTES: f64 = 0.06;
 const COMMITS_PER_SECOND: f64 = 200.0;
 const PAGE_BYTES: f64 = 4096.0;
 /// What is left of the plan's log bytes in a compressed journal record, and in checkpoints and volumes.
-const IN_JOURNAL: f64 = 0.28;
-const IN_OTHER_FILES: f64 = 0.04;
+const IN_JOURNAL: f64 = 0.40;
+const IN_OTHER_FILES: f64 = 0.06;
 /// A large record's parity, and the half page that it leaves empty.
 const OTHER_PAGES: f64 = 0.63;
 /// Records vary in size, so some take a second page while most fit one. A higher power would mean less of that.
