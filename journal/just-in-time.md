@@ -44,3 +44,28 @@ patience. So it is 75 ticks for one spare row, which bounds that loss at 1.3%, a
 **Draining sensors that only their own controller reads** took `line` without shadows from 48.8 to 46.2 Hz, for 32 ms. Their lead is what lets a stage fire twice after a late neighbour. They are left alone.
 
 **Narrow windows instead**, with half a tick of margin, gave `line` 247 ms.
+
+## A second design
+
+The first rule let each sensor decide alone, from the room in its consumers' windows. It had three faults, found by reading it against the plans of fresh seeds.
+
+| Fault | Effect |
+|---|---|
+| A scan is latched whole, so one sensor's skip held back the others. | A sensor that is needed later than its neighbour always has rows to spare. Its whole scan then skipped one tick in 25, for good, and the railway with it. |
+| A stage that no other controller waits for takes each row at once. | Its latest sensor never had a row to spare there, and never fell back. |
+| A sensor with no export of its own was left alone. | That was every sensor of a country, where one stage carries them all, and those on a core's own controller. Their windows stayed full. |
+
+Now a mirror says in three bits of its acknowledgement how many rows wait there, and whether anyone waits for its readers. A stage that only passes rows on adds its own consumers' count. Sensors that a stage or a scan joins decide together.
+A flag in the program would have been simpler, but programs are stored.
+
+These are single runs of `junctions` with five cores, on loaded machines with no standbys.
+
+| Patience for one, two and three rows | Hz | Age median and p99, ms |
+|---|---|---|
+| 60, 20, 10 | 49.5 | 232, 287 |
+| 20, 8, 4 | 49.3 | 225, 288 |
+| 30, 12, 6, and a row with none to spare takes two off the count in place of all | 48.8 | 235, 348 |
+
+We chose 40, 12 and 6. Every tick that a railway loses gives all other sensors a row of lead, so the rule must drain faster than real machines lose ticks, which is one to three a second.
+
+The prediction now lets its sensors fall back once, early in its run. Before that it ranked `stations` with one core (372 ms) above four (389), where the simulator gave 380 and 319.

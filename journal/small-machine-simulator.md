@@ -63,3 +63,19 @@ the stall of 25 to 40 ms that all machines have in every other second, and *crow
 | all crowded | | 22.3, 872, 1,675 |
 
 No one share fits both real runs, which were on machines whose neighbours changed by the minute. The default is 5%. The real lamps also passed 900 ms some hundreds of times in 100 s, which these runs are too short to show.
+
+## Under load
+
+The next real runs showed that those machines were too kind, and wrong in kind. A bare timer ran beside the deployment on each of 63 machines.
+
+| Measured | Model |
+|---|---|
+| There was no common stall. | None. |
+| On four machines in five, the worst delay of a second had a median of 2 ms. | Pareto stalls from 1.5 ms, twice a second. |
+| The fifth had 10 to 25 ms in most seconds, and lost up to 15% of its time. | Pareto stalls from 2.5 ms, twenty times a second. |
+| Some machine stood still for 30 to 125 ms in three seconds of four. | The tails of those two. |
+| The same work cost up to twice as much on some machines. | Each machine has a speed of its own. |
+| Controllers, standbys, drivers, the medium and the recorder took 30 to 45% of a core. | Higher prices for a wake, a refresh and an fsync. |
+
+With the plan that had run at 36 to 42 Hz, `junctions` now simulates at 44.8 Hz, with most lamps falling and 58 needless takeovers in six seconds. So the model is still too kind: in later real runs, the worst machine lost 35 to 58% of its time.
+`--bad 1` adds such a machine. The tests keep the earlier machines.

@@ -7,3 +7,13 @@
 | `in_calm_running_every_age_is_known_and_near_the_plans` | It gives a feeder's reading the 47 ms that `plan` now uses, in place of the lease of 100. The limits are the same. |
 | `each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume` | The planned ages are 80 and 94 ms, where they were 129 and 169. The devices' time-outs are 75 ms longer, so that each case is on the same side of the limit. |
 | `a_bad_link_is_refused_with_its_line_with_or_without_areas` | The limit that must be refused is 150 ms, where it was 200, since the planned age is now 173. |
+
+## Second reading
+
+Each row was read against its commit. The scenarios are kept, and no limit on a value or an age is looser.
+
+- The two topology tests keep their assertions. The first one's count follows the new size of a zone.
+- The Modbus test and the link test move their inputs with the planned ages, and each case stays on its side of the limit.
+- `in_calm_running_every_age_is_known_and_near_the_plans` compares with a plan that now claims less, under the same limits.
+
+The rule by which sensors fall back had no test, and it was wrong for a driver's scan ([just-in-time](../just-in-time.md#a-second-design)).

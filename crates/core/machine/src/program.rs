@@ -138,6 +138,18 @@ pub struct Stage {
     pub updates: Vec<(u32, u32)>,
 }
 
+impl Stage {
+    pub fn is_shadow(&self) -> bool {
+        self.reads.iter().any(|read| !read.compares.is_empty())
+    }
+
+    /// Whether it only passes on values that it reads in the same tick.
+    pub fn is_repeater(&self) -> bool {
+        let is_plain = self.code.is_empty() && self.updates.is_empty();
+        is_plain && !self.reads.is_empty() && self.reads.iter().all(|read| read.delay == 0)
+    }
+}
+
 /// At tick `k` the stage needs row `k - delay` of `buffer`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Read {

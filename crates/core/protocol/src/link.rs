@@ -17,7 +17,7 @@ pub(crate) mod ages;
 
 use crate::age::{Arrival, Code};
 use crate::appender::Appender;
-use crate::engine::{Ack, Choices, DATED_ROWS, Engine, RowDigest};
+use crate::engine::{Ack, Choices, DATED_ROWS, Engine, RowDigest, Spare};
 use crate::entry::LogAges;
 use crate::gate;
 use crate::lists::Lists;
@@ -142,10 +142,10 @@ impl Acks {
         let mut out = Pen { bytes: &mut self.bytes, at: 0 };
         let places = self.bounds[1..].iter_mut().zip(&mut self.got);
         for (&mirror, (end, shown)) in self.mirrors.iter().zip(places) {
-            let Ack { got, limit, due, released, replays } = engine.ack(mirror as usize);
+            let Ack { got, limit, due, released, spare } = engine.ack(mirror as usize);
             out.put(got);
             out.put(limit - got);
-            out.put((limit - due) << 1 | Tick::from(replays));
+            out.put((limit - due) << Spare::BITS | spare.bits());
             out.put(got - released);
             (*end, *shown) = (out.at as u32, got);
         }
@@ -515,10 +515,14 @@ fn apply(
     for &(buffer, export) in acks {
         let got: Tick = bytes.number()?;
         let limit = got + bytes.number::<Tick>()?;
-        let (due, replays) = bytes.number().map(|it: Tick| (limit - (it >> 1), it & 1 == 1))?;
+        let both: Tick = bytes.number()?;
+        let (due, spare) = (limit - (both >> Spare::BITS), Spare::from_bits(both));
         let released = got - bytes.number::<Tick>()?;
-        let ack = Ack { got, limit, due, released, replays };
-        engine.acknowledged(buffer as usize, export as usize, ack);
+        engine.acknowledged(
+            buffer as usize,
+            export as usize,
+            Ack { got, limit, due, released, spare },
+        );
     }
     let mut last_stamp = 0;
     let mut rows_left = take_runs(mirrors, engine, (ages, &mut last_stamp), bytes)?;

@@ -261,9 +261,16 @@ impl Load {
 /// The values and the bytes that a channel carries at a tick.
 fn size(stages: &StageGraph, channel: &Channel, to: StageId) -> (u32, u32) {
     match channel.role {
-        Role::Tether => stages.body(to).copy.shown,
+        Role::Tether if channel.values == 0 => stages.body(to).copy.shown,
         _ => (channel.values, channel.bytes),
     }
+}
+
+/// Whether a channel joins a core and a gatherer, so that a whole host's lamps wait for it.
+fn is_gathered(stages: &StageGraph, channel: &Channel, to: StageId) -> bool {
+    let from = stages.stage(channel.from);
+    let gathers = || from.inputs.iter().any(|it| stages.is_sensor(it.from));
+    from.is_concentrator && (stages.stage(to).is_concentrator || gathers())
 }
 
 /// Both ways between every two neighbours, in order.
@@ -276,6 +283,7 @@ fn links(stages: &StageGraph) -> Vec<Link> {
     let hops = stages.channels().filter(|&(channel, to)| stages.is_hop(channel.from, to));
     let mut rows = Vec::from_iter(hops.map(|(channel, to)| {
         let is_tight = scc.as_ref().is_some_and(|it| it[channel.from as usize] == it[to as usize]);
+        let is_tight = is_tight || is_gathered(stages, channel, to);
         (channel.from, stages.stage(to).controller, Reverse((size(stages, channel, to), is_tight)))
     }));
     rows.sort_unstable();

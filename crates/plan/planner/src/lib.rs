@@ -5,6 +5,7 @@ mod bound;
 mod check;
 pub mod cost;
 pub mod cycles;
+mod duplication;
 mod emit;
 mod forwarding;
 mod grouping;
@@ -105,6 +106,7 @@ fn passes(
     let mut netlist = Netlist::new(graph, placement);
     let groups = link_stages::split(graph, &netlist, grouping::group(&netlist));
     let stages = StageGraph::new(&netlist, groups, hosts.into());
+    let stages = duplication::duplicate(&mut netlist, stages);
     let mut stages = forwarding::forward(&mut netlist, stages);
     let links = Adjacency::from_links(placement.controllers.len(), placement.links(graph));
     stages.locate(Topology::new(&links, &stages.hosts, &options.conditions), &options.conditions);

@@ -70,7 +70,7 @@ pub struct Stage {
     pub racers: u32,
     /// A *repeater* computes nothing, and only passes another copy's rows on to further readers.
     pub is_repeater: bool,
-    /// A *concentrator* is a repeater of several bodies. Its `home` is only the first of them.
+    /// A *concentrator* is a repeater of several bodies. Its `home` only gives it a name and an SCC.
     pub is_concentrator: bool,
     /// Each concentrator that it reads, with each body that it takes from there.
     pub concentrated: Vec<(StageId, StageId)>,
@@ -297,6 +297,21 @@ impl StageGraph {
         self.channels().map(|(channel, to)| (channel.from, to))
     }
 
+    /// For each stage, whether its values reach another controller, other than for a tether.
+    pub fn feeds_a_hop(&self) -> Vec<bool> {
+        let sources =
+            |to| self.stage(to).inputs.iter().filter(|it| it.role == Role::Data).map(|it| it.from);
+        let remote = |to| sources(to).filter(move |&from| self.is_hop(from, to));
+        let mut found = Vec::from_iter(self.ids().flat_map(remote));
+        let mut feeds = vec![false; self.stages.len()];
+        while let Some(stage) = found.pop() {
+            if !std::mem::replace(&mut feeds[stage as usize], true) {
+                found.extend(sources(stage));
+            }
+        }
+        feeds
+    }
+
     /// How many pairs of controllers exchange cells.
     pub fn links(&self) -> usize {
         let ends = self.pairs().map(|(from, to)| [from, to].map(|it| self.stage(it).controller));
@@ -339,13 +354,22 @@ impl StageGraph {
         self.stages.len() as StageId - 1
     }
 
-    /// Adds a concentrator beside `members`, which are on one controller.
-    pub fn add_concentrator(&mut self, members: &BTreeSet<StageId>) -> StageId {
-        let first = self.stage(*members.first().expect("it has members"));
-        let id = self.add_shadow(first.home, first.controller);
+    /// Adds a concentrator of `members`, which is named after `home`.
+    pub fn add_concentrator(
+        &mut self,
+        home: StageId,
+        controller: u32,
+        members: &BTreeSet<StageId>,
+    ) -> StageId {
+        let id = self.add_shadow(home, controller);
+        let channel = |&it: &StageId| {
+            let (values, bytes) = self.body(it).copy.shown;
+            Channel { values, bytes, ..Channel::new(it, Role::Data, 0) }
+        };
+        let inputs = members.iter().map(channel).collect();
         let stage = &mut self.stages[id as usize];
         (stage.is_repeater, stage.is_concentrator) = (true, true);
-        stage.inputs = members.iter().map(|&it| Channel::new(it, Role::Data, 0)).collect();
+        stage.inputs = inputs;
         id
     }
 

@@ -87,12 +87,46 @@ fn hubs_beside_every_core_and_their_concentrators_give_right_values_while_sites_
     let recipe = Recipe { core: 200, with_halo: 800, replicas: 1, at_bridges: 1, of_hubs };
     let (mut site, mut field) = three_sites(Kind::Junctions, 4, Some(recipe));
     assert!(site.planned.plan.stages.stages.iter().filter(|it| it.is_concentrator).count() > 2);
+    let stages = &site.planned.plan.stages;
+    assert!(
+        stages.pairs().any(|(from, to)| stages.is_sensor(from) && stages.stage(to).is_concentrator)
+    );
     for domain in [Some(0), None, Some(1), None, Some(2)] {
         site.cut_off(domain);
         let span = field.run(&mut site, 1_500 * MILLISECOND).unwrap();
         let figures = Figures::new(&field, &span);
         assert!(figures.hertz > 25.0, "without {domain:?}: {figures}");
     }
+    assert_right(&site);
+}
+
+/// `early` goes down a chain of hosts, and meets `late` at its end. So `late` always has rows to spare there.
+#[test]
+fn a_sensor_with_rows_to_spare_does_not_slow_a_scan_whose_other_sensor_has_none() {
+    let model = "node main(early, late: bool) returns (lamp, both: bool); var a, b, c, d: bool;
+        let both = early and late; a = not early; b = not a; c = not b; d = not c; lamp = d and late; tel";
+    let trial = Trial {
+        model,
+        placement: "signal,controller\nearly,p\nlate,p\nboth,p\na,q\nb,r\nc,s\nd,t\nlamp,u",
+        hosts: &small_machines::one_core_hosts(6, 5.0),
+        options: Options { shadows: false, ..Options::default() },
+        hardware: Hardware::QUIET,
+        seed: 1,
+    };
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        ("safe.csv", "signal,value\nearly,true\nlate,true\nlamp,false\n"),
+        ("inputs.csv", "tick,early,late\n0,false,false\n"),
+    ] {
+        std::fs::write(folder.path().join(name), text).unwrap();
+    }
+    let mut site = Site::new(&trial, trial.plan().unwrap()).unwrap();
+    let mut field = Field::new(&mut site, folder.path()).unwrap();
+    field.light(&mut site, 10 * SECOND).unwrap();
+    field.run(&mut site, 4 * SECOND).unwrap();
+    let span = field.run(&mut site, 10 * SECOND).unwrap();
+    let figures = Figures::new(&field, &span);
+    assert!(figures.hertz >= 49.7, "{figures}");
     assert_right(&site);
 }
 

@@ -108,7 +108,7 @@ fn carry(link: &Link, from: &mut Engine, to: &mut Engine) -> bool {
     from.acknowledged(
         link.buffer,
         link.export,
-        Ack { got, limit: got, due: got, released: got, replays: false },
+        Ack { got, limit: got, due: got, released: got, ..Ack::default() },
     );
     is_news
 }

@@ -6,7 +6,7 @@
 //! ```
 
 use super::ride::Ride;
-use super::surplus::{Queue, Surplus};
+use super::surplus::{Consumer, Spare};
 use super::{Engine, Source};
 use crate::health::Wait;
 use crate::lists::Lists;
@@ -33,8 +33,8 @@ pub struct Ack {
     pub due: Tick,
     /// A committed snapshot covers every row below. It never moves back.
     pub released: Tick,
-    /// Whether a reader replays, and so has its window further on than its next row.
-    pub replays: bool,
+    /// How early its rows come.
+    pub spare: Spare,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -53,7 +53,10 @@ pub struct Flow {
     /// The least `due` of its consumers. It is never a guess, and never moves back.
     due: Tick,
     ride: Ride,
-    surplus: Surplus,
+    /// Whether it fires whenever it can. It saves nothing, and a tether or its sources hold it to their pace.
+    is_unpaced: bool,
+    /// For a passage, what its own consumers had at the last trigger.
+    spare: Spare,
     /// Tokens that a sensor is to go without.
     forgone: u32,
 }
@@ -64,15 +67,21 @@ pub struct Reader {
     stage: u32,
     delay: u32,
     window: u32,
+    kind: Consumer,
 }
 
 impl Reader {
-    pub fn of_each_buffer(program: &Program) -> Lists<Self> {
+    pub fn of_each_buffer(program: &Program, kinds: &[Consumer]) -> Lists<Self> {
         let mut readers = vec![Vec::new(); program.buffers.len()];
         for (stage, buffer) in (0..).zip(&program.buffers) {
             let program::Source::Stage(code) = &buffer.source else { continue };
             for &program::Read { buffer, delay, window, .. } in &code.reads {
-                readers[buffer as usize].push(Self { stage, delay, window });
+                readers[buffer as usize].push(Self {
+                    stage,
+                    delay,
+                    window,
+                    kind: kinds[stage as usize],
+                });
             }
         }
         readers.into_iter().collect()
@@ -83,7 +92,6 @@ impl Reader {
 struct Export {
     mirror: BufferRef,
     ack: Ack,
-    queue: Queue,
     is_raced: bool,
 }
 
@@ -95,13 +103,14 @@ impl Flow {
             let export = |to: &program::Export| Export {
                 mirror: to.mirror,
                 ack: Ack::default(),
-                queue: Queue::default(),
                 is_raced: to.is_raced,
             };
             flows[index].exports = buffer.exports.iter().map(export).collect();
             let program::Source::Stage(stage) = &buffer.source else { continue };
             let tethers = stage.reads.iter().filter(|read| !read.compares.is_empty());
             flows[index].tether = tethers.map(|read| read.delay).max().unwrap_or(0).into();
+            let is_saved = || program.streams.iter().any(|it| it.buffer as usize == index);
+            flows[index].is_unpaced = stage.is_shadow() || stage.is_repeater() && !is_saved();
         }
         for (index, stream) in program.streams.iter().enumerate() {
             flows[stream.buffer as usize].streams.push(index);
@@ -125,9 +134,8 @@ impl Flow {
             .min(pacing.burst * pacing.triggers_per_tick);
     }
 
-    /// A shadow saves nothing, and its tether holds it to its home's pace.
     pub fn may_fire(&self, tick: Tick, pacing: &Pacing) -> bool {
-        self.was_made(tick) || self.tether > 0 || self.tokens >= pacing.triggers_per_tick
+        self.was_made(tick) || self.is_unpaced || self.tokens >= pacing.triggers_per_tick
     }
 
     pub fn spend(&mut self, tick: Tick, pacing: &Pacing) {
@@ -177,8 +185,7 @@ impl Engine {
     #[inline]
     pub fn acknowledged(&mut self, buffer: usize, export: usize, ack: Ack) {
         let flow = &mut self.flows[buffer];
-        let Export { ack: known, queue, is_raced, .. } = &mut flow.exports[export];
-        queue.note(ack);
+        let Export { ack: known, is_raced, .. } = &mut flow.exports[export];
         *known = Ack { released: known.released.max(ack.released), ..ack };
         // Another replica's rows prove nothing here: a shadow may read fewer sensors than its home.
         if !*is_raced {
@@ -220,10 +227,7 @@ impl Engine {
         };
         let got = self.rings[buffer].head();
         let (mut needed, mut limit, mut due) = (got, Tick::MAX, Tick::MAX);
-        let mut replays = false;
         for reader in &self.readers[buffer] {
-            let stage = reader.stage as usize;
-            replays |= self.flows[stage].was_made(self.rings[stage].head());
             needed = needed.min(self.next_row(reader));
             limit = limit.min(self.limit_of(reader));
             due = due.min(self.due_of(reader));
@@ -232,7 +236,7 @@ impl Engine {
         self.consumed = self.consumed.max(self.rings[buffer].tail() - mirror.in_snapshot);
         assert!(mirror.released <= mirror.in_snapshot, "a snapshot never needs a released row");
         assert!(mirror.released <= got, "a mirror releases only rows that it has had");
-        Ack { got, limit, due, released: mirror.released, replays }
+        Ack { got, limit, due, released: mirror.released, spare: self.local_spare(buffer) }
     }
 
     /// Passes the extent of a replay from readers to what they read. Returns whether a replay grew,
@@ -260,23 +264,58 @@ impl Engine {
         }
     }
 
-    /// Lets a sensor skip a tick's time if its rows have long been [early](super::surplus). One that only
-    /// local stages read needs its lead, with which they make up for a late neighbour.
+    /// Lets the sensors skip a tick's time if their rows have long been [early](super::surplus).
     #[inline]
-    pub(super) fn drain_surplus(&mut self, buffer: usize) {
-        let (flow, head) = (&self.flows[buffer], self.rings[buffer].head());
-        if flow.has_fired
-            && !flow.exports.is_empty()
-            && matches!(self.sources[buffer], Source::Sensor(_))
-        {
-            let remote = flow.exports.iter().map(|it| it.queue.spare_rows(it.ack));
-            let local = self.readers[buffer].iter().map(|it| head - self.next_row(it));
-            let spare_rows = remote.chain(local).min().unwrap_or(0);
-            let flow = &mut self.flows[buffer];
-            if flow.surplus.note(spare_rows) {
-                (flow.tokens, flow.forgone) = (0, self.pacing.triggers_per_tick);
+    pub(super) fn drain_surplus(&mut self) {
+        for &passage in &self.surplus.passages {
+            let passage = passage as usize;
+            self.flows[passage].spare = self.remote_spare(passage).min(self.local_spare(passage));
+        }
+        for group in 0..self.surplus.groups.len() {
+            let (mut remote, mut local) = (Spare::MOST, Spare::MOST);
+            for sensor in self.surplus.groups[group].sensors.iter().map(|&it| it as usize) {
+                remote = remote.min(self.remote_spare(sensor));
+                for reader in &self.readers[sensor] {
+                    // What other controllers wait for must not wait for a commit here, so that takes one row.
+                    let is_awaited = reader.kind == Consumer::Passage || self.surplus.has_shadows;
+                    let least = if is_awaited { &mut remote } else { &mut local };
+                    *least = self.spare_of(sensor, reader, is_awaited.into()).min(*least);
+                }
+            }
+            self.surplus.groups[group].measure(remote, local);
+        }
+        let of_scans =
+            self.surplus.groups.iter().filter(|it| it.is_scanned).map(|it| it.rows).min();
+        for group in &mut self.surplus.groups {
+            let rows = of_scans.filter(|_| group.is_scanned).unwrap_or(group.rows);
+            if group.sensors.iter().any(|&it| self.flows[it as usize].has_fired) && group.note(rows)
+            {
+                for &sensor in &group.sensors {
+                    let flow = &mut self.flows[sensor as usize];
+                    (flow.tokens, flow.forgone) = (0, self.pacing.triggers_per_tick);
+                }
             }
         }
+    }
+
+    #[inline]
+    fn remote_spare(&self, buffer: usize) -> Spare {
+        self.flows[buffer].exports.iter().map(|it| it.ack.spare).fold(Spare::MOST, Spare::min)
+    }
+
+    #[inline]
+    fn local_spare(&self, buffer: usize) -> Spare {
+        self.readers[buffer]
+            .iter()
+            .map(|it| self.spare_of(buffer, it, 0))
+            .fold(Spare::MOST, Spare::min)
+    }
+
+    /// The rows that wait for a reader, but for some that it `needs`.
+    #[inline(always)]
+    fn spare_of(&self, buffer: usize, reader: &Reader, needs: Tick) -> Spare {
+        let rows = self.rings[buffer].head() - self.next_row(reader) - needs;
+        reader.kind.spare(rows, || self.flows[reader.stage as usize].spare)
     }
 
     /// Pays for a row that has been made.

@@ -32,6 +32,7 @@ pub use flow::Ack;
 pub use row_log::RowLog;
 pub use scan::Scanned;
 pub use stream::Saved;
+pub use surplus::Spare;
 
 use crate::age::{Slips, Stamp, Stamps};
 use crate::appender::Appender;
@@ -54,6 +55,7 @@ use scan::Scans;
 use sensor::Sensor;
 use stage::Stage;
 use stream::Stream;
+use surplus::{Consumer, Surplus};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_SWEEPS: usize = 256;
@@ -82,6 +84,7 @@ pub struct Engine {
     makers: Box<[usize]>,
     streams: Vec<Stream>,
     scans: Scans,
+    surplus: Surplus,
     commands: Commands,
     registers: Registers,
     /// The head at the last health report, and the triggers for which it has been there.
@@ -138,6 +141,7 @@ impl Engine {
             Source::Stage(stage) => Some(&stage.routine),
             _ => None,
         });
+        let consumers = Consumer::of_each_buffer(program);
         let makes = |&buffer: &usize| !matches!(sources[buffer], Source::Mirror(_));
         Self {
             controller,
@@ -149,12 +153,13 @@ impl Engine {
             count: None,
             rings: Rings::new(program.buffers.iter().map(|it| (it.width, it.capacity))),
             flows: Flow::for_each_buffer(program),
-            readers: Reader::of_each_buffer(program),
+            readers: Reader::of_each_buffer(program, &consumers),
             choices: Choices::of(program),
             makers: (0..sources.len()).filter(makes).collect(),
             registers: Registers::new(routines, program.tables.clone()),
             streams: program.streams.iter().map(Stream::new).collect(),
             scans: Scans::default(),
+            surplus: Surplus::new(program, &consumers),
             commands: Commands::new(),
             idle: vec![(0, 0); sources.len()].into(),
             sources,
@@ -204,9 +209,9 @@ impl Engine {
         self.commit_time.observe(log.committed(), log.next_index(), &self.pacing);
         let excess = self.commit_time.excess().min(slowest_commit - commit);
         self.stretch = excess.div_ceil(triggers_per_tick).into();
+        self.drain_surplus();
         for maker in 0..self.makers.len() {
             let buffer = self.makers[maker];
-            self.drain_surplus(buffer);
             self.flows[buffer].earn(tokens, &self.pacing);
             if let Source::Sensor(sensor) = &mut self.sources[buffer] {
                 sensor.commit(log.committed());

@@ -9,6 +9,7 @@ use crate::appender::Appender;
 use crate::health::Wait;
 use crate::offer::Offer;
 use crate::ring::Tick;
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 
@@ -31,6 +32,10 @@ pub struct Scans {
 
 impl Engine {
     pub fn connect_field(&mut self, inputs: Vec<Scanned>) {
+        let scanned = BTreeSet::from_iter(inputs.iter().map(|it| it.buffer as u32));
+        for group in &mut self.surplus.groups {
+            group.is_scanned = group.sensors.iter().any(|it| scanned.contains(it));
+        }
         self.scans = Scans { cohort: Vec::with_capacity(inputs.len()), inputs };
     }
 

@@ -1,53 +1,180 @@
-//! Lets a sensor fall back until its rows come just in time.
+//! Lets a controller's sensors fall back until their rows come just in time.
 //!
 //! Every sensor but the slowest gains on its readers until its windows are full, and each row then grows
-//! old in a queue. Narrower windows would cost rate at every stall. So the windows stay wide, and a sensor
-//! skips a trigger once all its consumers have had a row to spare for a while, as a router drains a
+//! old in a queue. Narrower windows would cost rate at every stall. So the windows stay wide, and the sensors
+//! skip a trigger once all their consumers have had a row to spare for a while, as a router drains a
 //! standing queue. No consumer waits any longer for that (journal/just-in-time.md).
+//!
+//! A driver's scan is latched whole, so one sensor's skip would hold back the others. They decide together.
 
-use super::flow::Ack;
 use crate::ring::Tick;
+use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
+use alloc::vec;
+use alloc::vec::Vec;
+use machine::program::{Program, Source};
 
-/// For how many rows in succession every consumer must have had one to spare, or two. A reader of many sensors is
-/// often a tick late for one of them, and all others then seem early. Less patience would make them all fall back again and again.
-const PATIENCE: [u32; 2] = [75, 25];
+/// For how many rows in succession every consumer must have had one to spare, two, or three. A reader of many sensors
+/// is often a tick late for one of them, and all others then seem early. Less patience would make them all fall back again and again.
+const PATIENCE: [u32; MOST_ROWS as usize] = [40, 12, 6];
+const MOST_ROWS: u8 = 3;
 
-/// What a producer can tell of one mirror's queue.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Queue {
-    /// The most room that the mirror has shown, which it has when it is empty.
-    most_room: Tick,
+/// The rows that wait for a buffer's most urgent consumer. Those that pass values on come before all others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spare {
+    /// Whether no other controller waits for that consumer. It then takes each row as soon as it can, and a late row costs no rate.
+    is_final: bool,
+    rows: u8,
 }
 
-impl Queue {
+impl Spare {
+    /// What a buffer without consumers has.
+    pub const MOST: Self = Self { is_final: true, rows: MOST_ROWS };
+    pub const BITS: u32 = 3;
+
     #[inline]
-    pub fn note(&mut self, ack: Ack) {
-        if !ack.replays {
-            self.most_room = self.most_room.max(ack.limit - ack.got);
+    pub fn bits(self) -> Tick {
+        Tick::from(u8::from(self.is_final) << 2 | self.rows)
+    }
+
+    /// From the lowest bits.
+    #[inline]
+    pub fn from_bits(bits: Tick) -> Self {
+        Self { is_final: bits & 4 != 0, rows: bits as u8 & MOST_ROWS }
+    }
+
+    #[inline]
+    pub fn plus(self, rows: Tick) -> Self {
+        Self { rows: (Tick::from(self.rows) + rows.max(0)).min(MOST_ROWS.into()) as u8, ..self }
+    }
+}
+
+/// What a stage means to the queues before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consumer {
+    /// Nothing that is made from its rows leaves the controller.
+    Final,
+    /// It only repeats rows, or reads only this controller's sensors. Its own consumers' queues count too.
+    Passage,
+    Other,
+}
+
+impl Consumer {
+    /// For each buffer that a stage fills.
+    pub fn of_each_buffer(program: &Program) -> Vec<Self> {
+        let stage = |buffer: usize| match &program.buffers[buffer].source {
+            Source::Stage(stage) => Some(stage),
+            _ => None,
+        };
+        let reads = |buffer| stage(buffer).into_iter().flat_map(|it| &it.reads);
+        let is_exported = |&buffer: &usize| !program.buffers[buffer].exports.is_empty();
+        let mut kinds = vec![Self::Final; program.buffers.len()];
+        let mut found = Vec::from_iter((0..kinds.len()).filter(is_exported));
+        while let Some(buffer) = found.pop() {
+            if kinds[buffer] == Self::Final {
+                let is_sensor =
+                    |it: u32| matches!(program.buffers[it as usize].source, Source::Sensor { .. });
+                let passes = stage(buffer).is_some_and(|it| it.is_repeater())
+                    || reads(buffer).all(|it| is_sensor(it.buffer));
+                kinds[buffer] = if passes { Self::Passage } else { Self::Other };
+                found.extend(reads(buffer).map(|it| it.buffer as usize));
+            }
         }
+        kinds
     }
 
-    /// The rows that it has and its readers have not taken.
+    /// `onward` is what its own consumers have to spare.
     #[inline]
-    pub fn spare_rows(&self, ack: Ack) -> Tick {
-        self.most_room - (ack.limit - ack.got)
+    pub fn spare(self, rows: Tick, onward: impl FnOnce() -> Spare) -> Spare {
+        match self {
+            Self::Passage => onward(),
+            _ => Spare { is_final: self == Self::Final, rows: 0 },
+        }
+        .plus(rows)
     }
 }
 
-/// For how many of a sensor's rows in succession its consumers have all had one to spare, and two.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Surplus([u32; 2]);
+/// A controller's sensors that other controllers wait for. One that only local stages read needs its lead, with which
+/// they make up for a late neighbour.
+#[derive(Clone, Debug, Default)]
+pub struct Surplus {
+    pub groups: Box<[Group]>,
+    /// The buffers of the [passages](Consumer::Passage), the last to fire first.
+    pub passages: Box<[u32]>,
+    pub has_shadows: bool,
+}
+
+/// Sensors that local stages join.
+#[derive(Clone, Debug, Default)]
+pub struct Group {
+    pub sensors: Vec<u32>,
+    /// Whether a driver reads one of them.
+    pub is_scanned: bool,
+    /// What they had to spare at the last trigger.
+    pub rows: u8,
+    counts: [u32; MOST_ROWS as usize],
+}
 
 impl Surplus {
-    /// Returns whether the sensor is now to skip a tick's time.
-    #[inline]
-    pub fn note(&mut self, spare_rows: Tick) -> bool {
-        for (count, least) in self.0.iter_mut().zip(1..) {
-            *count = if spare_rows >= least { *count + 1 } else { 0 };
+    pub fn new(program: &Program, consumers: &[Consumer]) -> Self {
+        let stages = (0..).zip(&program.buffers).filter_map(|(buffer, it)| match &it.source {
+            Source::Stage(stage) => Some((buffer, stage)),
+            _ => None,
+        });
+        let has_shadows = stages.clone().any(|it| it.1.is_shadow());
+        let is_passage = |&buffer: &u32| consumers[buffer as usize] == Consumer::Passage;
+        let mut is_awaited =
+            Vec::from_iter(program.buffers.iter().map(|it| !it.exports.is_empty()));
+        let mut leaders = Vec::from_iter(0..consumers.len());
+        for (buffer, stage) in stages.clone() {
+            for read in &stage.reads {
+                is_awaited[read.buffer as usize] |= has_shadows || is_passage(&buffer);
+                let [own, other] =
+                    [buffer, read.buffer].map(|it| leader(&mut leaders, it as usize));
+                leaders[own] = other;
+            }
         }
-        let has_lasted = self.0.iter().zip(PATIENCE).any(|(&count, patience)| count >= patience);
+        let mut groups = BTreeMap::<usize, Group>::new();
+        for (buffer, it) in program.buffers.iter().enumerate() {
+            if matches!(it.source, Source::Sensor { .. }) && is_awaited[buffer] {
+                groups.entry(leader(&mut leaders, buffer)).or_default().sensors.push(buffer as u32);
+            }
+        }
+        let mut passages = Box::from_iter(stages.map(|it| it.0).filter(is_passage));
+        passages.reverse();
+        Self { groups: groups.into_values().collect(), passages, has_shadows }
+    }
+}
+
+fn leader(leaders: &mut [usize], mut buffer: usize) -> usize {
+    while leaders[buffer] != buffer {
+        leaders[buffer] = leaders[leaders[buffer]];
+        buffer = leaders[buffer];
+    }
+    buffer
+}
+
+impl Group {
+    /// Takes what the consumers on other controllers have to spare, and those on this one.
+    #[inline]
+    pub fn measure(&mut self, remote: Spare, local: Spare) {
+        self.rows = if local.is_final && !remote.is_final {
+            remote.rows
+        } else {
+            remote.rows.min(local.rows)
+        };
+    }
+
+    /// For each row that it has made. Returns whether its sensors are now to skip a tick's time.
+    #[inline]
+    pub fn note(&mut self, rows: u8) -> bool {
+        for (count, least) in self.counts.iter_mut().zip(1..) {
+            *count = if rows >= least { *count + 1 } else { 0 };
+        }
+        let has_lasted =
+            self.counts.iter().zip(PATIENCE).any(|(&count, patience)| count >= patience);
         if has_lasted {
-            *self = Self::default();
+            self.counts = [0; _];
         }
         has_lasted
     }

@@ -33,11 +33,22 @@ impl Needs {
         };
         let mut rows: Vec<Vec<NodeId>> = stages.ids().map(saved).collect();
         let mut demands: BTreeMap<(StageId, u32), Demand> = BTreeMap::new();
-        // A repeater reads all that is read of it, and a tether compares that, so they come last.
+        // A repeater reads all that is read of it, and a tether compares all that is read of its shadow. So
+        // each comes after its own readers.
+        let (mut places, mut is_compared) = (vec![0; rows.len()], vec![false; rows.len()]);
+        stages
+            .same_tick_order()
+            .into_iter()
+            .rev()
+            .zip(1..)
+            .for_each(|(id, place)| places[id as usize] = place);
         let mut channels = Vec::from_iter(stages.channels());
-        channels.sort_by_key(|&(it, to)| {
-            let reader = stages.stage(to);
-            (it.role == Role::Tether, reader.is_repeater, !reader.is_concentrator)
+        channels
+            .iter()
+            .for_each(|(it, _)| is_compared[it.from as usize] |= it.role == Role::Tether);
+        channels.sort_by_key(|&(it, to)| match stages.stage(to).is_repeater {
+            true => (is_compared[to as usize], places[to as usize]),
+            false => (it.role == Role::Tether, 0),
         });
         for (channel, to) in channels {
             let (reader, bodies) = (stages.stage(to), || stages.bodies_read(channel.from, to));

@@ -6,6 +6,7 @@
 
 mod clock;
 mod network;
+mod surplus;
 
 use crate::Options;
 use crate::cycles::{Cycle, critical_cycles};
@@ -21,6 +22,8 @@ pub const THOROUGH: usize = 200_000_000;
 const LATE_WAKE_MS: f64 = 0.5;
 
 const TICKS: RangeInclusive<usize> = 300..=2_000;
+/// A graph with more steps in a tick meets its worst luck soon enough in half the ticks.
+const HUGE_TICK: usize = 500_000;
 const FEW_DRAWS: usize = 4;
 const MAX_TICKS_PER_LAP: u64 = 2_000;
 const DRAWS: RangeInclusive<usize> = 1..=8;
@@ -77,7 +80,8 @@ fn simulate(
     lap: usize,
 ) -> Prediction {
     let per_tick = network.steps_per_tick();
-    let ticks = (steps / per_tick / FEW_DRAWS).clamp(*TICKS.start(), *TICKS.end());
+    let fewest = if per_tick > HUGE_TICK { *TICKS.start() / 2 } else { *TICKS.start() };
+    let ticks = (steps / per_tick / FEW_DRAWS).clamp(fewest, *TICKS.end());
     let draws = (steps / per_tick / ticks).clamp(*DRAWS.start(), *DRAWS.end());
     let ticks = ticks.next_multiple_of(5 * lap);
 

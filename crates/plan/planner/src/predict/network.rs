@@ -1,6 +1,7 @@
 //! The marked graph laid out for speed, and one run of it.
 
 use super::clock::{Clock, draws, earlier, later};
+use super::surplus::{Queue, Surplus};
 use crate::cost::{Demand, Load};
 use crate::cycles::{TimedArc, component_of, components, critical_cycles};
 use crate::hosts::Host;
@@ -21,6 +22,8 @@ const P99: f64 = 2.33;
 
 /// What an echo adds to an age, beyond its way through the media and the network.
 const DATING_MS: f64 = 3.0;
+/// The share of a route's longest wait that its quickest echoes have.
+const ECHO_WAIT_SHARE: f64 = 0.25;
 
 /// A stage's latest firings, in a part of one long array.
 #[derive(Clone, Copy, Default)]
@@ -61,6 +64,8 @@ struct Source {
     is_delayed: bool,
     /// What the echo that dates a row adds to its age. It is 0 only within a controller.
     dating_ms: f32,
+    /// What a row usually takes on its way.
+    way_ms: f32,
 }
 
 /// What one controller's clock depends on.
@@ -110,6 +115,7 @@ pub struct Network {
     sources: Vec<Source>,
     stages: usize,
     settings: Vec<Setting>,
+    surplus: Surplus,
 }
 
 impl Network {
@@ -184,14 +190,20 @@ impl Network {
             let first_source = sources.len();
             let is_near = |it: &&Channel| it.delay <= 1 && it.role == Role::Data;
             sources.extend(stages.races(stage).map(|it| &it[0]).filter(is_near).map(|it| {
+                let (way, back) = (
+                    stages.delay(it.from, stage, conditions),
+                    stages.delay(stage, it.from, conditions),
+                );
                 let echo_ms = conditions.medium_ms
-                    + stages.delay(stage, it.from, conditions).network_ms
+                    + back.network_ms
+                    + ECHO_WAIT_SHARE * back.wait_ms
                     + DATING_MS;
                 Source {
                     stage: it.from,
                     ring: rings[it.from as usize],
                     is_delayed: it.delay > 0,
                     dating_ms: if stages.is_hop(it.from, stage) { echo_ms as f32 } else { 0.0 },
+                    way_ms: (way.mean_ms() + margin_ms(it.from, stage, way.network_ms)) as f32,
                 }
             }));
             levels.resize_with(level + 1, Vec::new);
@@ -215,11 +227,29 @@ impl Network {
             sources,
             stages: stages.stages.len(),
             settings: settings(stages, conditions),
+            surplus: Surplus::new(stages),
         }
     }
 
     pub fn steps_per_tick(&self) -> usize {
         self.steps
+    }
+
+    /// Lets the sensors skip the ticks for which their rows have waited.
+    fn fall_back(&self, queued: &History, ticks: f64, per_tick: f64, tallies: &mut [Vec<Tally>]) {
+        let queues = self.levels.iter().flatten().rev().flat_map(|firer| {
+            firer.sources.clone().map(|at| Queue {
+                from: self.sources[at].stage,
+                to: firer.stage,
+                rows: (queued.get(at) / ticks / trace::TICK_MS).floor().max(0.0),
+            })
+        });
+        let skips = self.surplus.skips(queues);
+        for (firer, tally) in self.levels.iter().flatten().zip(tallies.iter_mut().flatten()) {
+            if skips[firer.stage as usize] > 0.0 {
+                tally.earned_at = tally.number + per_tick * (1.0 + skips[firer.stage as usize]);
+            }
+        }
     }
 
     /// The rate compares the mean times of two long runs of ticks,
@@ -247,7 +277,13 @@ impl Network {
         let mut tallies: Vec<Vec<Tally>> =
             self.levels.iter().map(|level| level.iter().map(start).collect()).collect();
         let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
+        // For each source, the sum of the times for which its rows waited in these ticks.
+        let (queued, watched) = (History::new(self.sources.len()), warm_up / 3..warm_up * 2 / 3);
         for tick in 0..warm_up + 2 * half {
+            let is_watched = self.surplus.applies() && watched.contains(&tick);
+            if self.surplus.applies() && tick == watched.end {
+                self.fall_back(&queued, watched.len() as f64, per_tick, &mut tallies);
+            }
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
             let [moment, ..] = draws(seed << 32, tick.into());
             let fire = |(firer, tally): (&Firer, &mut Tally)| {
@@ -257,12 +293,23 @@ impl Network {
                     later(end_of_all(remote, &times, tick), end_of_races(races, &times, tick));
                 let clock = &clocks[firer.controller as usize];
                 let fired = clock.first_after(later(trigger, tally.earned_at), time);
+                tally.number = fired.number;
                 tally.earned_at = later(tally.earned_at, fired.number - burst) + per_tick;
                 let (mut change, mut committed) = (f64::MAX, 0.0);
                 let (mut born, mut eldest) = (fired.time, tally.born_ms);
-                for source in &self.sources[firer.sources.clone()] {
+                for (source, at) in
+                    self.sources[firer.sources.clone()].iter().zip(firer.sources.start..)
+                {
                     let (stage, dating_ms) = (source.stage as usize, f64::from(source.dating_ms));
                     let slot = source.ring.slot(tick.wrapping_sub(source.is_delayed.into()));
+                    if is_watched {
+                        queued.set(
+                            at,
+                            queued.get(at) + fired.time
+                                - times.get(slot)
+                                - f64::from(source.way_ms),
+                        );
+                    }
                     if source.is_delayed {
                         eldest = earlier(eldest, births.get(slot) - dating_ms);
                         continue;
@@ -391,6 +438,8 @@ fn end_of_races(waits: &[Wait], history: &History, tick: u32) -> f64 {
 struct Tally {
     /// The trigger that earns its next tick.
     earned_at: f64,
+    /// The trigger of its last tick.
+    number: f64,
     last_ms: f64,
     latched_ms: f64,
     /// The time of the oldest reading of its last tick itself.

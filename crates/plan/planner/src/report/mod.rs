@@ -128,11 +128,10 @@ impl<'a> Subject<'a> {
             window: channel.window,
         });
         let windows: Vec<Window> = windows.collect();
-        let shadows = windows.iter().filter(|it| it.role == Role::Tether).map(|tether| Shadow {
-            stage: tether.from.stage,
-            home: tether.from.controller,
-            controller: tether.to.controller,
-            tether_ticks: tether.delay,
+        let tethers = plan.stages.channels().filter(|it| it.0.role == Role::Tether);
+        let shadows = tethers.map(|(tether, to)| {
+            let StageName { stage, controller: home } = self.name(plan.stages.stage(to).home);
+            Shadow { stage, home, controller: self.name(to).controller, tether_ticks: tether.delay }
         });
         let written = disks::written_per_second(self, &per_controller).into_iter();
         let written = Vec::from_iter(written.map(|it| (it * SECONDS_PER_DAY) as u64));

@@ -12,6 +12,9 @@ const FRAME_BYTES: f64 = 38.0;
 /// A recorder's writes are evenly spaced, so they share a refresh less often than random ones would.
 const UNEVEN: f64 = 1.18;
 
+/// With more writes in a tick, no refresh is taken to be idle.
+const MOST_WRITES: i32 = 512;
+
 /// A flow's relays, from its lower end on.
 pub type Relays = SmallVec<[u32; 2]>;
 
@@ -40,6 +43,8 @@ pub struct Hops<'a> {
     /// For each segment, the most writes that it can add to a lane.
     most_writes: &'a [f64],
     pub refresh_ms: f64,
+    /// For each number of writes in a tick, the share of refreshes that have none.
+    idle: Vec<f64>,
     /// That of a hop with an urgent flow, until periods are chosen. Any other has a tick.
     period_ms: f64,
     pub hops: FxHashMap<[u32; 2], Hop>,
@@ -71,6 +76,9 @@ impl<'a> Hops<'a> {
             host_of,
             most_writes,
             refresh_ms,
+            idle: (0..MOST_WRITES)
+                .map(|it| (1.0 - refresh_ms / TICK_MS).max(0.0).powi(it))
+                .collect(),
             period_ms: period_ms.max(refresh_ms),
             hops: FxHashMap::default(),
             neighbours: vec![Vec::new(); host_of.len()],
@@ -85,7 +93,7 @@ impl<'a> Hops<'a> {
     /// In how many of a tick's turns there is something to send. A prompt write makes a turn of its own.
     fn turns(&self, [writes, prompt_writes]: [f64; 2], period_ms: f64) -> f64 {
         let refreshes = TICK_MS / self.refresh_ms;
-        let idle = (1.0 - 1.0 / refreshes).max(0.0).powi(writes as i32);
+        let idle = self.idle.get(writes as usize).copied().unwrap_or(0.0);
         let most = (TICK_MS / period_ms + prompt_writes / 2.0).max(prompt_writes).min(refreshes);
         (UNEVEN * refreshes * (1.0 - idle)).min(writes).min(most)
     }

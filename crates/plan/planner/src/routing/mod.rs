@@ -28,6 +28,8 @@ use trace::TICK_HZ;
 const CALM_SHARE: f64 = 0.85;
 /// The share of a host's datagrams of a tick that one may have to wait behind, since they come in bursts.
 const QUEUED_SHARE: f64 = 0.25;
+/// A relay's longest wait, in its host's lateness. It is late both in taking a frame and in sending it on.
+const RELAY_LATENESS: f64 = 4.0;
 /// Links shed their load after this long. Windows follow the wait, so it must have a bound.
 const LONGEST_QUEUE_MS: f64 = 100.0;
 /// Where some host must miss its budget, the load may be this many times the least, for quicker routes.
@@ -70,14 +72,16 @@ impl Routing {
         with_routes(stages, conditions, false, |flows, prompt, router, _| {
             let mut routing = Self { traffic: traffic(&router.hops), prompt, ..Self::default() };
             let queue_ms = |segment| queue_ms(stages, &router.hops, segment);
+            let relay_ms = |&segment: &u32| {
+                let host = &stages.hosts.hosts[router.hops.host_of[segment as usize] as usize];
+                conditions.medium_ms + RELAY_LATENESS * host.lateness_ms()
+            };
             for (flow, relays) in flows.iter().zip(&router.routes) {
                 for side in 0..2 {
                     let turned = |[a, b]: [u32; 2]| if side == 0 { [a, b] } else { [b, a] };
                     let legs = legs(flow.ends, relays).map(turned);
-                    let mut delay = Delay {
-                        network_ms: 0.0,
-                        wait_ms: relays.len() as f64 * conditions.medium_ms,
-                    };
+                    let mut delay =
+                        Delay { network_ms: 0.0, wait_ms: relays.iter().map(relay_ms).sum() };
                     let mut periods_ms = 0.0;
                     for [from, to] in legs {
                         delay.network_ms += stages.network_between(from, to, conditions);

@@ -10,7 +10,8 @@ use crate::Conditions;
 use crate::cost::DATAGRAM_BYTES;
 use crate::stages::StageGraph;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::Cell;
+use std::collections::BTreeMap;
 
 /// A datagram's price grows by a factor of e with each further share of this size of a host's target.
 pub const PRICE_STEP: f64 = 1.0 / 6.0;
@@ -36,6 +37,10 @@ pub struct Router<'a> {
     /// For each flow.
     pub routes: Vec<Relays>,
     flow_of: FxHashMap<[u32; 2], usize>,
+    /// The segments of each domain.
+    domains: Vec<Vec<u32>>,
+    /// For each host, the load at which its price was last worked out, and that price.
+    prices: Vec<Cell<(f64, f64)>>,
 }
 
 fn ms_price(flow: &Flow) -> f64 {
@@ -51,7 +56,13 @@ impl<'a> Router<'a> {
         hops: Hops<'a>,
         targets: Vec<f64>,
     ) -> Self {
+        let mut domains = BTreeMap::<u32, Vec<u32>>::new();
+        for (segment, &host) in (0..).zip(hops.host_of) {
+            domains.entry(stages.hosts.hosts[host as usize].domain).or_default().push(segment);
+        }
         let mut router = Self {
+            domains: domains.into_values().collect(),
+            prices: vec![Cell::new((f64::NAN, 0.0)); targets.len()],
             stages,
             conditions,
             flows,
@@ -125,10 +136,18 @@ impl<'a> Router<'a> {
         (self.hops.datagrams[host] + self.reserved[host]) / self.targets[host]
     }
 
+    fn price(&self, segment: u32) -> f64 {
+        let (load, known) = (self.load(segment), &self.prices[self.host(segment)]);
+        if known.get().0 != load {
+            known.set((load, libm::exp(((load - 1.0) / PRICE_STEP).min(100.0))));
+        }
+        known.get().1
+    }
+
     fn cost(&self, flow: &Flow, leg: [u32; 2]) -> f64 {
-        let price = |segment| libm::exp(((self.load(segment) - 1.0) / PRICE_STEP).min(100.0));
         let network_ms = self.stages.network_between(leg[0], leg[1], self.conditions);
-        self.hops.added(flow, leg) * (price(leg[0]) + price(leg[1])) + ms_price(flow) * network_ms
+        self.hops.added(flow, leg) * (self.price(leg[0]) + self.price(leg[1]))
+            + ms_price(flow) * network_ms
     }
 
     /// The hosts that the same logs need for their other recorders. With one of those as its relay, a
@@ -158,12 +177,16 @@ impl<'a> Router<'a> {
         let near = |end: u32| self.hops.neighbours[end as usize].iter().copied().filter(may_relay);
         let firsts = Vec::from_iter(near(a).map(|it| (it, self.cost(flow, [a, it]) + delay)));
         let lasts = Vec::from_iter(near(b).map(|it| (it, self.cost(flow, [it, b]) + delay)));
-        let all = (0..self.hops.host_of.len() as u32).filter(may_relay);
-        let idlest = all.clone().min_by(|&x, &y| self.load(x).total_cmp(&self.load(y)));
+        let mut idlest = None::<(u32, f64)>;
+        for segment in 0..self.hops.host_of.len() as u32 {
+            let load = self.load(segment);
+            if idlest.is_none_or(|it| load < it.1) && may_relay(&segment) {
+                idlest = Some((segment, load));
+            }
+        }
+        let idlest = idlest.map(|it| it.0);
         // Relays in two domains must leave a third for the other route.
-        let mut domains = BTreeSet::new();
-        let may_span =
-            all.into_iter().any(|it| domains.insert(self.domain(it)) && domains.len() > 2);
+        let may_span = self.domains.iter().filter(|it| it.iter().any(may_relay)).nth(2).is_some();
         let may_follow = |first: u32, last: u32| {
             self.host(first) != self.host(last)
                 && (may_span || self.domain(first) == self.domain(last))

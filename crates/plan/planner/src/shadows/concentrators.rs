@@ -43,8 +43,9 @@ pub fn add(stages: &mut StageGraph, layout: &Layout) {
         all.retain(|(reader, reads)| reads.members.len() >= fewest(*reader));
         let members = BTreeSet::from_iter(all.iter().flat_map(|it| &it.1.members).copied());
         if members.len() > 1 {
-            let concentrator = stages.add_concentrator(&members);
-            all.iter().for_each(|(_, reads)| rewire(stages, reads, concentrator));
+            let first = stages.stage(*members.first().expect("it has members")).home;
+            let concentrator = stages.add_concentrator(first, controller, &members);
+            all.iter().for_each(|(_, it)| rewire(stages, &it.members, &it.readers, concentrator));
         }
     }
 }
@@ -56,6 +57,9 @@ fn reads(stages: &StageGraph, layout: &Layout) -> BTreeMap<Source, Vec<(u32, Rea
         let races = stages.races(to);
         for race in races.filter(|it| it[0].role == Role::Data && stages.is_hop(it[0].from, to)) {
             let from = stages.stage(race[0].from);
+            if from.is_concentrator {
+                continue;
+            }
             let key =
                 (from.controller, layout.scc_of[from.home as usize], stages.stage(to).controller);
             let reads = by_pair.entry(key).or_default();
@@ -65,7 +69,7 @@ fn reads(stages: &StageGraph, layout: &Layout) -> BTreeMap<Source, Vec<(u32, Rea
             reads.is_raced |= race.len() > 1;
         }
     }
-    let (feeds_a_hop, mut by_source) = (feeds_a_hop(stages), BTreeMap::<Source, Vec<_>>::new());
+    let (feeds_a_hop, mut by_source) = (stages.feeds_a_hop(), BTreeMap::<Source, Vec<_>>::new());
     for ((controller, scc, reader), reads) in by_pair {
         let follows = !reads.readers.iter().any(|&it| feeds_a_hop[it as usize]);
         if !reads.is_raced && (follows || !reads.is_undelayed) {
@@ -75,30 +79,24 @@ fn reads(stages: &StageGraph, layout: &Layout) -> BTreeMap<Source, Vec<(u32, Rea
     by_source
 }
 
-/// For each stage, whether its values reach another controller, other than for a tether.
-fn feeds_a_hop(stages: &StageGraph) -> Vec<bool> {
-    let sources =
-        |to| stages.stage(to).inputs.iter().filter(|it| it.role == Role::Data).map(|it| it.from);
-    let remote = |to| sources(to).filter(move |&from| stages.is_hop(from, to));
-    let mut found = Vec::from_iter(stages.ids().flat_map(remote));
-    let mut feeds = vec![false; stages.stages.len()];
-    while let Some(stage) = found.pop() {
-        if !std::mem::replace(&mut feeds[stage as usize], true) {
-            found.extend(sources(stage));
-        }
-    }
-    feeds
+/// The values and the bytes of a row with all of `members`.
+pub fn size(stages: &StageGraph, members: &BTreeSet<StageId>) -> (u32, u32) {
+    let shown = members.iter().map(|&it| stages.body(it).copy.shown);
+    let (values, bytes) = shown.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    (values, if values >= WIDE_ROW { bytes / 2 } else { bytes })
 }
 
 /// Each reader gets one channel in place of those from the members, at the least of their delays.
-fn rewire(stages: &mut StageGraph, reads: &Reads, concentrator: StageId) {
-    let shown = reads.members.iter().map(|&it| stages.body(it).copy.shown);
-    let (values, bytes) = shown.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-    let bytes = if values >= WIDE_ROW { bytes / 2 } else { bytes };
-    for &reader in &reads.readers {
+pub fn rewire(
+    stages: &mut StageGraph,
+    members: &BTreeSet<StageId>,
+    readers: &BTreeSet<StageId>,
+    concentrator: StageId,
+) {
+    let (values, bytes) = size(stages, members);
+    for &reader in readers {
         let inputs = &mut stages.stages[reader as usize].inputs;
-        let is_replaced =
-            |it: &mut Channel| it.role == Role::Data && reads.members.contains(&it.from);
+        let is_replaced = |it: &mut Channel| it.role == Role::Data && members.contains(&it.from);
         let replaced = Vec::from_iter(inputs.extract_if(.., is_replaced));
         let delay = replaced.iter().map(|it| it.delay).min().expect("it reads a member");
         inputs

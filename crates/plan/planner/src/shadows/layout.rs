@@ -1,6 +1,7 @@
 //! Which controller holds a copy of which stage.
 
 use super::cores::Ties;
+use super::gatherers::Gatherers;
 use super::{Choice, centres, concentrators, cores, halos, hubs, paths, replicas, wiring};
 use crate::cost;
 use crate::cycles::{component_of, components};
@@ -178,7 +179,11 @@ impl<'a> Layout<'a> {
         paths::gather(&mut copies, |it| if has_recipe[it as usize] { 0 } else { choice(it).paths });
         let mut stages = wiring::stages(&copies);
         if self.homes.hosts.hosts.len() > 1 {
+            let gatherers = Gatherers::new(&stages, self);
+            gatherers.gather_sensors(&mut stages, self);
+            gatherers.scatter_answers(&mut stages, self);
             concentrators::add(&mut stages, self);
+            gatherers.gather_tethers(&mut stages);
         }
         stages
     }

@@ -13,6 +13,7 @@
 mod centres;
 mod concentrators;
 mod cores;
+mod gatherers;
 mod halos;
 mod hubs;
 mod layout;

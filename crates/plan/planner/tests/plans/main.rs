@@ -3,6 +3,7 @@
 mod centres;
 mod checker;
 mod costs;
+mod gatherers;
 mod models;
 mod railways;
 mod routes;

@@ -1,0 +1,109 @@
+//! Plans for small hosts, in which cycles have their own copies of logic and large cores have gatherers.
+
+use crate::support::{railway, run_graph, run_programs, tangle};
+use crate::tangles::{TICKS, ticks_without};
+use clap::ValueEnum;
+use fixedbitset::FixedBitSet;
+use flatten::Graph;
+use planner::hosts::Host;
+use planner::stages::StageGraph;
+use planner::{Conditions, Hosts, Options, Placement, Plan, RECIPES, Recipe, plan_for};
+use railway::Kind;
+use std::collections::BTreeSet;
+
+const WHOLE: Recipe =
+    Recipe { core: u32::MAX, with_halo: 0, replicas: 1, at_bridges: 1, of_hubs: 0 };
+
+fn plan((graph, placement): &(Graph, Placement), each: u32, shadow_recipe: Option<Recipe>) -> Plan {
+    let count = placement.controllers.len() as u32;
+    let host = |domain| Host { domain, cores: 1.0, ..Host::ample("") };
+    let hosts = Hosts {
+        hosts: (0..count.div_ceil(each)).map(host).collect(),
+        of_controller: (0..count).map(|it| it / each).collect(),
+        ..Hosts::default()
+    };
+    let conditions = Conditions { network_ms: 5.0, ..Conditions::default() };
+    let options = Options {
+        conditions,
+        shadows: shadow_recipe.is_some(),
+        shadow_recipe,
+        ..Options::default()
+    };
+    plan_for(graph, placement, hosts, &options).unwrap()
+}
+
+/// For each output, the controllers that it waits for.
+fn upstream(stages: &StageGraph) -> Vec<(u32, FixedBitSet)> {
+    let own = |id| FixedBitSet::from_iter([stages.stage(id).controller as usize]);
+    let (mut all, mut before) = (Vec::from_iter(stages.ids().map(own)), Vec::new());
+    while all != before {
+        before.clone_from(&all);
+        stages.pairs().for_each(|(from, to)| all[to as usize].union_with(&before[from as usize]));
+    }
+    let streams = stages.ids().flat_map(|id| stages.streams(id).iter().map(move |&it| (it, id)));
+    let mut streams = Vec::from_iter(streams.map(|(it, id)| (it, all[id as usize].clone())));
+    streams.sort_by_key(|it| it.0);
+    streams
+}
+
+#[test]
+fn no_stream_of_any_railway_waits_for_a_further_controller_because_of_gatherers_or_copied_logic() {
+    let recipes = RECIPES.concat();
+    for (&kind, seed) in Kind::value_variants().iter().zip(0..) {
+        let model = railway(kind, 70, seed);
+        let plain = planner::plan(&model.0, &model.1, &Options::textbook()).unwrap();
+        let plain = upstream(&plain.stages);
+        for recipe in [WHOLE, recipes[recipes.len() - 1 - seed as usize]] {
+            let ours = upstream(&plan(&model, 7, Some(recipe)).stages);
+            assert!(
+                ours.iter().zip(&plain).all(|(ours, plain)| ours.1.is_subset(&plain.1)),
+                "{kind}: {recipe:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_large_core_exchanges_cells_with_one_controller_of_each_other_host() {
+    let stages = plan(&railway(Kind::Stations, 120, 1), 10, Some(WHOLE)).stages;
+    let shadow = stages.ids().find(|&id| stages.is_shadow(id)).unwrap();
+    let core = stages.stage(shadow).controller;
+    let ends = stages.pairs().map(|(from, to)| [from, to].map(|it| stages.stage(it).controller));
+    let peers = BTreeSet::from_iter(ends.filter(|it| it.contains(&core)).flatten());
+    let remote = peers.into_iter().filter(|it| it / 10 != core / 10).count();
+    // Its own section has up to four neighbours.
+    assert!((11..=15).contains(&remote), "{remote}");
+}
+
+#[test]
+fn no_lamp_at_a_junction_waits_for_the_stage_that_takes_a_hubs_sensor_straight_from_it() {
+    let stages = plan(&railway(Kind::Junctions, 60, 1), 10, None).stages;
+    let takes_sensors = |id| {
+        stages
+            .stage(id)
+            .inputs
+            .iter()
+            .any(|it| stages.is_sensor(it.from) && stages.is_hop(it.from, id))
+    };
+    assert!(stages.ids().filter(|&id| takes_sensors(id)).count() > 20);
+    assert!(stages.pairs().all(|(from, _)| !takes_sensors(from)));
+}
+
+#[test]
+fn tangles_on_several_hosts_compute_the_graph_and_wait_no_sooner_than_it_does() {
+    let mut with_copies = 0;
+    for seed in 0..3_000 {
+        let model @ (graph, placement) = &tangle(seed);
+        let plan = plan(model, 1, None);
+        assert_eq!(run_programs(&plan.programs, TICKS, None), run_graph(graph, TICKS), "{seed}");
+        let operations = plan.netlist.nodes.iter().filter(|it| it.wires.len() > 1);
+        with_copies +=
+            operations.clone().count() - BTreeSet::from_iter(operations.map(|it| it.signal)).len();
+        for down in 0..placement.controllers.len() {
+            let streams = run_programs(&plan.programs, TICKS, Some(down));
+            let owed = ticks_without(graph, placement, down as u32);
+            assert!(streams.iter().zip(owed).all(|(saved, owed)| saved.len() >= owed), "{seed}");
+        }
+    }
+    assert!(with_copies > 0);
+}
