@@ -222,17 +222,40 @@ impl StageGraph {
 
     /// For each controller, half the round trip to the second nearest of its recorders.
     pub fn log_delays(&self, conditions: &Conditions) -> Vec<Delay> {
-        let delay = |&own: &u32| {
-            let seats = self.topology.seats[self.topology.segments[own as usize].zone as usize];
-            let mut trips = seats.map(|seat| {
-                let [up, down] = [(own, seat), (seat, own)]
-                    .map(|(from, to)| self.delay_between(from, to, conditions));
-                Delay { network_ms: up.network_ms, wait_ms: (up.wait_ms + down.wait_ms) / 2.0 }
-            });
-            trips.sort_by(|a, b| a.mean_ms().total_cmp(&b.mean_ms()));
-            trips[1]
+        self.topology
+            .segment_of
+            .iter()
+            .map(|&own| self.log_trips(own, own, conditions)[1])
+            .collect()
+    }
+
+    /// The same while a nearer recorder is down, from whichever instance is then further.
+    pub fn longest_log_delays(&self, conditions: &Conditions) -> Vec<Delay> {
+        let longest = |&own: &u32| {
+            let from = |it| self.log_trips(own, it, conditions)[2];
+            let standby = self.topology.standbys[own as usize].map(from);
+            standby.filter(|it| it.mean_ms() > from(own).mean_ms()).unwrap_or_else(|| from(own))
         };
-        self.topology.segment_of.iter().map(delay).collect()
+        self.topology.segment_of.iter().map(longest).collect()
+    }
+
+    /// Half the round trips from `leader` to the recorders of `home`, the shortest first.
+    fn log_trips(&self, home: u32, leader: u32, conditions: &Conditions) -> [Delay; 3] {
+        let seats = self.topology.seats[self.topology.segments[home as usize].zone as usize];
+        let mut trips = seats.map(|seat| {
+            let [up, down] = [(leader, seat), (seat, leader)]
+                .map(|(from, to)| self.delay_between(from, to, conditions));
+            Delay { network_ms: up.network_ms, wait_ms: (up.wait_ms + down.wait_ms) / 2.0 }
+        });
+        trips.sort_by(|a, b| a.mean_ms().total_cmp(&b.mean_ms()));
+        trips
+    }
+
+    /// Whether a stage reads only sensors of its own controller, and so fires as soon as they are latched.
+    pub fn follows_own_sensors(&self, id: StageId) -> bool {
+        let inputs = &self.stage(id).inputs;
+        !inputs.is_empty()
+            && inputs.iter().all(|it| self.is_sensor(it.from) && !self.is_hop(it.from, id))
     }
 
     pub fn stage(&self, id: StageId) -> &Stage {

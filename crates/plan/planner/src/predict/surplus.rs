@@ -34,14 +34,12 @@ impl Surplus {
         }
         let consumer = |(id, is_awaited)| {
             let stage = stages.stage(id);
-            let is_own_sensor = |from| stages.is_sensor(from) && !stages.is_hop(from, id);
             Consumer {
                 controller: stage.controller,
                 is_sensor: stages.is_sensor(id),
                 is_shadow: stages.is_shadow(id),
                 is_awaited,
-                is_passage: stage.is_repeater
-                    || stage.inputs.iter().all(|it| is_own_sensor(it.from)),
+                is_passage: stage.is_repeater || stages.follows_own_sensors(id),
             }
         };
         let consumers = stages.ids().zip(stages.feeds_a_hop()).map(consumer);

@@ -146,6 +146,7 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
         || tempos.iter().any(is_slow).then(|| solve(|it| it.mean_hop, |tempo| tempo.quick_period)),
     );
 
+    let commits = awaited_commits(stages, conditions);
     for to in stages.ids() {
         let mut inputs = std::mem::take(&mut stages.stages[to as usize].inputs);
         let ticks =
@@ -165,7 +166,9 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
                 Windows::Uniform(_) => 0,
             };
             let stall = if spare > 0 { stall_margin(stages, channel, to) } else { 0 };
-            let margin = hop + i64::from(spare) * TICK_US + stall;
+            let commit =
+                if hop > 0 && channel.role == Role::Data { commits[from as usize] } else { 0 };
+            let margin = hop + i64::from(spare) * TICK_US + stall + commit;
             if channel.role == Role::Tether {
                 channel.delay = ticks(margin - slow_lag.min(quick_lag)) as u32;
             }
@@ -179,6 +182,17 @@ pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
         share_widest_windows(stages, to);
     }
     tempos
+}
+
+/// For each stage, how long its rows may wait for their commit before they cross a network. The schedule has
+/// that wait before a stage fires, but one that needs only its own sensors fires at once.
+fn awaited_commits(stages: &StageGraph, conditions: &Conditions) -> Vec<i64> {
+    let logs = stages.longest_log_delays(conditions);
+    let commit = |id| match stages.hosts.hosts.len() > 1 && stages.follows_own_sensors(id) {
+        true => Latencies::over(logs[stages.stage(id).controller as usize], conditions).commit,
+        false => 0,
+    };
+    stages.ids().map(commit).collect()
 }
 
 /// What a window adds, so that its two ends can make up for the stalls of small hosts.
