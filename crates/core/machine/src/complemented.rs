@@ -4,9 +4,13 @@
 //! than channel A does, or the same on other operands, and reals are computed in software. So a processor
 //! that is wrong in the same way twice still makes the two channels differ.
 //!
+//! That holds for one operation. In a formula, a bad unit may strike the channels at different operations, with the same
+//! effect. So channel B also does each operation in the plain way, and its result is undefined unless the two agree.
+//!
 //! `black_box` keeps the compiler from finding channel A's instruction again.
 
 use crate::op::{Arithmetic, look_up};
+use crate::plain::Plain;
 use crate::{Op, Tables, Test, Word, processor as cpu};
 use core::cmp::Ordering;
 use core::hint::{black_box, select_unpredictable};
@@ -27,8 +31,18 @@ impl Arithmetic for Complemented {
 
     #[inline(always)]
     fn compute(op: Op, a: u64, b: u64, c: impl FnOnce() -> u64, tables: &Tables) -> Option<u64> {
+        let c = if op == Op::Select { c() } else { ZERO };
+        let word = Self::by_other_means(op, a, b, c, tables)?;
+        let plain = Plain::compute(op, plain(a), !b, || !c, tables);
+        plain.is_none_or(|bits| bits == !word).then_some(word)
+    }
+}
+
+impl Complemented {
+    #[inline(always)]
+    fn by_other_means(op: Op, a: u64, b: u64, c: u64, tables: &Tables) -> Option<u64> {
         Some(match op {
-            Op::Select => select_unpredictable(a != ZERO, b, c()),
+            Op::Select => select_unpredictable(a != ZERO, b, c),
             Op::Not => !differing_bits(a, !1),
             Op::And | Op::BitAnd => cpu::or(a, b),
             Op::Or | Op::BitOr => cpu::and(a, b),

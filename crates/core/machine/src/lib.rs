@@ -8,9 +8,7 @@ extern crate alloc;
 #[cfg(any(test, feature = "channel-b"))]
 mod complemented;
 mod op;
-#[cfg(not(feature = "channel-b"))]
 mod plain;
-#[cfg_attr(feature = "channel-b", expect(dead_code, reason = "it avoids some instructions"))]
 mod processor;
 pub mod program;
 mod routine;

@@ -126,7 +126,8 @@ impl Op {
                     Op::RealDiv => b.bits << 1 != 0,
                     _ => false,
                 };
-                let undefined = Value::undefined(site.saturating_add(overflows.into()));
+                // An operation that only a bad processor can make undefined has site 0, which means no fault.
+                let undefined = Value::undefined(site.saturating_add(overflows.into()).max(1));
                 result.map_or(undefined, |word| Value::defined(A::code(word)))
             }
             Op::And if a == no || b == no => no,

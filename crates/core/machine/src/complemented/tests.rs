@@ -50,7 +50,7 @@ fn tables() -> Tables {
 }
 
 fn both(op: Op, args: [Value; 3], tables: &Tables) -> [Value; 2] {
-    [op.apply_in::<Plain>(args, 7, tables), op.apply_in::<Complemented>(args, 7, tables)]
+    [op.apply_in::<Plain>(args, 0, tables), op.apply_in::<Complemented>(args, 0, tables)]
 }
 
 #[test]
@@ -78,5 +78,29 @@ fn the_channels_never_agree_on_a_result_that_a_defective_unit_has_made_wrong() {
             }
         }
         assert!(wrong > 1_000, "{unit:?} has made only {wrong} results wrong");
+    }
+}
+
+/// As in `not a or c`, where an `or` that is stuck at 1 strikes channel B at the first operation and channel A at the second.
+#[test]
+fn the_channels_never_agree_on_a_wrong_result_of_two_operations() {
+    use Op::*;
+    let ops = [Not, And, Or, Xor, Add, Sub, Mul, Compare(Test::Eq), Compare(Test::Lt)];
+    let slips = [Slip::Adds(1), Slip::Flips(0), Slip::Sets(0), Slip::Clears(0)];
+    let tables = tables();
+    for defect in Unit::ALL.into_iter().flat_map(|unit| slips.map(|slip| Defect { unit, slip })) {
+        for (inner, outer) in ops.into_iter().flat_map(|inner| ops.map(|outer| (inner, outer))) {
+            if matches!((inner, outer), (Add | Sub | Mul, Not | And | Or | Xor)) {
+                continue;
+            }
+            for bits in 0..8 {
+                let [x, y, z] = [0, 1, 2].map(|bit| Value::defined(bits >> bit & 1));
+                let formula = |channel: usize| {
+                    both(outer, [both(inner, [x, y, y], &tables)[channel], z, z], &tables)[channel]
+                };
+                let [a, b] = defects::with(Some(defect), || [0, 1].map(formula));
+                assert!(a == formula(0) || a != b, "{defect:?}: {inner:?} {outer:?} {bits:03b}");
+            }
+        }
     }
 }
