@@ -1,0 +1,86 @@
+"""Judges each tick of a link's input by its output's ticks and the true time."""
+
+import csv
+from bisect import bisect_left
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from .record import Record, trunk
+
+Values = tuple[str, ...]
+
+
+@dataclass
+class Row:
+    """One tick of a trunk's inputs."""
+
+    # The reader's own stamp, or when the tick was stored if that is earlier or there is no stamp.
+    at: int
+    is_stamped: bool
+    stored: int
+    values: Values
+    valid: tuple[bool, ...]
+
+
+def read(record: Record, section: int, suffix: str, columns: list[str]) -> list[Values]:
+    """A restored history follows the abandoned history, without the ticks that they share."""
+    whole: list[Values] = []
+    for path in sorted(Path("exports").glob(f"{record.area_of(section)}.*.{suffix}")):
+        with path.open() as file:
+            rows = [tuple(row[it] for it in columns) for row in csv.DictReader(file)]
+        pairs = enumerate(zip(whole, rows, strict=False))
+        whole += filter(all, rows[next((at for at, (a, b) in pairs if a != b), len(whole)) :])
+    return whole
+
+
+def read_trunk(record: Record, reader: int, source: int) -> tuple[list[Values], list[Row]]:
+    outputs, inputs, flags, _ = map(list, zip(*trunk(reader, source), strict=True))
+    rows, columns = [], [f"stamp_{reader}", f"{inputs[0]}@ms", *inputs, *flags]
+    for stamp, stored, *rest in read(record, reader, "in", columns):
+        at = min(int(stamp) or int(stored) - record.epoch, int(stored) - record.epoch)
+        valid = tuple(it == "true" for it in rest[len(inputs) :])
+        values = tuple(rest[: len(inputs)])
+        rows.append(Row(at, stamp != "0", int(stored) - record.epoch, values, valid))
+    return read(record, source, "out", outputs), [it for it in rows if it.at < record.ended]
+
+
+def age(record: Record, row: Row) -> int:
+    """The least that its stamp's age can have been. A stamp is true until the next is made."""
+    if not (row.is_stamped and row.valid[0] and int(row.values[0]) > 0):
+        return 0
+    following = bisect_left(record.stamps, int(row.values[0]) + 1)
+    return row.at - record.stamps[min(following, len(record.stamps) - 1)]
+
+
+def violations(record: Record, limit_ms: int, saved: list[Values], rows: list[Row]) -> list[str]:
+    """Matches each row with the earliest tick of the source that keeps the order."""
+    found, place, safe = list[str](), 0, [it[3] for it in trunk(0, 0)]
+    for row in rows:
+        shown = [at for at, it in enumerate(row.valid) if it]
+        if any(it != safe[at] for at, it in enumerate(row.values) if at not in shown):
+            found.append(f"neither valid nor safe: {row}")
+        if age(record, row) > limit_ms:
+            found.append(f"{age(record, row)} ms old: {row}")
+        for tick in range(place, len(saved)):
+            if all(saved[tick][at] == row.values[at] for at in shown):
+                place = tick
+                break
+        else:
+            found.append(f"not of one saved tick, or older than the last: {row}")
+        if len(found) >= 10:
+            break
+    return found
+
+
+def missed_forgeries(record: Record, saved: list[Values], rows: list[Row]) -> list[str]:
+    """Alters a sound stretch in each way that the judge must find."""
+    sound = [it for it in rows if all(it.valid) and it.is_stamped and int(it.values[0]) > 0]
+    first, last = sound[0], sound[100]
+    forged = {
+        "a value that was never saved": [replace(last, values=(*last.values[:3], "-7"))],
+        "a mix of two ticks": [replace(last, values=(*last.values[:3], first.values[3]))],
+        "an older value after a newer": [last, first],
+        "an expired value": [replace(first, at=last.at)],
+        "a value with a false flag": [replace(last, valid=(False,) * 4)],
+    }
+    return [f"missed {name}" for name, it in forged.items() if not violations(record, 500, saved, it)]
