@@ -61,9 +61,9 @@ struct Service<'a> {
 
 impl Service<'_> {
     fn run(&mut self) -> Infallible {
-        let mut plan = None;
+        let mut watched = String::new();
         loop {
-            if let Err(error) = self.watch(&mut plan) {
+            if let Err(error) = self.watch(&mut watched) {
                 self.show([format!("nothing is repaired: {error:#}")].into());
             }
             std::thread::sleep(PERIOD);
@@ -71,25 +71,29 @@ impl Service<'_> {
     }
 
     /// Calls the roll until the deployment must be opened again, since its plan or its addresses may have changed.
-    fn watch(&mut self, last_plan: &mut Option<u64>) -> Result<()> {
+    /// `watched` is the last line that it has printed about the hosts.
+    fn watch(&mut self, watched: &mut String) -> Result<()> {
         let cluster = bundles::cluster(self.root)?;
         let (running, wired) = (Arrangement::of(&cluster)?, Arrangement::wired(&cluster));
-        if last_plan.replace(cluster.manifest.run) != Some(cluster.manifest.run) {
-            let (hosts, spares) = (running.numbers.len(), running.spares());
-            let spares = if spares.is_empty() { "none".into() } else { spares.join(", ") };
-            self.say(&format!("watching {}; spares: {spares}", trace::counted(hosts, "host")));
-        }
         let (mut surveyor, runtime) =
             (Surveyor::new(&cluster)?, net::runtime_for(running.numbers.len())?);
         while !cluster.has_changed() {
             let presences = runtime.block_on(surveyor.call_roll());
             let roll = Vec::from_iter(running.numbers.iter().map(|it| presences[it]));
             let decision = self.warden.step((&running, &wired), &roll, self.began.elapsed());
+            if let Some(spares) = &decision.spares {
+                let spares = if spares.is_empty() { "none".into() } else { spares.join(", ") };
+                let hosts = trace::counted(roll.len(), "host");
+                let line = format!("watching {hosts}; spares that are ready: {spares}");
+                if std::mem::replace(watched, line) != *watched {
+                    self.say(watched);
+                }
+            }
             self.show(decision.alarms);
             if let Some(repair) = &decision.repair {
                 self.repair(&cluster, repair);
             }
-            if decision.is_blind || decision.repair.is_some() {
+            if decision.spares.is_none() || decision.repair.is_some() {
                 break;
             }
             std::thread::sleep(PERIOD);

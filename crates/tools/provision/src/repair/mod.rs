@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// A longer time between two roll calls that count may hide a host's return, so all silences begin again.
 const LONGEST_GAP: Duration = Duration::from_secs(15);
+/// A host's neighbours still hear it for a moment after its death. So no shorter doubt is an alarm.
+const BRIEF_DOUBT: Duration = Duration::from_secs(2);
 /// A failed change may have paused the streams. So the wait before the next doubles, at most this often.
 const DOUBLINGS: u32 = 6;
 
@@ -26,6 +28,9 @@ pub struct Warden {
     silent_since: BTreeMap<u32, Duration>,
     /// The last roll call that counted.
     called: Duration,
+    /// The alarms of that roll call. They stand until another counts.
+    alarms: BTreeSet<String>,
+    blind_since: Option<Duration>,
     failures: u32,
     resting_until: Duration,
 }
@@ -34,8 +39,9 @@ pub struct Warden {
 pub struct Decision {
     /// A sentence for each loss, or for the cause that keeps the warden from acting.
     pub alarms: BTreeSet<String>,
-    /// Whether the roll call did not count, since the caller may be cut off or may know an old plan.
-    pub is_blind: bool,
+    /// The spares that could serve now. None if the roll call did not count, since the caller may be cut off or may know an
+    /// old plan.
+    pub spares: Option<Vec<String>>,
     pub repair: Option<Repair>,
 }
 
@@ -49,8 +55,8 @@ pub struct Repair {
 
 impl Warden {
     pub fn new(patience: Duration) -> Self {
-        let (called, resting_until) = Default::default();
-        Self { patience, silent_since: BTreeMap::new(), called, failures: 0, resting_until }
+        let (silent_since, called, alarms, blind_since, resting_until) = Default::default();
+        Self { patience, silent_since, called, alarms, blind_since, failures: 0, resting_until }
     }
 
     /// `roll` has each host of `running`, by its place there. The `wired` controllers stay where they are.
@@ -64,13 +70,17 @@ impl Warden {
         let silent = BTreeSet::from_iter(silent.map(|it| *it.0));
         self.silent_since.retain(|it, _| silent.contains(it) && now <= self.called + LONGEST_GAP);
         if let Some(cause) = why_blind(running, roll) {
-            let alarms = [format!("nothing is repaired while {cause}")].into();
-            return Decision { alarms, is_blind: true, repair: None };
+            let mut alarms = self.alarms.clone();
+            if now >= *self.blind_since.get_or_insert(now) + BRIEF_DOUBT {
+                alarms.insert(format!("nothing is repaired while {cause}"));
+            }
+            return Decision { alarms, spares: None, repair: None };
         }
-        self.called = now;
+        (self.called, self.blind_since) = (now, None);
         silent.into_iter().for_each(|it| _ = self.silent_since.entry(it).or_insert(now));
 
         let (mut moves, mut alarms) = (Moves::new(running, wired, roll), BTreeSet::new());
+        let spares = Some(moves.spares());
         for (host, number) in (0..).zip(&running.numbers) {
             let Some(&since) = self.silent_since.get(number) else { continue };
             alarms.extend(moves::loss(running, host));
@@ -88,7 +98,8 @@ impl Warden {
             self.failures = 0;
         }
         let repair = moves.finish().filter(|_| stalled.is_none() && now >= self.resting_until);
-        Decision { alarms, is_blind: false, repair }
+        self.alarms.clone_from(&alarms);
+        Decision { alarms, spares, repair }
     }
 
     /// The change of its last decision has ended. Returns how long it will rest after a failure.

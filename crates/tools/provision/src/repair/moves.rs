@@ -67,6 +67,10 @@ impl<'a> Moves<'a> {
         Self { next: running.clone(), wired, free, moves: Vec::new() }
     }
 
+    pub fn spares(&self) -> Vec<String> {
+        self.free.iter().map(|&it| self.name(it).into()).collect()
+    }
+
     /// Moves what it can from a dead host, and raises an alarm for the rest. A spare has room for one host's load, so it
     /// serves no second.
     pub fn relieve(&mut self, dead: u32, alarms: &mut BTreeSet<String>) {
@@ -109,7 +113,8 @@ impl<'a> Moves<'a> {
         Ok(())
     }
 
-    /// The instances that run stay where they are, and that becomes their home.
+    /// The instances that run stay where they are, and that becomes their home, even if their standbys cannot move. A new
+    /// plan waits for a dead home for longer than its lamps last.
     fn move_standbys(
         &mut self,
         dead: u32,
@@ -122,20 +127,32 @@ impl<'a> Moves<'a> {
         let survivor = standby.into_iter().chain([host]).find(|&it| it != dead);
         let (wired, unwired): (Vec<u32>, _) =
             controllers.iter().partition(|it| self.wired.contains(it));
-        let Some(survivor) = survivor.filter(|_| !unwired.is_empty()) else { return Ok(()) };
-        let what = counted(unwired.len(), "standby") + " for host " + self.name(survivor);
-        let spare = self.take_spare((dead, &what), &[survivor], false, taken)?;
+        let Some(survivor) = survivor else { return Ok(()) };
+        let left = topology.standbys[home].filter(|_| host != dead).unwrap_or(home as u32);
+        let (all, what) = (controllers.clone(), counted(unwired.len(), "standby"));
+        let what = format!("{what} for host {}", self.name(survivor));
+        let spare = (!unwired.is_empty())
+            .then(|| self.take_spare((dead, &what), &[survivor], false, taken))
+            .transpose();
+        let groups = match spare {
+            Ok(Some(spare)) => vec![(wired, left), (unwired, spare)],
+            _ => vec![(all, left)],
+        };
 
         let Topology { segments, segment_of, standbys, .. } = &mut self.next.topology;
-        if survivor == host && wired.is_empty() {
-            standbys[home] = Some(spare);
-        } else {
-            segments[home].controllers = wired;
-            unwired.iter().for_each(|&it| segment_of[it as usize] = segments.len() as u32);
-            segments.push(Segment { host: survivor, zone, controllers: unwired });
-            standbys.push(Some(spare));
+        let mut groups = groups.into_iter().filter(|it| !it.0.is_empty());
+        segments[home].controllers.clear();
+        if survivor == host
+            && let Some((controllers, standby)) = groups.next()
+        {
+            (segments[home].controllers, standbys[home]) = (controllers, Some(standby));
         }
-        Ok(())
+        for (controllers, standby) in groups {
+            controllers.iter().for_each(|&it| segment_of[it as usize] = segments.len() as u32);
+            segments.push(Segment { host: survivor, zone, controllers });
+            standbys.push(Some(standby));
+        }
+        spare.map(drop)
     }
 
     /// Gives a segment of a spare that shares a domain with none of the `partners`.

@@ -134,6 +134,23 @@ fn a_warden_that_may_be_cut_off_only_raises_the_alarm_and_counts_afresh_afterwar
 }
 
 #[test]
+fn a_doubt_ends_no_alarm_and_is_an_alarm_itself_only_once_it_has_lasted() {
+    let mut rig = Rig::new(&[0, 1, 2], &[0]);
+    let (known, doubt) = (rig.run(1, &FIRST_SILENT).alarms, [Silent, OutOfReach, Sound, Sound]);
+    assert_eq!(rig.run(2, &doubt).alarms, known);
+    let later = rig.run(1, &doubt).alarms;
+    assert!(later.is_superset(&known) && later.len() == 2, "{later:?}");
+}
+
+#[test]
+fn a_relieved_host_is_listed_as_a_spare_only_once_it_is_back() {
+    let mut rig = Rig::new(&[0, 1, 2], &[0]);
+    rig.repair(&FIRST_SILENT);
+    assert_eq!(rig.run(1, &FIRST_SILENT).spares, Some(vec![]));
+    assert_eq!(rig.run(1, &[Sound; 4]).spares, Some(vec!["h0".into()]));
+}
+
+#[test]
 fn a_spare_that_is_silent_faulty_or_beside_a_partner_takes_no_recorder() {
     let no_spare = "no spare can take a recorder of zone 0 from host h0";
     for (domain, spare) in [(0, Silent), (0, Faulty), (1, Sound)] {
@@ -149,7 +166,7 @@ fn a_spare_that_is_silent_faulty_or_beside_a_partner_takes_no_recorder() {
 fn a_wired_controller_stays_with_its_hosts_and_keeps_the_alarm_up() {
     let mut rig = Rig { wired: [0, 5].into(), ..Rig::new(&[0, 1, 2], &[0]) };
     rig.repair(&FIRST_SILENT);
-    assert_eq!(pairs(&rig.running), [[0, 1], [1, 3], [1, 2], [1, 2], [2, 3], [2, 0]]);
+    assert_eq!(pairs(&rig.running), [[1, 0], [1, 3], [1, 2], [1, 2], [2, 3], [2, 0]]);
     rig.assert_only_alarm(&FIRST_SILENT, "such as c5 are wired to host h0");
 }
 
@@ -209,7 +226,8 @@ proptest! {
                 prop_assert_eq!(next.topology.zone_of(controller), rig.running.topology.zone_of(controller));
                 let segment = &next.topology.segments[next.topology.segment_of[controller as usize] as usize];
                 prop_assert!(segment.controllers.contains(&controller));
-                if old != new {
+                prop_assert_eq!(roll[new[0] as usize], Sound);
+                if old != new && (roll[old[0] as usize], new) != (Silent, [old[1], old[0]]) {
                     let dead = old[usize::from(old[0] == new[0])];
                     prop_assert!(old.contains(&new[0]) && roll[new[0] as usize] == Sound && is_move(dead, new[1]));
                     prop_assert!(domains(&new) == 2 && !rig.wired.contains(&controller));
