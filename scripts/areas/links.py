@@ -83,4 +83,6 @@ def missed_forgeries(record: Record, saved: list[Values], rows: list[Row]) -> li
         "an expired value": [replace(first, at=last.at)],
         "a value with a false flag": [replace(last, valid=(False,) * 4)],
     }
-    return [f"missed {name}" for name, it in forged.items() if not violations(record, 500, saved, it)]
+    return [
+        f"missed {name}" for name, it in forged.items() if not violations(record, 500, saved, it)
+    ]

@@ -49,7 +49,7 @@ def measure_lamps(record: Record, area: str) -> dict[str, Lamps]:
     own = [it for it in reversed(record.deeds) if it.area == area and it.pauses]
     for section in record.sections[area]:
         ends = {record.area_of(n) for it in record.boundaries() if it[0] == section for n in it}
-        partings = [it for it in record.deeds if it.parts and it.area in ends]
+        near = [it for it in record.deeds if it.area in ends]
         values = sorted(it for it in lamps[section] if record.began <= it[0] < record.ended)
         values.append((record.ended, values[-1][1], 0, False))
         ticks, time, lit_until, has_trains = 0, 0, 0, record.has_trains(section)
@@ -60,8 +60,11 @@ def measure_lamps(record: Record, area: str) -> dict[str, Lamps]:
             found.falls += at > lit_until
             if not name:
                 ticks, time = ticks + tick - last_tick, time + at - before
-            if is_red and not has_trains and not any(covers(it, at) for it in partings):
-                name = next((it.name for it in own if covers(it, at, LOCK_MS)), "")
+            if is_red and not has_trains and not any(it.parts and covers(it, at) for it in near):
+                causes = (
+                    it for it in own + near if covers(it, at, LOCK_MS if it in own else SETTLE_MS)
+                )
+                name = max(((it.began, it.name) for it in causes), default=(0, ""))[1]
                 figures[name].needlessly_red.add(section)
         figures[""].hz = min(figures[""].hz, 1000 * ticks / time if time > 5000 else 50)
     return dict(figures)
@@ -72,8 +75,12 @@ def judge_trunk(record: Record, ends: tuple[int, int]) -> tuple[list[str], int, 
     saved, rows = links.read_trunk(record, *ends)
     found = links.violations(record, record.limits_ms[record.area_of(ends[0])], saved, rows)
     found += links.missed_forgeries(record, saved, rows)
-    # A late train makes one link invalid while the rest of its trunk is up.
-    down = [b.stored for a, b in pairwise(rows) if not a.valid[0] or b.stored - a.stored > 1000]
+    # The other two links have trains, and a late train is invalid although its link is up.
+    down = [
+        b.stored
+        for a, b in pairwise(rows)
+        if not (a.valid[0] and a.valid[3]) or b.stored - a.stored > 1000
+    ]
     return (
         [f"section {ends[1]} to {ends[0]}: {it}" for it in found],
         sum(sum(it.valid) for it in rows),
@@ -101,12 +108,15 @@ def report(record: Record) -> bool:
                 needless[cause.name if cause else ""] += 1
     for (name, area), deed in {(it.name, it.area): it for it in record.deeds}.items():
         own = lamps[area].get(name, Lamps())
+        red = sorted(n for it in lamps.values() for n in it.get(name, Lamps()).needlessly_red)
         if deed.parts:
-            print(f"{area} {name}, {(deed.ended - deed.began) // 1000} s: links back in {back[name]} ms")
+            print(
+                f"{area} {name}, {(deed.ended - deed.began) // 1000} s: links back in {back[name]} ms"
+            )
         else:
             print(
                 f"{area} {name}: its gap {own.gap_ms} ms, {own.falls} falls,"
-                f" {len(own.needlessly_red)} Red, {needless[name]} ticks of fallen links"
+                f" Red: {red}, {needless[name]} ticks of fallen links"
             )
     calm = [it[""] for it in lamps.values()]
     gaps = sorted((it.gap_ms, (it.gap_at - record.began) // 1000) for it in calm)[::-1]

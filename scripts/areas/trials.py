@@ -100,20 +100,24 @@ def add_spare(railway: Railway, area: str) -> None:
     railway.add_host(area, "s", spare=True)
 
 
+def destroy(railway: Railway, host: Host) -> None:
+    """It refuses no connection, as after a fire."""
+    with railway.deed("host_dies", host.area, parts=False):
+        host.plug("island")
+        host.kill()
+        shutil.rmtree(f"data/{host.name}")
+    sleep(3)
+
+
 def lose_two_recorders(railway: Railway, area: str) -> None:
     first, _, _, second, *_ = railway.hosts_of(area)
     ticks = min(it["saved"] for it in railway.status(area)["streams"])
     saved = railway.ask(area, f"export --to {ticks}")
-    for host in (first, second):
-        with railway.deed("host_dies", area, parts=False):
-            host.kill()
-            shutil.rmtree(f"data/{host.name}")
-        sleep(3)
-        if host is first:
-            with railway.deed("repair", area, parts=False):
-                log = Path("logs/repair")
-                wait_for("a repair", lambda log=log: f"{area}: repaired" in log.read_text())  # type: ignore[misc]
-            sleep(3)
+    destroy(railway, first)
+    with railway.deed("repair", area, parts=False):
+        wait_for("a repair", lambda: f"{area}: repaired" in Path("logs/repair").read_text())
+    sleep(3)
+    destroy(railway, second)
     if railway.ask(area, f"export --to {ticks}") != saved:
         raise TrialError(f"{area} has lost saved values")
 
