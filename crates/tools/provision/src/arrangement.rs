@@ -51,12 +51,6 @@ impl Arrangement {
         sensors.map(|it| it.controller).chain(lamps.map(|it| it.controller)).collect()
     }
 
-    /// The names of the spares that hold nothing.
-    pub fn spares(&self) -> Vec<&str> {
-        let free = (0..).zip(&self.hosts.hosts).filter(|it| crate::repair::is_free(self, it.0));
-        free.map(|it| &*it.1.name).collect()
-    }
-
     /// The hosts for a plan that has everything where this has it. A placement file may number the controllers in
     /// another order, and cannot name a controller that has no block.
     pub(crate) fn hosts_for(&self, placement: &Placement) -> Hosts {

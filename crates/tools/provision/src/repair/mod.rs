@@ -9,7 +9,6 @@ mod tests;
 use crate::Arrangement;
 use deploy::api::Presence;
 use moves::Moves;
-pub(crate) use moves::is_free;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -47,7 +47,7 @@ pub(super) fn loss(Arrangement { hosts, topology, .. }: &Arrangement, host: u32)
     })
 }
 
-pub(crate) fn is_free(arrangement: &Arrangement, host: u32) -> bool {
+fn is_free(arrangement: &Arrangement, host: u32) -> bool {
     arrangement.hosts.hosts[host as usize].is_spare && loss(arrangement, host).is_none()
 }
 

@@ -184,10 +184,9 @@ impl Linker {
         self.trunks.iter_mut().fold(false, |any, trunk| any | trunk.advance(&self.heard, is_young))
     }
 
-    /// By the inputs' numbers. An input whose link has never had a value has none.
+    /// By the inputs' numbers.
     pub fn readings(&self) -> impl Iterator<Item = (usize, Relayed)> {
-        let counters = self.trunks.iter().flat_map(|it| &it.0);
-        counters.filter_map(|it| Some((it.input.number, it.reading()?)))
+        self.trunks.iter().flat_map(Trunk::readings)
     }
 
     /// Gives each cell that is due, with its place among so many `hosts`.

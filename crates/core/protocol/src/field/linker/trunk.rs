@@ -43,6 +43,15 @@ impl Trunk {
             has_changed | (counter.reading() != before)
         })
     }
+
+    /// For all inputs or for none. An input with no reading keeps that of the linker before, which is of another tick.
+    pub fn readings(&self) -> impl Iterator<Item = (usize, Relayed)> {
+        let has_begun = self.0.iter().any(|it| it.counted.is_some());
+        self.0.iter().filter(move |_| has_begun).map(|it| {
+            let unheard = Relayed { bits: it.input.safe, watch: it.watch, dated: None };
+            (it.input.number, it.reading().unwrap_or(unheard))
+        })
+    }
 }
 
 impl Counter {
@@ -64,9 +73,9 @@ impl Counter {
         let first = last.map_or(end, |last| entries.partition_point(|it| it.saved.tick < last));
         for &entry in entries.range(first..=end) {
             let reads_safe = self.input.is_safe(entry.saved.bits);
+            let has_gap = self.last_tick(history).is_none_or(|last| last + 1 < entry.since);
+            self.watch.lapses += u64::from(has_gap);
             if self.counted.is_some() {
-                let has_gap = self.last_tick(history).is_none_or(|last| last + 1 < entry.since);
-                self.watch.lapses += u64::from(has_gap);
                 self.watch.scan(reads_safe);
             }
             (self.watch.reads_safe, self.counted) = (reads_safe, Some((entry, history.restores)));
@@ -89,6 +98,22 @@ impl Counter {
 mod tests {
     use super::*;
     use crate::field::Saved;
+
+    #[test]
+    fn a_new_linker_that_shows_one_link_of_a_trunk_withdraws_those_that_it_has_not_heard() {
+        let input =
+            |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
+        let mut trunk = Trunk([0, 1].map(|it| Counter::new(input(it), 1)).into());
+        let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
+        trunk.advance(&histories, |_| true);
+        assert_eq!(trunk.readings().count(), 0);
+
+        let saved = Saved { tick: 7, born: Some(Duration::ZERO), ..Saved::default() };
+        histories.get_mut(&LinkId(0)).unwrap().take(Entry { saved, since: 7 }, Duration::ZERO);
+        trunk.advance(&histories, |_| true);
+        let valid = Vec::from_iter(trunk.readings().map(|it| (it.0, it.1.dated.is_some())));
+        assert_eq!(valid, [(0, true), (1, false)]);
+    }
 
     #[test]
     fn a_link_that_returns_behind_the_others_of_its_trunk_rejoins_them() {
