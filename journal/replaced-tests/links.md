@@ -3,3 +3,5 @@
 | Test | Now | What differs |
 |---|---|---|
 | monitor's `the_waits_that_a_deposed_leader_left_behind_raise_nothing` | The same name | It required no alarm. A dead instance is now the alarm `redundancy_lost`, so it requires exactly that alarm and no other. |
+| provision's `a_wired_controller_stays_with_its_hosts_and_keeps_the_alarm_up` | The same name | The pair is on the same two hosts, and the living host must now be the home. |
+| provision's `only_a_silent_hosts_recorders_and_unwired_instances_move_and_they_stay_apart` | The same name | It allows a dead home and its standby to trade roles, and requires every home to be alive. |
