@@ -79,3 +79,24 @@ The medium ranks highest, and the recorder lowest, since its catch-up has no bou
 
 Since those runs, drivers and media wake less often, a zone lengthens its time-out when beats are often late, nodes take real-time priority, each commit is written once, and the planner keeps lamps at junctions off slow routes.
 The simulator was wrong about these machines once. Do these changes bring `junctions` and `stations` to 48.5 Hz there, and end the needless takeovers? Where does a slow machine's core go, function by function?
+
+Each figure is one run of 30 to 40 s with seed 41177, in turn on the same machines. A has the wake-ups, the time-out and the priority. B adds the journal and the planner's changes.
+
+| Kind | Build | Hz | Age p50, p99 in ms | `plan`'s age | Calm falls | Leads moved needlessly | us a controller-tick | Busiest recorder, GB a day |
+|---|---|---|---|---|---|---|---|---|
+| `line` | A | 49.7 | 148, 282 | 226 | 1 | 57 | 563 | 143 |
+| `line` | B | 49.6 | 149, 283 | 215 | 0 | 106 | 550 | 72 |
+| `junctions` | A | 47.1 | 383, over the limit | 387 | 2,814 | 44 | 590 | 169 |
+| `junctions` | B | 48.6 | 296, 461 | 421 | 151 | 69 | 589 | 74 |
+| `junctions` | B, while profiled | 48.9 | 294, over the limit | 421 | 551 | 41 | 587 | 74 |
+| `stations` | A | 47.7 | 392, over the limit | 360 | 5,242 | 68 | 603 | 176 |
+| `stations` | B | 47.8 | 393, over the limit | 429 | 6,811 | 54 | 593 | 103 |
+
+Cutting off a site from `line` under B left a lamp gap of 1,151 ms and 348 falls. It also showed [a bug in the recorders' times](bugs/n-catch-up-times-after-a-cut.md).
+
+The profile is flat: no function has over 1% of a core. The one surprise was 2% for looking up the peers' names, each once a second on a new thread. They are now looked up at one a second in all.
+
+## Third question
+
+Leads still moved about every two seconds, though no bare timer was ever more than 60 ms late. Does the machines' network or disk stand still for longer than their processors do? The benchmark now probes both.
+And do changes and clients drop lamps on `line`?
