@@ -100,3 +100,8 @@ The profile is flat: no function has over 1% of a core. The one surprise was 2% 
 
 Leads still moved about every two seconds, though no bare timer was ever more than 60 ms late. Does the machines' network or disk stand still for longer than their processors do? The benchmark now probes both.
 And do changes and clients drop lamps on `line`?
+
+They do. In 30 calm seconds of `line`, the worst timer was 92 ms late, but an fsync took 630 ms and a network was silent for 334. All the long silences were on machines with a steal of 20% or more.
+On the slowest, the supervisor stood still for 2 s. Cutting off a site then stalled the whole railway until the cut healed, and `junctions` ran at 38 to 42 Hz.
+
+That raised a fourth question. On a full machine, real-time priority leaves the tunnel and the kernel's disk threads only what remains. Does it cause these stalls? One cluster can compare it with a niceness of -10, and with neither.
