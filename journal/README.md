@@ -42,6 +42,7 @@ outdated, with the test that keeps its scenario.
 | [zones-by-geography](zones-by-geography.md) | Where do zones and routes go when hosts are at three sites? |
 | [concentrators](concentrators.md) | How do a junction's many neighbours reach it without relays? |
 | [just-in-time](just-in-time.md) | How can windows be wide without making values old? |
+| [gatherers](gatherers.md) | How are the lamps at a junction kept off slow routes? |
 | [country](country.md) | What is a country's roofline, and how is a centre with 500 field controllers planned? |
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |
 | [prediction](prediction.md) | How does `plan` predict a rate, and how well? |
@@ -97,6 +98,7 @@ outdated, with the test that keeps its scenario.
 | [two-channels](two-channels.md) | How does a controller that computes wrongly fall silent, and what does that cost? |
 | [two-channels-tested](two-channels-tested.md) | What did testing the two channels find outside them? |
 | [cost-of-two-channels](cost-of-two-channels.md) | What was tried to make two channels cheaper? |
+| [wrong-in-both-channels](wrong-in-both-channels.md) | How could one bad instruction fool both channels? |
 
 ## The log and its storage
 
@@ -133,6 +135,8 @@ outdated, with the test that keeps its scenario.
 | [control-plane](control-plane.md) | How did the supervisor and `change` become state machines that a simulator runs? |
 | [resuming](resuming.md) | What does a resumed run keep, and what does it refuse? |
 | [upgrades](upgrades.md) | How is a release's data kept readable, and two versions kept apart? |
+| [rolling-upgrades](rolling-upgrades.md) | How does a running railway move to another binary? |
+| [repair](repair.md) | How is lost redundancy rebuilt with nobody on duty? |
 | [changing-a-running-plan](changing-a-running-plan.md) | How is a model changed while it runs? |
 | [changes-as-eras](changes-as-eras.md) | Who decides a change, and how does a host that missed it find out? |
 | [dead-pairs](dead-pairs.md) | How does a change go round a dead pair, and retire a host? |

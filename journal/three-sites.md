@@ -105,3 +105,14 @@ They do. In 30 calm seconds of `line`, the worst timer was 92 ms late, but an fs
 On the slowest, the supervisor stood still for 2 s. Cutting off a site then stalled the whole railway until the cut healed, and `junctions` ran at 38 to 42 Hz.
 
 That raised a fourth question. On a full machine, real-time priority leaves the tunnel and the kernel's disk threads only what remains. Does it cause these stalls? One cluster can compare it with a niceness of -10, and with neither.
+
+`junctions` ran for 20 s nine times, in turn. These machines were the worst that we had: the steal of the worst was 37 to 81%.
+
+| Priority | Hz in three runs | Longest fsync, ms | Longest silence of a network, ms |
+|---|---|---|---|
+| Real-time | 46.1, 45.9, 45.3 | 1,069, 389, 457 | 1,085, 160, 245 |
+| Niceness -10 | 28.6, 28.9, 28.7 | 105, 101, 335 | 140, 180, 413 |
+| Neither | 29.1, 27.4, 30.5 | 111, 195, 186 | 132, 367, 524 |
+
+The guess was half right. Real-time priority does lengthen a full machine's fsyncs, but a quorum hides one slow disk. The silences come under every priority. It stays, since it gains 16 Hz on such machines.
+A rate is set by the slowest machine, and so differs more between two rentals than between two builds. Only runs on the same machines can be compared.

@@ -316,3 +316,13 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [A recorder's check of its memory made `status` report a false stall](n-self-check-blinds-status.md)
 - [Two gateways wrote one lamp in turn](n-two-gateways-write-in-turn.md)
 - [The deep search of linked zones fails](n-deep-search-of-linked-zones-fails.md)
+- [New: a host that had missed a change counted as whole after it was put back](n-absent-host-put-back-counts-as-whole.md)
+- [A recorder that had been cut off dated ten seconds of values by its catch-up](n-catch-up-times-after-a-cut.md)
+- [New: a host that crashed while it gave up an undone plan never served again](n-crash-in-giving-up-a-plan.md)
+- [New: one damaged file could replace a sound store by an empty one that counted as whole](n-damaged-plan-empties-a-store.md)
+- [A slow driver hid a part of a freeze](n-driver-hides-a-freeze.md)
+- [A driver could skip a committed tick](n-driver-skips-a-tick.md)
+- [New: a damaged journal could pass for a shorter one](n-journal-cut-short.md)
+- [New: controllers were held for a change that had been given up](n-late-steps-hold-the-railway.md)
+- [New: a prune on a full disk used up the room that it had made](n-prune-spends-its-room.md)
+- [Ticks come less evenly since the gate](n-uneven-ticks.md)
