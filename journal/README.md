@@ -109,6 +109,7 @@ outdated, with the test that keeps its scenario.
 | [log-catch-up](log-catch-up.md) | How does a recorder find where its log parts from a peer's? |
 | [log-recovery](log-recovery.md) | What may be shown after a restart, or of a stopped zone? |
 | [group-commit](group-commit.md) | Why is there a journal in front of redb? |
+| [commits-of-one-page](commits-of-one-page.md) | How does a recorder write a quarter as much? |
 | [recorder-cpu](recorder-cpu.md) | What can a recorder spare without a longer step, and what holds it up? |
 | [slow-disks](slow-disks.md) | Why did a slow fsync cost rate, and not only reaction? |
 | [one-zone-a-machine](one-zone-a-machine.md) | How many recorders does one machine need? |
