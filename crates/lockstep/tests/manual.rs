@@ -65,6 +65,7 @@ fn shell(sandbox: &Sandbox, script: &str) -> String {
     bash.env("PATH", format!("{}:{}", binaries.display(), env::var("PATH").unwrap()));
     // Each block has a shell of its own, where a reader has one for the whole runbook.
     bash.env("BASH_ENV", sandbox.path("drill.sh"));
+    bash.env("no_proxy", "*");
     eprint!("$ {script}");
     let printed = Background::spawn(bash).expect(0, "");
     eprint!("{printed}");
@@ -140,6 +141,14 @@ fn walk_on_own_subnet(drill: &Drill, name: &str) {
 #[test]
 fn the_guide_to_repairs_works_word_for_word() {
     walk_on_own_subnet(&Drill(Sandbox::new()), "guides/repair");
+}
+
+#[test]
+fn the_guide_to_named_operators_works_word_for_word() {
+    if Command::new("curl").arg("--version").output().is_err() {
+        return support::skip("the guide needs curl");
+    }
+    walk_on_own_subnet(&Drill(Sandbox::new()), "guides/operators");
 }
 
 #[test]

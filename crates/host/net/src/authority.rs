@@ -2,8 +2,11 @@
 
 use crate::credentials::{Identity, Key, Member, digest, fresh_token, readers_token, unusable};
 use crate::identity::{ANY_HOST, Holder};
+use crate::operator::Pass;
 use crate::{Credentials, Error, Host};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SigningKey};
+use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 
@@ -13,7 +16,7 @@ const RANDOM_BITS: u32 = 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Authority {
     /// PEM.
-    certificate: String,
+    pub(crate) certificate: String,
     private_key: String,
     clients_token: String,
     /// Each area of a railway has keys of its own, and only this in common with the others.
@@ -34,21 +37,51 @@ impl Authority {
     }
 
     pub fn client(&self) -> Result<Credentials, Error> {
-        self.outsider(Holder::Client, self.clients_token.clone())
+        self.outsider(params(vec![Holder::Client.name()])?, self.clients_token.clone())
     }
 
     /// For a client that may change nothing.
     pub fn reader(&self) -> Result<Credentials, Error> {
-        self.outsider(Holder::Reader, readers_token(digest(&self.clients_token)))
+        let token = readers_token(digest(&self.clients_token));
+        self.outsider(params(vec![Holder::Reader.name()])?, token)
     }
 
-    fn outsider(&self, holder: Holder, token: String) -> Result<Credentials, Error> {
-        let identity = Some(self.certify(vec![holder.name()])?);
+    /// For the bundle that has this [token](crate::Grant::token).
+    pub fn operator(&self, token: &str) -> Result<Credentials, Error> {
+        let pass = Pass::of_token(token).ok_or_else(|| unusable("the token has no pass"))?;
+        let mut names = vec![Holder::Named(pass.key).name()];
+        for address in pass.grant.rights.unwrap_or_default().addresses {
+            // Such a name could pass for a host's or a client's.
+            let top = address.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
+            if top.eq_ignore_ascii_case(ANY_HOST) || ServerName::try_from(&*address).is_err() {
+                return Err(unusable(format!(
+                    "`{address}` is no IP address, and no DNS name outside `.{ANY_HOST}`"
+                )));
+            }
+            names.push(address);
+        }
+        let mut params = params(names)?;
+        params.distinguished_name.push(DnType::CommonName, pass.grant.badge.name);
+        params.use_authority_key_identifier_extension = true;
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        self.outsider(params, token.into())
+    }
+
+    /// Its certificate as PEM, with the key's usage, which strict TLS libraries ask for.
+    pub fn trust_anchor(&self) -> Result<String, Error> {
+        let mut params = own_params()?;
+        params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
+        Ok(params.self_signed(&self.key()?).map_err(unusable)?.pem())
+    }
+
+    fn outsider(&self, params: CertificateParams, token: String) -> Result<Credentials, Error> {
+        let identity = Some(self.certify(params)?);
         Ok(Credentials {
             token,
             certificate: Some(self.certificate.clone()),
             identity,
             member: None,
+            acts_for: None,
         })
     }
 
@@ -67,7 +100,8 @@ impl Authority {
         Ok(Credentials {
             token: fresh_token(),
             certificate: Some(self.certificate.clone()),
-            identity: Some(self.certify(names)?),
+            identity: Some(self.certify(params(names)?)?),
+            acts_for: None,
             member: Some(
                 Member {
                     host: number,
@@ -100,9 +134,9 @@ impl Authority {
         KeyPair::from_pem(&self.private_key).map_err(unusable)
     }
 
-    fn certify(&self, names: Vec<String>) -> Result<Identity, Error> {
+    fn certify(&self, params: CertificateParams) -> Result<Identity, Error> {
         let (key, issuer) = (fresh_key()?, Issuer::new(own_params()?, self.key()?));
-        let certificate = params(names)?.signed_by(&key, &issuer).map_err(unusable)?;
+        let certificate = params.signed_by(&key, &issuer).map_err(unusable)?;
         Ok(Identity { certificate: certificate.der().to_vec(), private_key: key.serialize_der() })
     }
 }

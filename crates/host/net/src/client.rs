@@ -2,6 +2,7 @@
 
 use crate::connector::Connector;
 use crate::dialler::{Dialler, RoundTrips};
+use crate::guard::{ACTS_FOR, PASS};
 use crate::names::{self, AddressBook};
 use crate::{
     Endpoint, Error, Network, guard::is_loopback_authority, identity::Holder, server::PATIENCE,
@@ -192,6 +193,11 @@ impl Client {
         } else {
             return Err(Error::Credentials(format!("calling {address} needs a certificate")));
         };
+        for (name, pass) in
+            [(PASS, credentials.pass()), (ACTS_FOR, credentials.acts_for.as_deref())]
+        {
+            request = pass.into_iter().fold(request, |request, it| request.header(name, it));
+        }
         if let Some((content_type, _)) = body {
             request = request.header(header::CONTENT_TYPE, content_type);
         }

@@ -8,7 +8,7 @@ use std::fmt;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
-    /// Lets a client read and change state, and a reader read. The one in a host's bundle works on that host only.
+    /// Stands for the bundle where no certificate is shown. The one in a host's bundle works on that host only.
     pub token: String,
     /// The authority's, as PEM. Without one, traffic is plain and stays on loopback.
     pub certificate: Option<String>,
@@ -16,6 +16,9 @@ pub struct Credentials {
     pub identity: Option<Identity>,
     /// What hosts have and clients lack.
     pub member: Option<Box<Member>>,
+    /// See [`Self::act_for`].
+    #[serde(skip)]
+    pub acts_for: Option<String>,
 }
 
 /// For TLS, as DER.
@@ -87,7 +90,13 @@ impl Credentials {
             key: Key::random(),
             links: Key::random(),
         };
-        Self { token, certificate: None, identity: None, member: Some(member.into()) }
+        Self {
+            token,
+            certificate: None,
+            identity: None,
+            member: Some(member.into()),
+            acts_for: None,
+        }
     }
 
     /// Whether this is the token that only this host's own bundle has, or the authority's warrant for this machine.

@@ -76,6 +76,9 @@ pub struct Directory {
     /// The plan that says what is at each port. Callers that go by another are refused.
     #[serde(default)]
     pub plan: u64,
+    /// The host of each recorder of one zone. They are asked which bundles have been [revoked](crate::revocations).
+    #[serde(default)]
+    pub keepers: Vec<u32>,
     /// A file of the replacements heard of since. It is read at every look-up, which is how one
     /// process's news reaches the others on its machine.
     pub moves: Option<PathBuf>,
@@ -83,7 +86,7 @@ pub struct Directory {
 
 impl Directory {
     pub fn of(hosts: BTreeMap<u32, Host>) -> Self {
-        Self { hosts, retired: BTreeSet::new(), plan: 0, moves: None }
+        Self { hosts, retired: BTreeSet::new(), plan: 0, keepers: Vec::new(), moves: None }
     }
 
     /// What a bundle gets that is to know only these hosts.

@@ -1,10 +1,13 @@
-//! Who may make which request. The table is in the crate's comment.
+//! Who has made a request, and which routes are open to hosts. The table is in the crate's comment.
 
-use crate::Network;
 use crate::credentials::{digest, readers_token};
-use crate::identity::Holder;
+use crate::identity::{Holder, Tenure};
+use crate::warden::Warden;
+use crate::{Badge, Network, Operator, Rights, revocations};
 use axum::http::{Method, Request, StatusCode, header, uri::Authority};
+use base64::{Engine, engine::general_purpose::STANDARD};
 use std::net::IpAddr;
+use std::sync::Arc;
 
 /// The host that made a request under `/peer/`. A route takes it as an `Extension`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,7 +16,8 @@ pub struct Sender(pub u32);
 /// What a connection shows of its other end.
 #[derive(Clone, Copy)]
 pub(crate) struct Caller {
-    pub address: IpAddr,
+    /// Whether it is on loopback, and the server lets such callers read.
+    pub is_trusted: bool,
     pub holder: Option<Holder>,
 }
 
@@ -25,8 +29,9 @@ const OF_ANY_PLAN: [&str; 6] =
     ["/v1/plan/", FOR_ANY_HOST, "/v1/stop", "/v1/ending", "/v1/command", "/v1/doubt"];
 /// For all hosts of the deployment, since one that has missed a change has other neighbours.
 const FOR_ANY_HOST: &str = "/peer/plan/";
-/// The only `POST`s that a reader may make. They change nothing, and have a body for their question.
-const QUERIES: [&str; 5] = ["/v1/read", "/v1/follow", "/v1/rest", "/v1/judge", "/v1/plan/volume"];
+/// The headers with the pass of the caller's certificate, and with that of the operator for whom a console acts.
+pub(crate) const PASS: &str = "lockstep-pass";
+pub(crate) const ACTS_FOR: &str = "lockstep-acts-for";
 /// The status for a caller whose plan is not the server's.
 pub const OTHER_PLAN: u16 = StatusCode::MISDIRECTED_REQUEST.as_u16();
 
@@ -36,76 +41,139 @@ pub(crate) fn reads<B>(request: &Request<B>) -> bool {
     [Method::GET, Method::HEAD].contains(request.method())
 }
 
-/// Gives the sender of a request under `/peer/`.
+pub(crate) enum Admitted {
+    /// To a route for hosts.
+    Host(Sender),
+    /// With the warden of each deployment that knows it.
+    Operator(Operator, Vec<Arc<Warden>>),
+}
+
+/// The first warden is the server's own. Any others are those of a railway's areas.
 pub(crate) fn admit<B>(
-    network: &Network,
+    wardens: &[Arc<Warden>],
     caller: Caller,
     request: &Request<B>,
-) -> Result<Option<Sender>, Refusal> {
+) -> Result<Admitted, Refusal> {
     let is_of_any = OF_ANY_PLAN.iter().any(|prefix| request.uri().path().starts_with(prefix));
     let plan = request.headers().get(PLAN).filter(|_| !is_of_any);
-    let sender = identify(network, caller, request)?;
-    match plan.is_some_and(|plan| *plan != network.directory.plan.to_string()) {
+    let admitted = identify(wardens, caller, request)?;
+    match plan.is_some_and(|plan| *plan != wardens[0].network.directory.plan.to_string()) {
         true => Err((StatusCode::MISDIRECTED_REQUEST, "the plan has been changed")),
-        false => Ok(sender),
+        false => Ok(admitted),
     }
 }
 
 fn identify<B>(
-    network: &Network,
+    wardens: &[Arc<Warden>],
     caller: Caller,
     request: &Request<B>,
-) -> Result<Option<Sender>, Refusal> {
-    let text = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
-    let for_peers = request.uri().path().starts_with("/peer/");
-    let holder = match (caller.holder, text(header::AUTHORIZATION)) {
-        (Some(holder), _) => holder,
-        (None, Some(shown)) => bearer(network, shown.strip_prefix("Bearer ").unwrap_or_default())
-            .ok_or((StatusCode::UNAUTHORIZED, "the token is not this run's"))?,
+) -> Result<Admitted, Refusal> {
+    let text = |name: &str| request.headers().get(name).map(|it| it.to_str().unwrap_or_default());
+    let (own, path) = (&wardens[0], request.uri().path());
+    let (network, for_peers) = (&own.network, path.starts_with("/peer/"));
+    let of_pass = |name| Operator::of_pass(&network.credentials, text(name)?);
+    let foreign = (StatusCode::UNAUTHORIZED, "the token is not this run's");
+    let mut knowing = vec![own.clone()];
+    let mut operator = match (caller.holder, text(header::AUTHORIZATION.as_str())) {
+        (Some(Holder::Host(host, tenure)), _) => return admit_host(own, (host, tenure), path),
+        (Some(Holder::Client), _) => first_bundle(Badge::CLIENT),
+        (Some(Holder::Reader), _) => first_bundle(Badge::READER),
+        (Some(Holder::Named(key)), _) => of_pass(PASS).filter(|it| it.1 == key).ok_or(foreign)?.0,
+        (None, Some(shown)) => {
+            let token = token_in(shown, reads(request)).ok_or(foreign)?;
+            let member = network.credentials.member.as_ref();
+            if let Some(host) = member.filter(|it| digest(&it.token) == digest(&token)) {
+                let tenure = network.directory.hosts.get(&host.host).ok_or(foreign)?.tenure();
+                return admit_host(own, (host.host, tenure), path);
+            }
+            let named = |it: &Arc<Warden>| Operator::of_token(&it.network.credentials, &token);
+            match unnamed_bearer(network, &token) {
+                Some(operator) => operator,
+                None => {
+                    knowing = wardens.iter().filter(|it| named(it).is_some()).cloned().collect();
+                    knowing.first().and_then(named).ok_or(foreign)?
+                }
+            }
+        }
         (None, None) => {
             // A page whose DNS name was rebound to 127.0.0.1 still sends that name.
-            let named_loopback = text(header::HOST).is_some_and(is_loopback_authority);
-            let open = reads(request) && caller.address.is_loopback() && named_loopback;
+            let named_loopback = text(header::HOST.as_str()).is_some_and(is_loopback_authority);
+            let is_open = reads(request) && caller.is_trusted && named_loopback && !for_peers;
+            let nobody = Operator { rights: Some(Rights::default()), ..Operator::OWNER };
             let refusal = (StatusCode::UNAUTHORIZED, "this request needs a token");
-            return (open && !for_peers).then_some(None).ok_or(refusal);
+            is_open.then_some(nobody).ok_or(refusal)?
         }
     };
-    let only_peers = (StatusCode::FORBIDDEN, "only neighbouring hosts may make this request");
-    let (host, tenure) = match holder {
-        Holder::Host(host, tenure) => (host, tenure),
-        _ if for_peers => return Err(only_peers),
-        Holder::Reader if !reads(request) && !QUERIES.contains(&request.uri().path()) => {
-            return Err((StatusCode::FORBIDDEN, "this bundle can only read"));
-        }
-        Holder::Client | Holder::Reader => return Ok(None),
-    };
-    if network.directory.retired.contains(&host) {
+    if for_peers {
+        return Err(ONLY_PEERS);
+    }
+    if text(ACTS_FOR).is_some() && !own.is_revoked(&operator) {
+        let unfit = "the console's bundle was issued without --serve, so it acts for nobody else";
+        operator.acts_for_others().then_some(()).ok_or((StatusCode::FORBIDDEN, unfit))?;
+        operator =
+            of_pass(ACTS_FOR).ok_or((StatusCode::FORBIDDEN, "the bundle is another area's"))?.0;
+    }
+    Ok(Admitted::Operator(operator, knowing))
+}
+
+const ONLY_PEERS: Refusal =
+    (StatusCode::FORBIDDEN, "only neighbouring hosts may make this request");
+
+fn admit_host(
+    warden: &Arc<Warden>,
+    (host, tenure): (u32, Tenure),
+    path: &str,
+) -> Result<Admitted, Refusal> {
+    let Network { credentials, directory } = &warden.network;
+    if directory.retired.contains(&host) {
         return Err((StatusCode::GONE, "the calling host has been retired"));
     }
-    if Some(tenure) < network.directory.tenure(host) {
+    if Some(tenure) < directory.tenure(host) {
         return Err((StatusCode::GONE, "the calling host has been replaced"));
     }
-    let is_neighbour = network.directory.hosts.contains_key(&host);
-    if !is_neighbour && !request.uri().path().starts_with(FOR_ANY_HOST) {
-        return Err(only_peers);
-    }
-    let is_own = network.credentials.member.as_ref().is_some_and(|own| own.host == host);
-    match (for_peers, is_own) {
-        (true, _) => Ok(Some(Sender(host))),
-        (false, true) => Ok(None),
-        (false, false) => Err((StatusCode::FORBIDDEN, "only clients may make this request")),
+    let is_own = credentials.member.as_ref().is_some_and(|own| own.host == host);
+    if path.starts_with(FOR_ANY_HOST) || path == revocations::ROUTE {
+        Ok(Admitted::Host(Sender(host)))
+    } else if !directory.hosts.contains_key(&host) {
+        Err(ONLY_PEERS)
+    } else if path.starts_with("/peer/") {
+        Ok(Admitted::Host(Sender(host)))
+    } else if is_own {
+        Ok(Admitted::Operator(Operator::OWNER, vec![warden.clone()]))
+    } else {
+        Err((StatusCode::FORBIDDEN, "only clients may make this request"))
     }
 }
 
-fn bearer(Network { credentials, directory }: &Network, token: &str) -> Option<Holder> {
-    let (shown, member) = (digest(token), credentials.member.as_ref());
-    if let Some(own) = member.filter(|own| digest(&own.token) == shown) {
-        return Some(Holder::Host(own.host, directory.hosts.get(&own.host)?.tenure()));
+/// One of the two that `bundle` writes.
+fn first_bundle(name: &str) -> Operator {
+    let rights = (name == Badge::READER).then(Rights::default);
+    Operator { badge: Some(Badge::first(name)), rights, pass: None }
+}
+
+fn unnamed_bearer(network: &Network, token: &str) -> Option<Operator> {
+    let (shown, Network { credentials, .. }) = (digest(token), network);
+    if digest(&credentials.token) == shown {
+        return Some(Operator::OWNER);
     }
-    let is_client =
-        digest(&credentials.token) == shown || member.is_some_and(|own| own.clients == shown);
-    let is_reader = member.is_some_and(|own| digest(&readers_token(own.clients)) == shown);
-    is_client.then_some(Holder::Client).or(is_reader.then_some(Holder::Reader))
+    let clients = credentials.member.as_ref()?.clients;
+    if digest(&readers_token(clients)) != shown {
+        return (clients == shown).then(|| first_bundle(Badge::CLIENT));
+    }
+    // Whoever has had the clients' token can work out the readers'.
+    let is_spoilt = revocations::has(network, &Badge::first(Badge::CLIENT));
+    Some(first_bundle(if is_spoilt { Badge::CLIENT } else { Badge::READER }))
+}
+
+/// A browser sends the token as a password. It does so for other sites' pages too, so that only lets it read.
+fn token_in(authorization: &str, reads: bool) -> Option<String> {
+    match authorization.split_once(' ')? {
+        ("Bearer", token) => Some(token.into()),
+        ("Basic", both) if reads => {
+            Some(String::from_utf8(STANDARD.decode(both).ok()?).ok()?.split_once(':')?.1.into())
+        }
+        _ => None,
+    }
 }
 
 pub(crate) fn is_loopback_authority(authority: &str) -> bool {
@@ -124,8 +192,8 @@ mod tests {
         let network = Network::loopback();
         let read = || Request::get("/").header(header::HOST, "localhost");
         let admitted = |request: axum::http::request::Builder| {
-            let caller = Caller { address: [192, 0, 2, 1].into(), holder: None };
-            admit(&network, caller, &request.body(()).unwrap()).is_ok()
+            let caller = Caller { is_trusted: false, holder: None };
+            admit(&[Warden::new(network.clone())], caller, &request.body(()).unwrap()).is_ok()
         };
         assert!(!admitted(read()));
         assert!(!admitted(read().header(header::AUTHORIZATION, "Bearer ")));

@@ -1,4 +1,4 @@
-//! Who holds a certificate, as its DNS name says: `client.lockstep`, `reader.lockstep`, or `s0.g0.h7.lockstep`.
+//! Who holds a certificate, as its DNS name says: `client.lockstep`, `reader.lockstep`, `k1f0c.operator.lockstep` or `s0.g0.h7.lockstep`.
 
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 /// The name that every host's certificate has too. It names no address, so that hosts can move.
 pub(crate) const ANY_HOST: &str = "lockstep";
 const CLIENT: &str = "client.lockstep";
+const OPERATOR: &str = ".operator.lockstep";
 const READER: &str = "reader.lockstep";
 
 /// Which machine is a host. The greater replaces the lesser for good, and no two are equal.
@@ -23,6 +24,8 @@ pub(crate) enum Holder {
     Client,
     /// A client that may change nothing.
     Reader,
+    /// A named bundle, by the key of its pass.
+    Named(u128),
     Host(u32, Tenure),
 }
 
@@ -31,6 +34,7 @@ impl Holder {
         match self {
             Self::Client => CLIENT.into(),
             Self::Reader => READER.into(),
+            Self::Named(key) => format!("k{key:x}{OPERATOR}"),
             Self::Host(host, Tenure { generation, serial }) => {
                 format!("s{serial}.g{generation}.h{host}.{ANY_HOST}")
             }
@@ -42,6 +46,9 @@ impl Holder {
             CLIENT => return Some(Self::Client),
             READER => return Some(Self::Reader),
             _ => {}
+        }
+        if let Some(key) = name.strip_suffix(OPERATOR) {
+            return u128::from_str_radix(key.strip_prefix('k')?, 16).ok().map(Self::Named);
         }
         let (serial, rest) = name.strip_prefix('s')?.split_once(".g")?;
         let (generation, rest) = rest.split_once(".h")?;

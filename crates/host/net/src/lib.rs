@@ -6,8 +6,8 @@
 //! |---|---|
 //! | any under `/peer/plan/` | the certificate of a host that is not known to have been replaced or retired |
 //! | any other under `/peer/` | the certificate of a neighbouring host that has not been replaced |
-//! | any other that is not `GET` or `HEAD` | the clients' certificate or token; a reader's will do for the few that only ask |
-//! | `GET` or `HEAD` | that of a client or a reader, unless it comes from loopback and names a loopback host |
+//! | any other that is not `GET` or `HEAD` | the certificate or token of an [`Operator`] with the right to it, or of any for the few that only ask |
+//! | `GET` or `HEAD` | that of any operator, unless it comes from loopback and names a loopback host |
 //!
 //! A wrong token is always refused, so a client never reads another run by mistake.
 
@@ -22,11 +22,14 @@ mod guard;
 mod identity;
 mod line;
 mod names;
+mod operator;
 mod packed;
+pub mod revocations;
 mod room;
 mod server;
 mod tls;
 mod version;
+mod warden;
 
 pub use authority::Authority;
 pub use bytes::Bytes;
@@ -38,9 +41,11 @@ pub use guard::{OTHER_PLAN, Sender};
 pub use identity::Tenure;
 pub use line::Line;
 pub use names::{AddressBook, any_address};
+pub use operator::{Badge, Denial, Grant, Ground, Operator, Rights};
 pub use packed::{Packed, unpack};
 pub use room::open_files;
 pub use server::Server;
+pub use warden::DENIAL;
 
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +107,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a host has refused the caller's bundle for good.
+    pub fn is_revoked(&self) -> bool {
+        matches!(self, Self::Refused { status: 403, message } if message.ends_with(operator::REVOKED))
+    }
+
     /// Whether the cause is a name or a route on the caller's side, which nobody else can see.
     pub fn is_of_addressing(&self) -> bool {
         let marks = [names::FAILED, connector::NO_ROUTE];

@@ -1,22 +1,25 @@
 //! A guarded server on one thread. A slow or silent client holds one connection and nothing else.
 
-use crate::guard::{self, Caller, Refusal};
+use crate::guard::{self, Admitted, Caller, Refusal};
 use crate::identity::Holder;
 use crate::line::{Line, Socket};
 use crate::room::{Kind, Room, Seat};
-use crate::{Error, Network, version};
+use crate::warden::Warden;
+use crate::{Credentials, Denial, Error, Network, Operator, version};
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
+use futures_util::future::{join_all, select_all};
+use futures_util::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::{SockRef, TcpKeepalive};
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
+use std::task::Poll;
 use std::time::Duration;
 use std::{io, sync::Arc, thread};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -39,22 +42,44 @@ const CROWDED: Refusal = (StatusCode::TOO_MANY_REQUESTS, "too many such requests
 pub struct Server {
     listener: std::net::TcpListener,
     address: SocketAddr,
-    network: Network,
-    tls: Option<TlsAcceptor>,
+    site: Site,
     connections: usize,
 }
 
 /// What all of a server's connections share.
 struct Site {
-    network: Network,
+    /// The first has the server's own network.
+    wardens: Vec<Arc<Warden>>,
     tls: Option<TlsAcceptor>,
+    /// Whether a caller on loopback may read with no token.
+    trusts_loopback: bool,
     routes: Router,
 }
 
 impl Server {
     /// Port 0 takes a free one. Needs no runtime.
     pub fn bind(network: &Network, address: SocketAddr) -> Result<Self, Error> {
-        let tls = network.credentials.server_tls()?.map(|config| Arc::new(config).into());
+        Self::listen(std::slice::from_ref(network), network.credentials.server_tls(false)?, address)
+    }
+
+    /// For a console, whose own token is that of the first network. It takes the named bundles' tokens of all of them.
+    /// With credentials to `show`, it speaks TLS and answers nobody without a token.
+    pub fn for_console(
+        networks: &[Network],
+        show: Option<&Credentials>,
+        address: SocketAddr,
+    ) -> Result<Self, Error> {
+        let tls = show.map(|it| it.server_tls(true)).transpose()?.flatten();
+        let mut server = Self::listen(networks, tls, address)?;
+        server.site.trusts_loopback = show.is_none();
+        Ok(server)
+    }
+
+    fn listen(
+        networks: &[Network],
+        tls: Option<rustls::ServerConfig>,
+        address: SocketAddr,
+    ) -> Result<Self, Error> {
         if tls.is_none() && !address.ip().is_loopback() {
             return Err(Error::Credentials(format!("serving on {address} needs a certificate")));
         }
@@ -63,8 +88,13 @@ impl Server {
             listener.set_nonblocking(true)?;
             // Every watch connects again at the moment that a recorder is back.
             SockRef::from(&listener).listen(connections as i32)?;
-            let (address, network) = (listener.local_addr()?, network.clone());
-            Ok(Self { address, listener, network, tls, connections })
+            let site = Site {
+                wardens: networks.iter().cloned().map(Warden::new).collect(),
+                tls: tls.map(|config| Arc::new(config).into()),
+                trusts_loopback: true,
+                routes: Router::new(),
+            };
+            Ok(Self { address: listener.local_addr()?, listener, site, connections })
         };
         listen().map_err(|cause| Error::Listen { address, cause })
     }
@@ -89,7 +119,7 @@ impl Server {
     pub async fn serve(self, routes: Router) -> io::Result<()> {
         let listener = TcpListener::from_std(self.listener)?;
         let routes = routes.layer(DefaultBodyLimit::max(MAX_BODY)).with_state(());
-        let site = Arc::new(Site { network: self.network, tls: self.tls, routes });
+        let site = Arc::new(Site { routes, ..self.site });
         let room = Room::new(self.connections);
         loop {
             let Ok((stream, from)) = listener.accept().await else {
@@ -122,15 +152,16 @@ impl Site {
         let mut first = [0];
         timeout(PATIENCE, stream.peek(&mut first)).await??;
         let (stream, line) = Socket::new(stream);
+        let is_trusted = self.trusts_loopback && address.is_loopback();
         match &self.tls {
             Some(tls) if first == [TLS_HANDSHAKE] => {
                 let stream = timeout(PATIENCE, tls.accept(stream)).await??;
                 let shown = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
                 let holder = shown.and_then(Holder::of);
-                self.converse(stream, &line, Caller { address, holder }, seat).await
+                self.converse(stream, &line, Caller { is_trusted, holder }, seat).await
             }
             _ if address.is_loopback() => {
-                self.converse(stream, &line, Caller { address, holder: None }, seat).await
+                self.converse(stream, &line, Caller { is_trusted, holder: None }, seat).await
             }
             _ => Ok(()),
         }
@@ -146,6 +177,11 @@ impl Site {
         let answer = |request: Request<Incoming>| async move {
             let close = |refusal| ([(header::CONNECTION, "close")], refusal).into_response();
             let mut response = self.answer(request, line, caller, seat).await.unwrap_or_else(close);
+            if response.status() == StatusCode::UNAUTHORIZED && !self.trusts_loopback {
+                // A browser then asks its user.
+                let scheme = header::HeaderValue::from_static("Basic realm=\"lockstep\"");
+                response.headers_mut().insert(header::WWW_AUTHENTICATE, scheme);
+            }
             version::announce(response.headers_mut());
             Ok::<_, Infallible>(response)
         };
@@ -173,7 +209,8 @@ impl Site {
                 format!("this host speaks {}, and the caller {theirs}", version::own_protocol());
             return Ok((StatusCode::BAD_REQUEST, text).into_response());
         }
-        let sender = guard::admit(&self.network, caller, &request)?;
+        let admitted = guard::admit(&self.wardens, caller, &request)?;
+        let sender = if let Admitted::Host(sender) = admitted { Some(sender) } else { None };
         let kind = match sender {
             Some(_) => Kind::Peer,
             None if guard::reads(&request) => Kind::Read,
@@ -182,7 +219,10 @@ impl Site {
         let mut busy = seat.begin(kind).ok_or(CROWDED)?;
         request.extensions_mut().insert(line.clone());
         sender.map(|sender| request.extensions_mut().insert(sender));
-        let Ok(response) = self.routes.clone().call(request.map(punctual)).await;
+        let response = match admitted {
+            Admitted::Host(_) => self.route(request).await,
+            Admitted::Operator(operator, wardens) => self.serve(request, operator, wardens).await,
+        };
         if sender.is_none() && response.size_hint().exact().is_none() {
             busy = busy.turn_into(Kind::Stream).ok_or(CROWDED)?;
         }
@@ -192,6 +232,49 @@ impl Site {
         let hold = move |error| (&busy, error).1;
         Ok(response.map(|body| Body::new(body.map_err(hold))))
     }
+
+    async fn route(&self, request: Request<Incoming>) -> Response {
+        let Ok(response) = self.routes.clone().call(request.map(punctual)).await;
+        response
+    }
+
+    /// One warden's refusal is enough.
+    async fn serve(
+        &self,
+        mut request: Request<Incoming>,
+        operator: Operator,
+        wardens: Vec<Arc<Warden>>,
+    ) -> Response {
+        let (reads, path) = (guard::reads(&request), request.uri().path());
+        let refusals = join_all(wardens.iter().map(|it| it.check(&operator, reads, path))).await;
+        request.extensions_mut().insert(operator.clone());
+        let (response, warden) = match refusals.into_iter().zip(&wardens).find(|it| it.0.is_some())
+        {
+            Some((Some(refusal), warden)) => (refusal, warden),
+            _ => (self.route(request).await, &wardens[0]),
+        };
+        if let Some(denial) = response.extensions().get::<Denial>().cloned() {
+            // As a task, so that the caller cannot prevent it by hanging up.
+            let warden = warden.clone();
+            let _ = tokio::spawn(async move { warden.report(&denial).await }).await;
+        }
+        if operator.badge.is_none() || response.size_hint().exact().is_some() {
+            return response;
+        }
+        let revoked = async move {
+            select_all(wardens.iter().map(|it| Box::pin(it.await_revocation(&operator)))).await;
+        };
+        response.map(|body| broken_off(body, revoked))
+    }
+}
+
+/// The same body, which fails once its reader's bundle has been revoked.
+fn broken_off(body: Body, revoked: impl Future<Output = ()> + Send + 'static) -> Body {
+    let (mut body, mut revoked) = (body.into_data_stream(), Box::pin(revoked.fuse()));
+    Body::from_stream(stream::poll_fn(move |context| match revoked.poll_unpin(context) {
+        Poll::Ready(()) => Poll::Ready(Some(Err(axum::Error::new(crate::operator::REVOKED)))),
+        Poll::Pending => body.poll_next_unpin(context),
+    }))
 }
 
 /// The same body, which fails once it is overdue.

@@ -28,14 +28,16 @@ impl Credentials {
         builder.with_client_auth_cert(chain, key).map_err(unusable)
     }
 
-    /// A caller with no certificate is let as far as the guard, which wants a token of it.
-    pub(crate) fn server_tls(&self) -> Result<Option<ServerConfig>, Error> {
+    /// A caller with no certificate is let as far as the guard, which wants a token of it. A console asks for no
+    /// certificate, since a browser would pass that question on to its user.
+    pub(crate) fn server_tls(&self, is_console: bool) -> Result<Option<ServerConfig>, Error> {
         let Some(roots) = self.roots()? else { return Ok(None) };
         let (chain, key) = self.chain()?;
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider());
         let callers = callers.allow_unauthenticated().build().map_err(unusable)?;
         let builder = ServerConfig::builder_with_provider(provider());
         let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?;
+        let callers = if is_console { WebPkiClientVerifier::no_client_auth() } else { callers };
         let builder = builder.with_client_cert_verifier(callers);
         let mut config = builder.with_single_cert(chain, key).map_err(unusable)?;
         // Most callers are commands, which never connect twice.

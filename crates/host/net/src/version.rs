@@ -8,7 +8,8 @@ const VERSION_HEADER: &str = "lockstep-version";
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// The routes that no protocol may change, since they lead from one protocol to another.
-const OF_ANY_PROTOCOL: [&str; 3] = ["/v1/stop", "/v1/ending", "/v1/upgrade"];
+const OF_ANY_PROTOCOL: [&str; 4] =
+    ["/v1/stop", "/v1/ending", "/v1/upgrade", crate::revocations::ROUTE];
 
 pub(crate) fn announce(headers: &mut HeaderMap) {
     headers.insert(VERSION_HEADER, HeaderValue::from_static(VERSION));
@@ -18,7 +19,7 @@ pub(crate) fn announce(headers: &mut HeaderMap) {
 /// Names the protocol of a request or a reply, if that is another and the route minds it.
 pub(crate) fn other_protocol(path: &str, headers: &HeaderMap) -> Option<String> {
     let text = |name| headers.get(name).and_then(|it| it.to_str().ok());
-    let protocol = text(PROTOCOL_HEADER);
+    let (protocol, path) = (text(PROTOCOL_HEADER), path.split('?').next().unwrap_or(path));
     if protocol.is_some_and(|it| it.parse() == Ok(PROTOCOL)) || OF_ANY_PROTOCOL.contains(&path) {
         return None;
     }

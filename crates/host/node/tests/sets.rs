@@ -39,7 +39,7 @@ fn start_feeder(network: &Network, dir: &Path) -> Endpoint {
         clock: Clock { period, drift_ppm: 0.0, jitter: Duration::ZERO, seed: 1 },
         columns: [(0, Column { name: "speed".into(), kind: Kind::Int { min: 0, max: 200 } })]
             .into(),
-        source: feeder::Source::Set { network: network.clone(), listen },
+        source: feeder::Source::Set { network: network.clone().into(), listen },
     };
     std::thread::spawn(|| feeder::run(config).unwrap());
     Endpoint { host: 0, port: listen.port() }

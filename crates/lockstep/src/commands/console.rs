@@ -21,15 +21,19 @@ const NICENESS: i32 = 10;
 const PORTS: std::ops::Range<u16> = 11_300..16_384;
 const ATTEMPTS: u64 = 8;
 
-/// Serve the live page, the HTTP API and metrics on loopback, and print the page's address.
+/// Serve the live page, the HTTP API and metrics, and print the page's address.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   lockstep console --dir bundles/client --port 7480
-  lockstep console --dir run --controls")]
+  lockstep console --dir run --controls
+  lockstep console --dir console --listen 0.0.0.0 --port 7443")]
 pub struct Args {
     #[command(flatten)]
     run: DirArgs,
-    /// The port on 127.0.0.1 [default: a free one, the same for DIR each time].
+    /// Serve other machines too, on this address, over TLS. It needs a bundle that was issued with --serve [default: only 127.0.0.1, without TLS].
+    #[arg(long, value_name = "IP")]
+    listen: Option<std::net::IpAddr>,
+    /// The port [default: a free one, the same for DIR each time].
     #[arg(long, value_name = "PORT")]
     port: Option<u16>,
     /// Put the run's token in the address, which gives the page buttons that inject faults.
@@ -52,10 +56,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let _ = writeln!(io::stdout(), "{address}{controls}");
     };
     if !deploy::areas::list(&args.run.dir)?.is_empty() {
-        return Ok(net::runtime()?
-            .block_on(RailwayConsole::bind(&args.run.dir, &ports)?.serve(announce))?);
+        return Ok(net::runtime()?.block_on(
+            RailwayConsole::bind(&args.run.dir, args.listen, &ports)?.serve(announce),
+        )?);
     }
-    let console = Console::bind(&args.run.dir, &ports)?;
+    let console = Console::bind(&args.run.dir, args.listen, &ports)?;
     net::runtime()?.block_on(async {
         let mut dismissal = args.parent.map(|_| signal(SignalKind::terminate())).transpose()?;
         let dismissed = async {

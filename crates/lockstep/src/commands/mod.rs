@@ -64,6 +64,11 @@ mod repair;
 mod replace;
 mod upgrade;
 
+// Operators.
+mod issue;
+mod operators;
+mod revoke;
+
 mod completions;
 mod version;
 
@@ -113,6 +118,11 @@ commands! {
     Replace => replace,
     Repair => repair,
     Upgrade => upgrade,
+
+    // Operators.
+    Issue => issue,
+    Operators => operators,
+    Revoke => revoke,
 
     Completions => completions,
     Version => version,

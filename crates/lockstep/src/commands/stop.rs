@@ -122,6 +122,7 @@ async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<Farewell,
                 (accepted, farewell) = (true, serde_json::from_slice(&body).unwrap_or_default())
             }
             _ if cluster.is_stopped() => return Ok(farewell),
+            Err(error @ Error::Refused { status: 403, .. }) => return Err(error),
             Err(Error::Unreachable { .. }) if accepted && !local => return Ok(farewell),
             // A local run that holds its directory and does not listen is starting or ending.
             Err(error) if !accepted && !local && began.elapsed() > SWITCH => return Err(error),

@@ -189,14 +189,17 @@ pub(super) async fn hand_over(cluster: &Cluster, goals: &Goals) -> Result<()> {
     // The old leader's host may soon be off, and unable to say why it was left.
     for (host, controllers) in successors {
         let command = Command { nodes: controllers, ..Command::plain(Command::SWITCH) };
-        cluster.record(host, &command, api::ORDER_LIMIT).await.context("cannot reach a standby")?;
+        cluster
+            .record(host, &command, api::ORDER_LIMIT)
+            .await
+            .context("a standby's host has not taken the order")?;
     }
     for (host, nodes) in orders {
         let order = Order { action: Action::Resign, nodes, alias: None };
         let _: Vec<api::NodeStatus> = client
             .post_json(api::supervisor(host), api::ORDER, &order, 2 * api::ORDER_LIMIT)
             .await
-            .context("cannot reach a leader")?;
+            .context("a leader's host has not taken the order")?;
     }
     let (controllers, began) = (Vec::from_iter(goals.keys().copied()), Instant::now());
     loop {

@@ -15,6 +15,7 @@ mod going_back;
 mod hosts;
 mod interruptions;
 mod keep;
+mod operators;
 mod outages;
 mod outposts;
 mod pacing;

@@ -55,6 +55,9 @@ pub enum Error {
     Disks { zone: u32, cause: recorder::Error },
     #[error("{input} was not set: {cause}")]
     NotSet { input: String, cause: String },
+    /// By a host, with status 403.
+    #[error("{0}")]
+    Denied(String),
     #[error(
         "{input} already holds {value}, so a pulse would not show; set it to another value first"
     )]

@@ -200,6 +200,8 @@ impl Cluster {
             };
             network.credentials = network.credentials.of_client();
             network.directory.plan = manifest.run;
+            let seats = manifest.zones.iter().take(1).flatten();
+            network.directory.keepers = seats.map(|it| it.endpoint.host).collect();
             network.directory.moves = Some(dir.join(names::MOVES));
             Ok::<_, Error>(network)
         };

@@ -179,6 +179,7 @@ impl HostBundle {
         });
         let (dir, data) = (dir?, data?);
         network.directory.plan = share.run;
+        network.directory.keepers = share.keepers();
         network.directory.moves = Some(data.join(names::MOVES));
         let member = network.credentials.member.as_ref().filter(|own| own.host == share.host);
         let host = member.and_then(|own| network.directory.hosts.get(&own.host));
@@ -438,9 +439,10 @@ impl HostBundle {
                         feeder::Source::Spool(names::spool(&self.dir, checksum))
                     }
                     InputMode::Random => feeder::Source::Random,
-                    InputMode::Manual => {
-                        feeder::Source::Set { network: network(), listen: self.socket(*port) }
-                    }
+                    InputMode::Manual => feeder::Source::Set {
+                        network: network().into(),
+                        listen: self.socket(*port),
+                    },
                 },
             }),
             Job::Medium { port, peers } => {

@@ -46,6 +46,11 @@ pub const STARTS: &str = "starts.json";
 pub const STARTED: &str = "started";
 /// Beside the bundles: the key that signs for hosts and clients.
 pub const AUTHORITY: &str = "authority.json";
+/// Beside the bundles: the named bundles that have been issued from there.
+pub const OPERATORS: &str = "operators.json";
+/// These two are in a named bundle, for other programs.
+pub const TOKEN: &str = "token";
+pub const TRUST_ANCHOR: &str = "ca.pem";
 /// Beside the bundles: how far `begin` has come.
 pub const ROLL: &str = "roll.json";
 /// A host's data, in its bundle, unless it is given another place.

@@ -166,6 +166,30 @@ impl Share {
         hosts
     }
 
+    /// The host of each recorder of its zone. A host with nothing to run has those of the first zone.
+    pub fn keepers(&self) -> Vec<u32> {
+        let mut known = BTreeMap::<u32, BTreeMap<u8, u32>>::new();
+        for member in &self.members {
+            match &member.job {
+                Job::Recorder { zone, zones, .. } => return zones[zone].map(|it| it.host).into(),
+                Job::Medium { peers, .. } => {
+                    for peer in peers {
+                        for node in &peer.nodes {
+                            if let NodeId::Recorder { zone, seat } = *node {
+                                known.entry(zone).or_default().insert(seat, peer.endpoint.host);
+                            }
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        match known.pop_first() {
+            Some((_, seats)) => seats.into_values().collect(),
+            None => self.informants.iter().copied().collect(),
+        }
+    }
+
     /// Its seat in the first zone, whose recorders keep the plan and the model's checkpoints.
     pub fn first_zone_seat(&self) -> Option<u8> {
         let seats = self.members.iter().filter_map(|member| match member.job {

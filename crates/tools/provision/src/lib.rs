@@ -17,6 +17,7 @@ mod feed;
 mod local;
 mod losses;
 mod next_plan;
+pub mod operators;
 mod plan_info;
 mod ports;
 mod recipe;

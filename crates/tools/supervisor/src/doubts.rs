@@ -5,7 +5,7 @@
 
 use super::Host;
 use axum::http::StatusCode;
-use axum::{Json, Router, routing::post};
+use axum::{Extension, Json, Router, routing::post};
 use client::Doubt;
 use deploy::events::{Fact, Notice};
 use deploy::{api, names};
@@ -23,7 +23,9 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
         let _ = sender.send(doubt);
     }
     let taker = host.clone();
-    let take = async move |Json(doubt): Json<Doubt>| {
+    let take = async move |Extension(operator), Json(mut doubt): Json<Doubt>| {
+        crate::access::may_report(&operator, &doubt.attempt.what)?;
+        doubt.attempt.operator = operator.name();
         // A client that hangs up now cannot stop this halfway.
         let take = move || {
             taker.events.note(Fact::Notice(Notice::InDoubt(doubt.attempt.clone())));
@@ -33,7 +35,7 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
             sender.send(doubt).ok()
         };
         let taken = tokio::task::spawn_blocking(take).await.ok().flatten();
-        taken.map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+        axum::response::Result::<_>::Ok(Json(taken.ok_or(StatusCode::SERVICE_UNAVAILABLE)?))
     };
     let resolve_all = async move {
         let mut tasks = JoinSet::new();

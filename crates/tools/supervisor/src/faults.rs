@@ -86,8 +86,11 @@ async fn note_outvoted(State(host): State<Arc<Host>>, node: String) -> StatusCod
     StatusCode::OK
 }
 
-async fn clear(State(host): State<Arc<Host>>) -> Result<Json<FaultRecord>, (StatusCode, String)> {
-    host.events.note(Fact::Command(Command::plain(Command::CLEAR)));
+async fn clear(
+    State(host): State<Arc<Host>>,
+    operator: axum::Extension<net::Operator>,
+) -> Result<Json<FaultRecord>, (StatusCode, String)> {
+    host.events.note(Command::plain(Command::CLEAR).by(&operator));
     let (cleared, stored) = amend(&host, std::mem::take).await;
     stored.map_err(|cause| {
         (StatusCode::INSUFFICIENT_STORAGE, format!("it is cleared only until it restarts: {cause}"))

@@ -3,6 +3,7 @@
 //! No model value passes through it. It must live on the main thread's runtime, because a node dies
 //! with the *thread* that started it, and that is what leaves nothing behind after a SIGKILL.
 
+mod access;
 mod addressing;
 mod change;
 pub mod checker;
@@ -266,6 +267,7 @@ impl Supervisor {
         let (doubts, resolve_doubts) = doubts::service(host.clone());
         let routes = routes::routes(host.clone())
             .merge(doubts)
+            .merge(access::routes(host.clone()))
             .merge(change::routes(host.clone()))
             .merge(crosscheck::routes(host.clone()))
             .merge(sources::routes(host.clone()))
@@ -284,6 +286,9 @@ impl Supervisor {
         tasks.spawn(events::keep_witnessing(host.clone()));
         tasks.spawn(events::keep_copying(host.clone()));
         tasks.spawn(addressing::keep_following_names(host.clone()));
+        if !host.bundle.is_local() {
+            tasks.spawn(access::keep_asking(host.clone()));
+        }
         tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
         tasks.spawn(faults::keep_judging(host.clone(), faults));

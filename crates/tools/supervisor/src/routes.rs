@@ -4,13 +4,13 @@ use super::{Host, checker};
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::{Json, Router, body::Body, http::StatusCode};
+use axum::{Extension, Json, Router, body::Body, http::StatusCode};
 use deploy::api::{
     self, Action, ControllerHealth, HostStatus, MediumReport, Moves, NodeStatus, Order,
 };
 use deploy::events::{Command, Fact, Mishap, Recent};
 use futures_util::stream;
-use net::Packed;
+use net::{Operator, Packed};
 use node::medium::Cut;
 use rustix::process::Signal;
 use std::convert::Infallible;
@@ -64,8 +64,8 @@ async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
     Packed((status, (health, media), recent))
 }
 
-async fn stop(host: Shared) -> Json<api::Farewell> {
-    host.events.note(Fact::Command(Command::plain(Command::STOP)));
+async fn stop(host: Shared, operator: Extension<Operator>) -> Json<api::Farewell> {
+    host.events.note(Command::plain(Command::STOP).by(&operator));
     host.stop.notify_one();
     let (directory, mut hosts) = (&host.bundle.network.directory, host.machine().staged_hosts());
     deploy::moves::merge(&mut hosts, directory.all());
@@ -98,7 +98,21 @@ async fn ending(host: Shared) -> Body {
     }))
 }
 
-async fn order(host: Shared, Json(order): Json<Order>) -> Result<Json<Vec<NodeStatus>>, Refusal> {
+async fn order(
+    host: Shared,
+    operator: Extension<Operator>,
+    Json(order): Json<Order>,
+) -> axum::response::Result<Json<Vec<NodeStatus>>> {
+    let command = verb(order.action).unwrap_or(Command::SWITCH);
+    operator.may_give(command, &format!("{command} {}", order.nodes.join(", ")))?;
+    Ok(carry_out(host, &operator, order).await?)
+}
+
+async fn carry_out(
+    host: Shared,
+    operator: &Operator,
+    order: Order,
+) -> Result<Json<Vec<NodeStatus>>, Refusal> {
     let find = |name: &String| {
         let processes = host.processes();
         match processes.find(name) {
@@ -114,7 +128,7 @@ async fn order(host: Shared, Json(order): Json<Order>) -> Result<Json<Vec<NodeSt
     let before = statuses(&host, indices.clone());
     if let Some(verb) = verb(order.action) {
         let (nodes, alias) = (order.nodes.clone(), order.alias.clone());
-        host.events.note(Fact::Command(Command { verb: verb.into(), nodes, alias }));
+        host.events.note(Command { nodes, alias, ..Command::plain(verb) }.by(operator));
     }
     for (&index, name) in indices.iter().zip(&order.nodes) {
         let cut = |cut| {

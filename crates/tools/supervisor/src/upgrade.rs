@@ -5,9 +5,9 @@
 use super::{Host, greetings};
 use anyhow::{Context, Result, bail, ensure};
 use axum::extract::State;
-use axum::{Json, Router, http::StatusCode, routing::get};
+use axum::{Extension, Json, Router, http::StatusCode, routing::get};
 use control::host::Event;
-use deploy::events::{Command as Order, Fact};
+use deploy::events::Command as Order;
 use deploy::upgrade::{Build, Builds, ROUTE, Restart};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use std::ffi::OsStr;
@@ -30,8 +30,8 @@ pub(crate) fn routes(host: Arc<Host>) -> Router {
         let builds = |installed| Json(Builds { running: Build::running().clone(), installed });
         probe().await.map(builds).map_err(refusal)
     };
-    let order = async move |State(host), Json(order)| {
-        restart(&host, order).await.map(Json).map_err(refusal)
+    let order = async move |State(host), Extension(operator), Json(order)| {
+        restart(&host, &operator, order).await.map(Json).map_err(refusal)
     };
     Router::new().route(ROUTE, get(builds).post(order)).with_state(host)
 }
@@ -63,7 +63,11 @@ async fn probe() -> Result<Build> {
     ask.await.with_context(|| format!("the installed binary {} cannot be used", path.display()))
 }
 
-async fn restart(host: &Arc<Host>, Restart { build, is_stop }: Restart) -> Result<()> {
+async fn restart(
+    host: &Arc<Host>,
+    operator: &net::Operator,
+    Restart { build, is_stop }: Restart,
+) -> Result<()> {
     ensure!(!host.bundle.is_local(), "a run on one machine is upgraded by `stop` and `run`");
     if build == *Build::running() {
         return Ok(());
@@ -76,7 +80,7 @@ async fn restart(host: &Arc<Host>, Restart { build, is_stop }: Restart) -> Resul
     }
     ensure!(!host.is_changing(), "a change of plan is under way");
     let order = format!("upgrade host {} to {}", host.bundle.host().name, build.version);
-    host.events.note(Fact::Command(Order::plain(order)));
+    host.events.note(Order::plain(order).by(operator));
     host.upgrade.notify_one();
     Ok(())
 }

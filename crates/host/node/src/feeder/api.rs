@@ -1,8 +1,8 @@
 //! The feeder's HTTP interface, by which a client takes the steps of a [command](protocol::command).
 //!
 //! Each request is a `POST` with JSON both ways. It waits up to [`LONGEST_WAIT`] for what it asks, and its
-//! client then asks again. Status 400 is for an input of another feeder or a value outside its type, and
-//! 429 for a full queue. Nothing was offered after either.
+//! client then asks again. Status 400 is for an input of another feeder or a value outside its type, 403 for
+//! an input beyond the caller's rights, and 429 for a full queue. Nothing was offered after any of these.
 
 use protocol::command::{Command, Hindrance, Ticket};
 use serde::{Deserialize, Serialize};

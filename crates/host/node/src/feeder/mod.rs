@@ -44,7 +44,7 @@ pub enum Source {
     /// Sensors that change now and then, differently after every start.
     Random,
     /// Requests, as in [`api`].
-    Set { network: net::Network, listen: SocketAddr },
+    Set { network: Box<net::Network>, listen: SocketAddr },
 }
 
 /// Feeds until the process is ended.

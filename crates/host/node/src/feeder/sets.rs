@@ -4,8 +4,10 @@ use super::api::{INQUIRY_PATH, LONGEST_WAIT, SET_PATH, SetRequest, TURN_PATH, Tu
 use crate::clock::since_boot;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::{Json, Router, routing::post};
+use axum::response::Result;
+use axum::{Extension, Json, Router, routing::post};
 use cells::NodeSide;
+use net::{Denial, Operator};
 use port::Sealed;
 use protocol::command::{Hindrance, Setting, Verdict};
 use protocol::{Feeder, Refused, Supply};
@@ -62,6 +64,12 @@ impl SetService {
         self.machine.lock().expect("a panic ends the feeder")
     }
 
+    fn permit(&self, operator: &Operator, input: u32) -> Result<(), Denial> {
+        // The feeder itself refuses an input that it lacks.
+        let name = self.columns.get(&input).map(|it| &it.name);
+        name.map_or(Ok(()), |it| operator.may_set(it, trace::matches))
+    }
+
     /// Asks the feeder after each trigger, until its answer is final or the request's time is up.
     async fn ask<T>(
         &self,
@@ -80,7 +88,12 @@ impl SetService {
     }
 }
 
-async fn turn(service: Shared, Json(request): Json<TurnRequest>) -> Result<Json<Turn>, Refusal> {
+async fn turn(
+    service: Shared,
+    operator: Extension<Operator>,
+    Json(request): Json<TurnRequest>,
+) -> Result<Json<Turn>> {
+    service.permit(&operator, request.input)?;
     let (TurnRequest { caller, input, round_trip }, began) = (request, Instant::now());
     let ticket = service.ask(
         |feeder| feeder.ticket(caller, input, round_trip),
@@ -91,7 +104,16 @@ async fn turn(service: Shared, Json(request): Json<TurnRequest>) -> Result<Json<
 
 async fn set(
     service: Shared,
-    Json(SetRequest { caller, command }): Json<SetRequest>,
+    operator: Extension<Operator>,
+    Json(request): Json<SetRequest>,
+) -> Result<Json<Option<Verdict>>> {
+    service.permit(&operator, request.command.setting().input)?;
+    Ok(relay(service, request).await?)
+}
+
+async fn relay(
+    service: Shared,
+    SetRequest { caller, command }: SetRequest,
 ) -> Result<Json<Option<Verdict>>, Refusal> {
     let Setting { input, bits, .. } = command.setting();
     if let Some(column) = service.columns.get(&input).filter(|it| !it.kind.contains(bits)) {
@@ -105,7 +127,7 @@ async fn inquire(
     service: Shared,
     Json(request): Json<SetRequest>,
 ) -> Result<Json<Option<Verdict>>, Refusal> {
-    set(service, Json(SetRequest { command: request.command.as_inquiry(), ..request })).await
+    relay(service, SetRequest { command: request.command.as_inquiry(), ..request }).await
 }
 
 fn refusal(refused: Refused) -> Refusal {

@@ -32,6 +32,7 @@ pub enum Failure {
     Changed,
     AlreadyHolds,
     NotSet(String),
+    Denied(String),
     /// `is_followed` if a supervisor has taken it on.
     InDoubt {
         attempt: Attempt,
@@ -130,7 +131,10 @@ impl Call<'_> {
                         return Ok((feeder, ticket));
                     }
                     Ok(Turn { ticket: Err(hindrance), .. }) => hindrance.to_string(),
-                    Err(net::Error::Refused { status: 400 | 401 | 403 | 429, message }) => {
+                    Err(net::Error::Refused { status: 403, message }) => {
+                        return Err(Failure::Denied(message));
+                    }
+                    Err(net::Error::Refused { status: 400 | 401 | 429, message }) => {
                         return Err(Failure::NotSet(message));
                     }
                     Err(error) => format!("{}: {error}", feeder.name),
@@ -157,7 +161,8 @@ impl Call<'_> {
         let mut feeders = Vec::from_iter(self.feeders().map(|it| it.endpoint));
         feeders.sort_by_key(|&it| it != feeder.endpoint);
         let (SetId { number, id }, plan) = (command.set_id(), self.cluster.manifest.run);
-        let attempt = Attempt { what, plan, zone: self.input().zone, input, number, id };
+        let attempt =
+            Attempt { what, plan, zone: self.input().zone, input, number, id, operator: None };
         let doubt = Doubt { attempt: attempt.clone(), feeders, command };
 
         let mut verdict = pin!(self.verdict(&doubt, progress.caller));

@@ -62,7 +62,10 @@ impl Doubt {
                         Err(net::Error::Unreachable { .. }) if is_unsent => {
                             return Outcome::Never(Hindrance::NotLeading);
                         }
-                        Err(net::Error::Refused { status: net::OTHER_PLAN, .. }) if is_unsent => {
+                        // The next attempt learns more.
+                        Err(net::Error::Refused {
+                            status: 403 | 503 | net::OTHER_PLAN, ..
+                        }) if is_unsent => {
                             return Outcome::Never(Hindrance::Held);
                         }
                         Err(_) => sleep(RETRY).await,

@@ -46,6 +46,13 @@ impl<'a> Setter<'a> {
         Self { is_recorded: true, ..self }
     }
 
+    /// For a console, whose caller's name and rights are to count.
+    pub fn acting_for(self, operator: &net::Operator) -> Result<Self, Error> {
+        let mut network = self.cluster.network.clone();
+        network.credentials.act_for(operator);
+        Ok(Self { client: net::Client::new(&network).map_err(deploy::Error::from)?, ..self })
+    }
+
     /// For a caller that may go away. It may then set another value, which this one must not follow.
     pub fn unless(self, is_given_up: &'a (dyn Fn() -> bool + Sync)) -> Self {
         Self { is_given_up, ..self }
@@ -70,7 +77,8 @@ impl<'a> Setter<'a> {
             if let Some(tick) = self.command_in((cluster, client), wanted, deadline)? {
                 return Ok(tick);
             }
-            let cluster = Cluster::open(&cluster.dir)?;
+            let mut cluster = Cluster::open(&cluster.dir)?;
+            cluster.network.credentials.acts_for = client.network().credentials.acts_for.clone();
             let client = cluster.client()?;
             *self.later.lock().expect("nothing panics with it") = Some((cluster, client).into());
         }
@@ -119,6 +127,7 @@ impl<'a> Setter<'a> {
             Err(Failure::AlreadyHolds) => {
                 Err(Error::AlreadyHolds { input, value: placed.column.kind.format(bits) })
             }
+            Err(Failure::Denied(cause)) => Err(Error::Denied(cause)),
             Err(Failure::NotSet(cause)) => Err(Error::NotSet { input, cause }),
             Err(Failure::InDoubt { attempt, is_followed }) => {
                 let later = cluster.has_changed().then(|| Cluster::open(&cluster.dir).ok());

@@ -36,6 +36,8 @@ const PROMPT_STREAMS: usize = 4_000;
 const PAUSE_US_PER_STREAM: usize = 3;
 
 enum News {
+    /// The bundle has been, as this message says.
+    Revoked(String),
     Batch(Vec<(Series, Ages)>),
     /// Two recorders vouch for fewer ticks of a stream than they once did.
     Fallen {
@@ -112,6 +114,7 @@ impl Followers {
                 let name = cluster.manifest.streams[stream as usize].column.name.clone();
                 Err(Error::Lost { name, from, to })
             }
+            Ok(News::Revoked(cause)) => Err(Error::Denied(cause)),
             Err(_) => Ok(Vec::new()),
         }
     }
@@ -202,8 +205,11 @@ impl Follower {
     /// Gives the better of a new echo and the `known` one.
     async fn ask_clock(&self, known: Option<Echo>) -> Option<Echo> {
         let reader = ages::now();
-        let writer =
-            self.client.get_json(self.recorder.endpoint, api::CLOCK, SILENCE).await.ok()?;
+        let answer = self.client.get_json(self.recorder.endpoint, api::CLOCK, SILENCE).await;
+        if let Some(error) = answer.as_ref().err().filter(|it| it.is_revoked()) {
+            self.queue.send(News::Revoked(error.to_string())).ok()?;
+        }
+        let writer = answer.ok()?;
         Some(Echo { reader, writer }).filter(|echo| echo.improves(known)).or(known)
     }
 

@@ -66,6 +66,7 @@ pub enum Fact {
         turn: usize,
     },
     Command(Command),
+    Denied(net::Denial),
     /// Only for a death, `how` is a phrase such as "exited with code 1".
     Mishap {
         node: String,
@@ -177,6 +178,9 @@ pub struct Command {
     /// The name by which the operator knew its one node, if that is another: names go with the lead.
     #[serde(default)]
     pub alias: Option<String>,
+    /// The name of the bundle that it came from, as the host has found it.
+    #[serde(default)]
+    pub operator: Option<String>,
 }
 
 impl Command {
@@ -186,7 +190,11 @@ impl Command {
     pub const CLEAR: &str = "clear";
 
     pub fn plain(verb: impl Into<String>) -> Self {
-        Self { verb: verb.into(), nodes: Vec::new(), alias: None }
+        Self { verb: verb.into(), nodes: Vec::new(), alias: None, operator: None }
+    }
+
+    pub fn by(self, operator: &net::Operator) -> Fact {
+        Fact::Command(Self { operator: operator.name(), ..self })
     }
 }
 

@@ -30,6 +30,8 @@ pub enum Notice {
     InDoubt(Attempt),
     /// Its controller has said that it was latched at this tick, or never.
     Settled { attempt: Attempt, tick: Option<u64> },
+    /// `revoke` has told the host of this.
+    Revoked(net::Badge),
 }
 
 /// One attempt to set or pulse an input, with all that it takes to find that attempt in the log.
@@ -44,4 +46,7 @@ pub struct Attempt {
     /// As in [`protocol::entry::SetId`].
     pub number: u64,
     pub id: u64,
+    /// As in [`Command`](super::Command).
+    #[serde(default)]
+    pub operator: Option<String>,
 }

@@ -63,6 +63,9 @@ pub struct Event {
     pub signals: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tick: Option<u64>,
+    /// The name of the bundle that gave a command, was denied, or was revoked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub operator: Option<String>,
     /// Its hash.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
@@ -99,6 +102,11 @@ pub enum Grouping {
 impl Event {
     fn new(kind: &'static str, time_ms: u64, text: String) -> Self {
         Self { kind, time_ms, text, order: (time_ms, 0), ..Self::default() }
+    }
+
+    fn by(self, operator: &Option<String>) -> Self {
+        let text = operator.iter().fold(self.text, |text, name| format!("{text}, by {name}"));
+        Self { text, operator: operator.clone(), ..self }
     }
 
     pub(crate) fn local_time(&self) -> impl std::fmt::Display {
@@ -171,6 +179,7 @@ impl Events {
         let mut faults = Faults::of(timeline);
         let mut all = context.models.changes(timeline);
         all.extend(commands(timeline, grouping));
+        all.extend(denials(timeline, grouping));
         all.extend(hosts::starts_and_stops(timeline, context));
         all.extend(hosts::absence_events(absences, context));
         all.extend(faults.events(grouping));
@@ -236,9 +245,9 @@ fn commands(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
         _ => None,
     });
     // Only these two go to several hosts.
-    let groups = grouping.join(things.collect(), |&(seen, Command { verb, .. })| {
+    let groups = grouping.join(things.collect(), |&(seen, Command { verb, operator, .. })| {
         let unique = (![Command::STOP, Command::SWITCH].contains(&&**verb)).then_some(seen.order);
-        Likeness(Span::moment(seen), (verb, unique), seen.host)
+        Likeness(Span::moment(seen), (verb, operator, unique), seen.host)
     });
     Vec::from_iter(groups.into_iter().map(|(span, parts)| {
         let named = |it: &Command| {
@@ -247,7 +256,21 @@ fn commands(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
         let labels = sorted(parts.iter().flat_map(|it| named(it.1)));
         let text = format!("{} {}", parts[0].1.verb, first_and_more(&labels)).trim_end().into();
         let nodes = sorted(parts.iter().flat_map(|it| &it.1.nodes));
-        Event { nodes, ..span.first.event("command", text) }
+        Event { nodes, ..span.first.event("command", text) }.by(&parts[0].1.operator)
+    }))
+}
+
+fn denials(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
+    let things = timeline.all.iter().filter_map(|&seen| match seen.fact {
+        Fact::Denied(denial) => Some((seen, denial)),
+        _ => None,
+    });
+    let groups =
+        grouping.join(things.collect(), |it| Likeness(Span::moment(it.0), it.1, it.0.host));
+    Vec::from_iter(groups.into_iter().map(|(span, parts)| Event {
+        hosts: sorted(parts.iter().map(|it| it.0.host)),
+        operator: Some(parts[0].1.operator.clone()),
+        ..span.first.event("denied", parts[0].1.to_string())
     }))
 }
 

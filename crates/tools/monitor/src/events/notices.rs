@@ -15,8 +15,8 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
         tick: found.tick,
         ..new(kind, text)
     };
-    let command = |Attempt { what, id, .. }: &Attempt, state: &str| {
-        new("command", format!("{what}{state} (attempt {:08x})", *id as u32))
+    let command = |Attempt { what, id, operator, .. }: &Attempt, state: &str| {
+        new("command", format!("{what}{state} (attempt {:08x})", *id as u32)).by(operator)
     };
     match notice {
         Notice::InDoubt(attempt) => command(attempt, ", in doubt"),
@@ -24,6 +24,10 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
         Notice::Settled { attempt, tick: Some(tick) } => {
             command(attempt, &format!(" at tick {tick}"))
         }
+        Notice::Revoked(net::Badge { name, .. }) => Event {
+            operator: Some(name.clone()),
+            ..new("revoked", format!("the bundle of {name} was revoked"))
+        },
         Notice::Found { flaw, tick } => new(
             flaw.alarm().unwrap_or("unevaluated"),
             flaw.describe(&format!("first at tick {tick}")),
@@ -64,6 +68,7 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
 pub(super) fn subject(notice: &Notice) -> Option<String> {
     match notice {
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
+        Notice::Revoked(badge) => Some(format!("{badge:?}")),
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
         Notice::InDoubt(_) | Notice::Settled { .. } => None,
         Notice::ClockStepped { .. }

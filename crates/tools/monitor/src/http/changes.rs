@@ -1,4 +1,4 @@
-//! The requests that change something, and so need the token.
+//! The requests that change something, and so need a token. The hosts check the caller's rights.
 
 use super::{Refusal, refusal, site::Current};
 use axum::extract::{Path, Query};
@@ -28,6 +28,7 @@ pub enum Verb {
 pub async fn order(
     Current(site): Current,
     Path((node, verb)): Path<(String, Verb)>,
+    operator: Extension<net::Operator>,
 ) -> Result<Json<NodeStatus>, Refusal> {
     let action = match verb {
         Verb::Restart => Action::Restart,
@@ -38,7 +39,9 @@ pub async fn order(
         Verb::Cut => Action::Cut { outgoing: true, incoming: true },
         Verb::Heal => Action::Heal,
     };
-    site.cluster.order(action, &node).await.map(Json).map_err(|error| match error {
+    let mut cluster = site.cluster.clone();
+    cluster.network.credentials.act_for(&operator);
+    cluster.order(action, &node).await.map(Json).map_err(|error| match error {
         deploy::Error::Refused(message) => (StatusCode::NOT_FOUND, message),
         deploy::Error::Net(net::Error::Refused { status: 403, message }) => {
             (StatusCode::FORBIDDEN, message)
@@ -63,6 +66,7 @@ pub async fn set(
     Path(input): Path<String>,
     Query(SetOptions { pulse, timeout }): Query<SetOptions>,
     Extension(line): Extension<net::Line>,
+    operator: Extension<net::Operator>,
     value: String,
 ) -> Result<Json<Value>, Refusal> {
     let limit = timeout.map_or(Some(SET_LIMIT), |it| Duration::try_from_secs_f64(it).ok());
@@ -78,7 +82,8 @@ pub async fn set(
             let is_given_up = || line.may_have_hung_up();
             let outcome = client::Setter::new(cluster).and_then(|setter| {
                 let give = if pulse { client::Setter::pulse } else { client::Setter::set };
-                give(&setter.recorded().unless(&is_given_up), &input, value.trim(), limit)
+                let setter = setter.acting_for(&operator)?.recorded().unless(&is_given_up);
+                give(&setter, &input, value.trim(), limit)
             });
             let _ = sender.send(outcome);
         },

@@ -1,4 +1,4 @@
-//! The page and the public API, on loopback. `net`'s guard asks for the token on every change.
+//! The page and the public API, on loopback or over TLS. `net`'s guard finds out who calls.
 //!
 //! A request takes a survey unless a fresh one is there, so the cluster is asked nothing while
 //! nobody looks, and no more often however many do. Only a status always waits for the next.
@@ -7,6 +7,7 @@ mod assets;
 mod changes;
 mod ending;
 mod incidents;
+mod listen;
 mod past;
 mod railway;
 mod site;
@@ -26,9 +27,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::stream;
+use listen::Listen;
 use serde::Serialize;
 use site::{Current, Guarded, PERIOD, Sites};
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
+use std::slice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -37,16 +40,26 @@ const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Console {
     server: net::Server,
+    listen: Listen,
     site: Arc<Site>,
 }
 
 type Refusal = (StatusCode, String);
 
 impl Console {
-    /// Takes the first of `ports` that is free. Port 0 stands for any.
-    pub fn bind(dir: &std::path::Path, ports: &[u16]) -> Result<Self, deploy::Error> {
+    /// Takes the first of `ports` that is free. Port 0 stands for any. With an address, it serves other machines.
+    pub fn bind(
+        dir: &std::path::Path,
+        listen: Option<IpAddr>,
+        ports: &[u16],
+    ) -> Result<Self, deploy::Error> {
         let site = Arc::new(Site::open(dir)?);
-        Ok(Self { server: listen_on_first(&site.cluster.network, ports)?, site })
+        let listen = Listen(listen);
+        Ok(Self {
+            server: listen.on_first(slice::from_ref(&site.cluster.network), ports)?,
+            listen,
+            site,
+        })
     }
 
     /// Calls `announce` with the page's address and the token, and again if a new run brings a new
@@ -58,36 +71,27 @@ impl Console {
         dismissed: impl Future,
     ) -> Result<(), deploy::Error> {
         let mut dismissed = std::pin::pin!(dismissed);
-        let Self { mut server, mut site } = self;
+        let Self { mut server, listen, mut site } = self;
         let (port, sites) = (server.port(), Arc::new(Sites::new(site.clone())));
         site.ending.follow(&site.cluster, &site.client);
         loop {
-            announce(&format!("http://{}:{port}/", Ipv4Addr::LOCALHOST), site.token());
+            announce(&listen.url(&site.cluster.network, port), site.token());
             let routes = routes(Guarded { sites: sites.clone(), token: Some(site.token().into()) });
             drop(site);
             // Connections outlive their server, so whoever follows values goes on.
             tokio::select! {
                 outcome = server.serve(routes) => {
-                    let address = (Ipv4Addr::LOCALHOST, port).into();
+                    let address = listen.socket(port);
                     return Ok(outcome.map_err(|cause| net::Error::Listen { address, cause })?);
                 }
                 () = sites.new_token.notified() => site = sites.last().await,
                 _ = &mut dismissed => break,
             }
-            server = listen_on_first(&site.cluster.network, &[port])?;
+            server = listen.on_first(slice::from_ref(&site.cluster.network), &[port])?;
         }
         sites.unsent.closed().await;
         Ok(())
     }
-}
-
-fn listen_on_first(network: &net::Network, ports: &[u16]) -> Result<net::Server, net::Error> {
-    // A client has no certificate to serve with.
-    let mut network = network.clone();
-    network.credentials.certificate = None;
-    let listen = |port| net::Server::bind(&network, (Ipv4Addr::LOCALHOST, port).into());
-    let (&last, others) = ports.split_last().unwrap_or((&0, &[]));
-    others.iter().find_map(|&port| listen(port).ok()).map_or_else(|| listen(last), Ok)
 }
 
 fn routes(guarded: Guarded) -> Router {
@@ -126,6 +130,7 @@ async fn invite_retry(request: Request, next: Next) -> Response {
 fn refusal(error: client::Error) -> Refusal {
     let status = match &error {
         client::Error::Unknown { .. } => StatusCode::NOT_FOUND,
+        client::Error::Denied(_) => StatusCode::FORBIDDEN,
         client::Error::InDoubt { .. } => StatusCode::GATEWAY_TIMEOUT,
         error if error.is_bad_input() => StatusCode::BAD_REQUEST,
         _ => StatusCode::SERVICE_UNAVAILABLE,

@@ -13,7 +13,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::future::join_all;
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -28,6 +28,7 @@ const USABLE: Duration = Duration::from_secs(2);
 
 pub struct RailwayConsole {
     server: net::Server,
+    url: String,
     token: String,
     railway: Arc<Railway>,
 }
@@ -52,17 +53,21 @@ type Found = Result<(Arc<Site>, Arc<Survey>), String>;
 
 impl RailwayConsole {
     /// Takes the first of `ports` that is free. Port 0 stands for any.
-    pub fn bind(dir: &Path, ports: &[u16]) -> Result<Self, deploy::Error> {
+    pub fn bind(dir: &Path, listen: Option<IpAddr>, ports: &[u16]) -> Result<Self, deploy::Error> {
         // No area's token may command another area, so this console draws one of its own.
-        let network = net::Network::loopback();
-        let server = super::listen_on_first(&network, ports)?;
+        let (listen, mut networks) = (super::Listen(listen), vec![net::Network::loopback()]);
+        // The page says what is wrong with an area's bundle.
+        let areas = deploy::areas::list(dir)?.into_iter();
+        networks.extend(areas.flat_map(|it| deploy::Cluster::read(&it.1)).map(|it| it.network));
+        let server = listen.on_first(&networks, ports)?;
+        let url = listen.url(&networks[networks.len() - 1], server.port());
         let railway = Arc::new(Railway { dir: dir.into(), areas: Mutex::default() });
-        Ok(Self { server, token: network.credentials.token, railway })
+        Ok(Self { server, url, token: networks[0].credentials.token.clone(), railway })
     }
 
     /// Calls `announce` with the page's address and the token.
     pub async fn serve(self, announce: impl Fn(&str, &str)) -> std::io::Result<()> {
-        announce(&format!("http://{}:{}/", Ipv4Addr::LOCALHOST, self.server.port()), &self.token);
+        announce(&self.url, &self.token);
         let routes = Router::new()
             .route("/v1/status", get(status))
             .route("/v1/areas", get(areas))

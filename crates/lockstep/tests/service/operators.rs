@@ -1,0 +1,156 @@
+//! Named operators' bundles, while hosts fail. The manual's test has the console.
+
+use crate::change::{OLD, assert_sums, site_with_new_model};
+use crate::hosts::Deployment;
+use crate::support::{PATIENCE, eventually, signal};
+use deploy::events::Command;
+use deploy::{Cluster, api};
+use rustix::process::Signal;
+
+fn deployment(count: usize) -> Deployment {
+    let site = site_with_new_model();
+    let host = |n| format!("{{name = 'h{n}', address = '{}.{n}'}},", site.subnet());
+    let hosts = String::from_iter((1..=count).map(host));
+    site.write("hosts.toml", &format!("standby = true\nhost = [{hosts}]"));
+    Deployment::begin(site, count, OLD)
+}
+
+fn issue(it: &Deployment, name: &str, rights: &str) {
+    it.ok(&format!("issue {name} --bundles bundles --out {name} {rights}"));
+}
+
+/// The status of the first answer of a host's supervisor.
+fn post(
+    it: &Deployment,
+    bundle: &str,
+    host: usize,
+    path: &str,
+    body: impl serde::Serialize,
+) -> u16 {
+    let client = Cluster::read(&it.path(bundle)).unwrap().client().unwrap();
+    let (runtime, to) = (net::runtime().unwrap(), api::supervisor(host as u32 - 1));
+    eventually("the host answers", || {
+        match runtime.block_on(client.post_json::<serde_json::Value>(to, path, &body, PATIENCE)) {
+            Ok(_) => Some(200),
+            Err(net::Error::Refused { status, .. }) => Some(status),
+            Err(_) => None,
+        }
+    })
+}
+
+/// On a busy machine a host may be unsure at first. It must never take the order.
+#[track_caller]
+fn assert_stop_is_denied(it: &Deployment, bundle: &str, host: usize) {
+    let answer = || Some(post(it, bundle, host, api::STOP, ())).filter(|&it| it != 503);
+    assert_eq!(eventually("the host is sure", answer), 403);
+}
+
+#[test]
+fn hosts_hold_a_bundle_to_its_rights_and_name_it_in_events_also_after_a_change() {
+    let it = deployment(3);
+    issue(&it, "desk", "--set on --may restart");
+    let tick = it.make_change();
+    it.ok("set --dir desk on true");
+    assert_eq!(it.await_event("desk", "command", &["set on to true"])["operator"], "desk");
+    let restart = || it.output("restart --dir desk rec-0a").status.success().then_some(());
+    eventually("the host is sure", restart);
+    it.await_event("client", "command", &["restart rec-0a, by desk"]);
+
+    for (command, what) in [("set step 4", "set step"), ("stop", "stop"), ("clear h1", "clear")] {
+        it.expect(1, "lacks that right", &format!("{command} --dir desk"));
+        it.await_event("client", "denied", &[&format!("desk may not {what}:")]);
+    }
+    // A client of its own gets no further, and cannot choose the name.
+    let kill = api::Order { action: api::Action::Kill, nodes: vec!["east".into()], alias: None };
+    assert_eq!(post(&it, "desk", 1, api::BEGIN, api::Invitation { disk: None }), 403);
+    assert_ne!(post(&it, "desk", 1, api::ORDER, kill), 200);
+    let report = |what| Command { operator: Some("client".into()), ..Command::plain(what) };
+    assert_eq!(post(&it, "desk", 1, api::COMMAND, report("set step to 4 at tick 1")), 403);
+    assert_eq!(post(&it, "desk", 1, api::COMMAND, report("set on to false at tick 1")), 200);
+    assert_eq!(it.await_event("client", "command", &["set on to false"])["operator"], "desk");
+    assert_eq!(assert_sums(&it, "desk", Some(tick))[tick - 1], tick as i64);
+    assert!(!it.ok("export --dir client --inputs step").contains(",4\n"), "nothing was set");
+}
+
+#[test]
+fn a_revocation_holds_on_hosts_that_were_down_or_frozen_or_have_lost_their_disks() {
+    let mut it = deployment(4);
+    issue(&it, "desk", "--set on --may stop");
+    let watch = it.spawn("watch --dir desk sum");
+    watch.line().unwrap();
+    let [first, second, third] = it.seats();
+    let other = (1..=4).find(|it| ![first, second, third].contains(it)).unwrap();
+    let frozen = it.hosts[other - 1].as_ref().unwrap().pid();
+    signal(frozen, Signal::STOP);
+    it.kill(first);
+    it.expect(0, "will hear of it", "revoke desk --bundles bundles");
+    watch.expect(1, "has been revoked");
+
+    // Alone, a host cannot know.
+    [second, third].into_iter().for_each(|host| it.kill(host));
+    it.start(first);
+    assert_eq!(post(&it, "desk", first, api::STOP, ()), 503);
+    [second, third].into_iter().for_each(|host| it.start(host));
+    assert_stop_is_denied(&it, "desk", first);
+    signal(frozen, Signal::CONT);
+    assert_stop_is_denied(&it, "desk", other);
+    it.await_health();
+    it.wipe(second);
+    it.start(second);
+    assert_stop_is_denied(&it, "desk", second);
+
+    it.ok("issue desk --bundles bundles --out again --set on");
+    it.ok("set --dir again on true");
+    it.expect(1, "has been revoked", "set --dir desk on false");
+    it.await_event("again", "revoked", &["desk"]);
+}
+
+#[test]
+fn a_revocation_that_too_few_hosts_have_stored_fails_and_can_be_given_again() {
+    let mut it = deployment(3);
+    it.copy("bundles", "second-copy");
+    issue(&it, "desk", "--may stop");
+    it.expect(2, "there is no operator `desk`", "revoke desk --bundles second-copy");
+    (1..=2).for_each(|host| it.kill(host));
+    it.expect(1, "not surely revoked", "revoke desk --bundles second-copy --unlisted");
+    (1..=2).for_each(|host| it.start(host));
+    it.await_health();
+    it.ok("revoke desk --bundles second-copy --unlisted");
+    (1..=3).for_each(|host| assert_stop_is_denied(&it, "desk", host));
+    let is_listed = || it.ok("operators --bundles bundles").contains("desk    revoked");
+    eventually("the first copy hears of it", || is_listed().then_some(()));
+}
+
+#[test]
+fn revoking_the_shared_client_ends_its_copies_and_the_bundles_can_still_change_the_plan() {
+    let it = deployment(3);
+    it.expect(0, "bundles/client has new keys", "revoke client --bundles bundles");
+    (1..=3).for_each(|host| assert_stop_is_denied(&it, "client", host));
+    it.expect(1, "has been revoked", "status --dir client");
+    it.copy("bundles/client", "client");
+    let tick = it.make_change();
+    it.ok("set --dir client on true");
+    it.await_event("bundles/reader", "command", &["set on to true", "by client"]);
+    assert_sums(&it, "client", Some(tick));
+}
+
+#[test]
+fn a_bad_name_right_or_address_is_refused_and_leaves_no_bundle() {
+    let site = site_with_new_model();
+    site.write("hosts.toml", &format!("host = [{{name = 'h1', address = '{}.1'}}]", site.subnet()));
+    site.ok(&format!("bundle {OLD} --hosts hosts.toml --out bundles"));
+    site.ok("issue desk --bundles bundles --out desk");
+    for (arguments, cause) in [
+        ("desk", "has a bundle already"),
+        ("client", "that `bundle` wrote"),
+        ("../up", "is no name"),
+        ("yard --set stap", "no input `stap`"),
+        ("yard --may change", "possible values"),
+        ("yard --serve client.lockstep", "no DNS name"),
+        ("yard --serve yard:7443", "no DNS name"),
+    ] {
+        site.expect(2, cause, &format!("issue {arguments} --bundles bundles --out new"));
+        assert!(!site.path("new").exists());
+    }
+    site.expect(2, "--serve", &format!("console --dir desk --listen {}.9", site.subnet()));
+}

@@ -1,0 +1,115 @@
+//! Keeps the host's [revocations] in step with other hosts', and writes down what its servers have denied.
+
+use super::Host;
+use axum::extract::{RawQuery, State};
+use axum::routing::{get, post};
+use axum::{Json, Router, http::StatusCode};
+use deploy::events::{Fact, Notice};
+use futures_util::future::join_all;
+use net::revocations::{self, Listing, Revocation};
+use net::{Client, Denial, Operator};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+/// Between two rounds. A client keeps an idle connection for a little longer.
+const PAUSE: Duration = Duration::from_secs(4);
+/// Of one operator, a host writes down so many denied commands a minute, and one denied read.
+const DENIALS_PER_MINUTE: u32 = 60;
+
+/// It lasts through a change of plan.
+static HAS_CAUGHT_UP: AtomicBool = AtomicBool::new(false);
+
+pub fn routes(host: Arc<Host>) -> Router {
+    let list = async |State(host): State<Arc<Host>>, RawQuery(known)| {
+        let (network, has_caught_up) = (&host.bundle.network, HAS_CAUGHT_UP.load(Relaxed));
+        let is_known = known == Some(revocations::digest(network));
+        let revocations = if is_known { Vec::new() } else { revocations::all(network) };
+        Json(Listing { revocations, has_caught_up })
+    };
+    let quotas = Arc::new(Mutex::new(Quotas::default()));
+    let note = async move |State(host): State<Arc<Host>>, Json(denial): Json<Denial>| {
+        if quotas.lock().expect("a panic ends the process").admit(&denial, Instant::now()) {
+            host.events.note(Fact::Denied(denial));
+        }
+        Json(())
+    };
+    Router::new()
+        .route(revocations::ROUTE, get(list).post(take))
+        .route(net::DENIAL, post(note))
+        .with_state(host)
+}
+
+async fn take(
+    State(host): State<Arc<Host>>,
+    Json(all): Json<Vec<Revocation>>,
+) -> Result<Json<()>, (StatusCode, String)> {
+    let is_revoked = |badge: &net::Badge| revocations::has(&host.bundle.network, badge);
+    let news = Vec::from_iter(all.iter().map(|it| it.badge.clone()).filter(|it| !is_revoked(it)));
+    let stored = revocations::store(&host.bundle.network, all).await;
+    for badge in news.into_iter().filter(is_revoked) {
+        host.events.note(Fact::Notice(Notice::Revoked(badge)));
+    }
+    stored.map(Json).map_err(|cause| (StatusCode::INSUFFICIENT_STORAGE, cause.to_string()))
+}
+
+/// For a host that was down or cut off. One more host in each round brings what its whole zone has missed.
+pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
+    let (client, directory) = (Client::new(&host.bundle.network)?, &host.bundle.network.directory);
+    loop {
+        if HAS_CAUGHT_UP.load(Relaxed) {
+            tokio::time::sleep(PAUSE).await;
+        }
+        let mut hosts = BTreeSet::from_iter(&directory.keepers);
+        hosts.extend(directory.hosts.keys().choose(&mut rand::rng()));
+        hosts.remove(&host.bundle.number());
+        join_all(hosts.into_iter().map(|&it| revocations::ask(&client, it))).await;
+        HAS_CAUGHT_UP.store(true, Relaxed);
+    }
+}
+
+/// A client reports a `switch`, or a phrase such as "set track_2 to true". It may report only what it may do.
+pub fn may_report(operator: &Operator, phrase: &str) -> Result<(), Denial> {
+    match Vec::from_iter(phrase.splitn(3, ' '))[..] {
+        ["set" | "pulse", input, _] => operator.may_set(input, trace::matches),
+        _ => operator.may_give(phrase, phrase),
+    }
+}
+
+/// By operator, and by whether it is for reads: when the present minute began, and its count.
+#[derive(Default)]
+struct Quotas(BTreeMap<(String, bool), (Instant, u32)>);
+
+impl Quotas {
+    fn admit(&mut self, Denial { operator, what, .. }: &Denial, now: Instant) -> bool {
+        self.0.retain(|_, it| now - it.0 < Duration::from_secs(60));
+        let is_read = what == Denial::READ;
+        let (_, count) = self.0.entry((operator.clone(), is_read)).or_insert((now, 0));
+        *count = count.saturating_add(1);
+        // A client names an outvoted recorder unasked.
+        *count <= if is_read { 1 } else { DENIALS_PER_MINUTE }
+            && !what.ends_with(deploy::api::OUTVOTED)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_denials_is_capped_each_minute_and_hides_no_other_operators() {
+        let (mut quotas, began) = (Quotas::default(), Instant::now());
+        let mut noted = |operator: &str, what: &str, seconds| {
+            let ground = net::Ground::Revoked;
+            let denial = Denial { operator: operator.into(), what: what.into(), ground };
+            (0..500).filter(|_| quotas.admit(&denial, began + Duration::from_secs(seconds))).count()
+        };
+        assert_eq!(noted("north", Denial::READ, 0), 1);
+        assert_eq!(noted("north", "stop", 0), 60);
+        assert_eq!(noted("north", "stop", 59), 0);
+        assert_eq!(noted("south", "stop", 59), 60);
+        assert_eq!(noted("north", "stop", 60), 60);
+    }
+}
