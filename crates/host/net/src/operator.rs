@@ -129,6 +129,10 @@ impl Operator {
         self.badge.as_ref().map(|it| it.name.clone())
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.rights.is_some()
+    }
+
     pub(crate) fn acts_for_others(&self) -> bool {
         self.rights.as_ref().is_none_or(|it| !it.addresses.is_empty())
     }

@@ -253,3 +253,33 @@ async fn a_reader_changes_nothing_by_its_certificate_or_by_its_token() {
         assert_eq!(status(reader.get(to, "/peer/log", LIMIT).await), 403);
     }
 }
+
+#[tokio::test]
+async fn a_pass_counts_only_with_its_own_secret_or_certificate_and_its_authoritys_signature() {
+    let (authority, other) = (Authority::new().unwrap(), Authority::new().unwrap());
+    let network = deployment_of(&authority).0;
+    let to = serve(&network);
+    let token = |authority, rights| {
+        let badge = net::Badge { name: "desk".into(), generation: 0 };
+        net::Grant { badge, rights }.token(&[authority]).unwrap()
+    };
+    let (strong, weak) = (token(&authority, None), token(&authority, Some(Default::default())));
+    let (pass, secret) = (strong.rsplit_once('.').unwrap().0, weak.rsplit_once('.').unwrap().1);
+    let desk = authority.operator(&weak).unwrap();
+    let bearer = |token| Credentials { token, certificate: None, ..desk.clone() };
+    for (credentials, expected) in [
+        (authority.operator(&strong).unwrap(), 200),
+        (bearer(strong.clone()), 200),
+        (desk.clone(), 403),
+        (bearer(weak.clone()), 403),
+        (Credentials { acts_for: Some(pass.into()), ..desk.clone() }, 403),
+        (Credentials { token: strong.clone(), ..desk.clone() }, 401),
+        (bearer(format!("{pass}.{secret}")), 401),
+        (bearer(token(&other, None)), 401),
+    ] {
+        assert_eq!(
+            status(client(&network, credentials).post(to, "/open", "", LIMIT).await),
+            expected
+        );
+    }
+}

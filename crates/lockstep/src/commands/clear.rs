@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(Args { run, host: name }: Args) -> anyhow::Result<()> {
-    let cluster = Cluster::open(&run.dir)?;
+    let cluster = Cluster::open_for_zone(&run.dir, |_| None)?;
     let hosts = cluster.network.directory.all();
     let Some((&host, _)) = hosts.iter().find(|(_, host)| host.name == name) else {
         refuse!(

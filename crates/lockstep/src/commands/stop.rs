@@ -26,7 +26,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {
-    let mut cluster = Cluster::open(dir)?;
+    let mut cluster = Cluster::open_for_zone(dir, |_| None)?;
     // The data among the bundles may be copies, and their hosts only out of reach.
     if cluster.bundles.is_some() {
         cluster = Cluster::open(&cluster.dir)?;

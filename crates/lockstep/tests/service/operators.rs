@@ -15,6 +15,15 @@ fn deployment(count: usize) -> Deployment {
     Deployment::begin(site, count, OLD)
 }
 
+fn await_recorders(it: &Deployment) {
+    eventually("all recorders serve", || {
+        let status = it.status_of("client")?;
+        let serving = status["nodes"].as_array()?.iter().filter(|it| it["disk"].is_object());
+        (serving.count() == 3).then_some(())
+    });
+    it.await_more(10);
+}
+
 fn issue(it: &Deployment, name: &str, rights: &str) {
     it.ok(&format!("issue {name} --bundles bundles --out {name} {rights}"));
 }
@@ -73,6 +82,16 @@ fn hosts_hold_a_bundle_to_its_rights_and_name_it_in_events_also_after_a_change()
 }
 
 #[test]
+fn a_set_whose_client_never_reports_it_is_an_event_with_its_operators_name() {
+    let it = deployment(3);
+    issue(&it, "desk", "--set on");
+    let cluster = Cluster::open(&it.path("desk")).unwrap();
+    let tick = client::Setter::new(&cluster).unwrap().set("on", "true", PATIENCE).unwrap();
+    let event = it.await_event("client", "command", &[&format!("set on to true at tick {tick}")]);
+    assert_eq!(event["operator"], "desk");
+}
+
+#[test]
 fn a_revocation_holds_on_hosts_that_were_down_or_frozen_or_have_lost_their_disks() {
     let mut it = deployment(4);
     issue(&it, "desk", "--set on --may stop");
@@ -94,7 +113,7 @@ fn a_revocation_holds_on_hosts_that_were_down_or_frozen_or_have_lost_their_disks
     assert_stop_is_denied(&it, "desk", first);
     signal(frozen, Signal::CONT);
     assert_stop_is_denied(&it, "desk", other);
-    it.await_health();
+    await_recorders(&it);
     it.wipe(second);
     it.start(second);
     assert_stop_is_denied(&it, "desk", second);
@@ -114,7 +133,7 @@ fn a_revocation_that_too_few_hosts_have_stored_fails_and_can_be_given_again() {
     (1..=2).for_each(|host| it.kill(host));
     it.expect(1, "not surely revoked", "revoke desk --bundles second-copy --unlisted");
     (1..=2).for_each(|host| it.start(host));
-    it.await_health();
+    await_recorders(&it);
     it.ok("revoke desk --bundles second-copy --unlisted");
     (1..=3).for_each(|host| assert_stop_is_denied(&it, "desk", host));
     let is_listed = || it.ok("operators --bundles bundles").contains("desk    revoked");

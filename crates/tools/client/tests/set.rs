@@ -48,6 +48,7 @@ fn error_after(turn: StatusCode, answer: (StatusCode, &'static str)) -> Error {
         ages_ms: Vec::new(),
     };
     let cluster = Cluster {
+        revocation: Default::default(),
         dir: Default::default(),
         manifest,
         settings,

@@ -11,7 +11,7 @@ use crate::{
 use crate::{handover, inventory, litter, released};
 use net::{Client, Network};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use volumes::{Shelf, Sources};
@@ -41,6 +41,8 @@ pub struct Cluster {
     pub salvage: Option<recorder::Salvage>,
     /// Directories with more of its volumes, which last as long as this does.
     pub scratch: Vec<Arc<TempDir>>,
+    /// A host's message that the bundle has been revoked.
+    pub revocation: Arc<OnceLock<String>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,11 +63,16 @@ impl Cluster {
     /// On a client bundle, this also asks the hosts which of them have moved, and goes on asking
     /// for as long as the process lives.
     pub fn open(dir: &Path) -> Result<Self, Error> {
-        Self::open_for_zone(dir, |_| None)
+        let cluster = Self::open_for_zone(dir, |_| None)?;
+        match cluster.revocation.get().cloned() {
+            Some(message) => Err(net::Error::Refused { status: 403, message }.into()),
+            None => Ok(cluster),
+        }
     }
 
     /// For a client that needs one zone, if `zone` names one. Only the hosts of its recorders are
-    /// asked at first, since all its other hosts are their neighbours.
+    /// asked at first, since all its other hosts are their neighbours. It opens a revoked bundle
+    /// too, so that the hosts can write down the command that is tried with it.
     pub fn open_for_zone(
         dir: &Path,
         zone: impl FnOnce(&Manifest) -> Option<u32>,
@@ -223,6 +230,7 @@ impl Cluster {
             is_held: false,
             salvage: None,
             scratch: Vec::new(),
+            revocation: Arc::default(),
         };
         if !is_listed && form != Form::Released {
             cluster.check_past()?;

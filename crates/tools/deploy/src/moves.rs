@@ -50,22 +50,14 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
             let mut spares = others.chunks(HOSTS_AT_A_TIME).cycle();
             // A change may have retired all of these.
             let mut ask = async |hosts: &[u32], limits: (Duration, Duration)| match ask(
-                (&client, &opened.network),
-                &opened.dir,
-                hosts,
-                limits,
+                &client, &opened, hosts, limits,
             )
             .await
             {
                 (_, 0) if !opened.has_changed() => {
                     let spares = spares.next().unwrap_or(&[]);
-                    let (mut moves, _) = ask(
-                        (&client, &opened.network),
-                        &opened.dir,
-                        spares,
-                        (limits.0, STRAGGLERS),
-                    )
-                    .await;
+                    let (mut moves, _) =
+                        ask(&client, &opened, spares, (limits.0, STRAGGLERS)).await;
                     moves.extend(ask_by_hints(&opened).await.unwrap_or_default());
                     (moves, 0)
                 }
@@ -154,13 +146,13 @@ async fn ask_by_hints(cluster: &Cluster) -> Option<Moves> {
     hosts.shuffle(&mut rand::rng());
     hosts.truncate(HOSTS_AT_A_TIME);
     let client = Client::new(&reaching(&cluster.network, &hints)).ok()?;
-    Some(ask((&client, &cluster.network), &cluster.dir, &hosts, (LIMIT, STRAGGLERS)).await.0)
+    Some(ask(&client, cluster, &hosts, (LIMIT, STRAGGLERS)).await.0)
 }
 
 /// Also says how many answered. What is new to the network is noted in its bundle.
 async fn ask(
-    (client, Network { credentials, directory }): (&Client, &Network),
-    dir: &Path,
+    client: &Client,
+    Cluster { dir, network: Network { credentials, directory }, revocation, .. }: &Cluster,
     hosts: &[u32],
     (mut limit, stragglers): (Duration, Duration),
 ) -> (Moves, usize) {
@@ -178,6 +170,11 @@ async fn ask(
             if refresh(dir, client, host, limit).await == Some(true) || began.elapsed() > limit {
                 break;
             }
+        }
+        if let Ok((_, Err(error @ net::Error::Refused { message, .. }))) = &answer
+            && error.is_revoked()
+        {
+            revocation.get_or_init(|| message.clone());
         }
         let Ok((_, Ok(answer))) = answer else { continue };
         for (number, host) in answer {

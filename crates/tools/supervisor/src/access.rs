@@ -7,7 +7,7 @@ use axum::{Json, Router, http::StatusCode};
 use deploy::events::{Fact, Notice};
 use futures_util::future::join_all;
 use net::revocations::{self, Listing, Revocation};
-use net::{Client, Denial, Operator};
+use net::{Client, Denial};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -67,14 +67,6 @@ pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
         hosts.remove(&host.bundle.number());
         join_all(hosts.into_iter().map(|&it| revocations::ask(&client, it))).await;
         HAS_CAUGHT_UP.store(true, Relaxed);
-    }
-}
-
-/// A client reports a `switch`, or a phrase such as "set track_2 to true". It may report only what it may do.
-pub fn may_report(operator: &Operator, phrase: &str) -> Result<(), Denial> {
-    match Vec::from_iter(phrase.splitn(3, ' '))[..] {
-        ["set" | "pulse", input, _] => operator.may_set(input, trace::matches),
-        _ => operator.may_give(phrase, phrase),
     }
 }
 

@@ -24,7 +24,7 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
     }
     let taker = host.clone();
     let take = async move |Extension(operator), Json(mut doubt): Json<Doubt>| {
-        crate::access::may_report(&operator, &doubt.attempt.what)?;
+        crate::reports::may_report(&operator, &doubt.attempt.what)?;
         doubt.attempt.operator = operator.name();
         // A client that hangs up now cannot stop this halfway.
         let take = move || {

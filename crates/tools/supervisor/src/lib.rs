@@ -20,6 +20,7 @@ pub mod memory;
 pub mod node_files;
 mod prestart;
 mod processes;
+mod reports;
 mod routes;
 mod sources;
 pub mod spawn;
@@ -267,6 +268,7 @@ impl Supervisor {
         let (doubts, resolve_doubts) = doubts::service(host.clone());
         let routes = routes::routes(host.clone())
             .merge(doubts)
+            .merge(reports::routes(host.clone()))
             .merge(access::routes(host.clone()))
             .merge(change::routes(host.clone()))
             .merge(crosscheck::routes(host.clone()))

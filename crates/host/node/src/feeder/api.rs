@@ -14,6 +14,8 @@ pub const TURN_PATH: &str = "/turn";
 pub const SET_PATH: &str = "/set";
 /// The same for a neighbouring host, which may learn a command's outcome but cannot have one latched.
 pub const INQUIRY_PATH: &str = "/peer/outcome";
+/// On the feeder's supervisor. Takes a [`Relayed`].
+pub const RELAYED_PATH: &str = "/v1/relayed";
 
 pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
 
@@ -37,5 +39,12 @@ pub struct Turn {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SetRequest {
     pub caller: u64,
+    pub command: Command,
+}
+
+/// A named operator's command. The supervisor writes it down if its client does not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relayed {
+    pub operator: Option<String>,
     pub command: Command,
 }

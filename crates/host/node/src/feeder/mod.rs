@@ -95,7 +95,7 @@ pub fn run(config: Config) -> Result<(), Error> {
             }
         }
         Source::Set { network, listen } => {
-            let service = sets::SetService::new(feeder, port, columns);
+            let service = sets::SetService::new(feeder, port, columns, net::Client::new(&network)?);
             net::Server::bind(&network, listen)?.spawn(service.routes()).map_err(Error::Thread)?;
             // With no caller waiting, one trigger a tick keeps the lease.
             let idle = Duration::from_secs_f64(TICK_MS / 1e3).saturating_sub(clock.period);

@@ -1,6 +1,7 @@
 //! Serves the routes of [`super::api`] from the feeder's state machine.
 
 use super::api::{INQUIRY_PATH, LONGEST_WAIT, SET_PATH, SetRequest, TURN_PATH, Turn, TurnRequest};
+use super::api::{RELAYED_PATH, Relayed};
 use crate::clock::since_boot;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -13,9 +14,11 @@ use protocol::command::{Hindrance, Setting, Verdict};
 use protocol::{Feeder, Refused, Supply};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use trace::Column;
+
+const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
 
 type Refusal = (StatusCode, String);
 type Shared = State<Arc<SetService>>;
@@ -25,6 +28,7 @@ pub struct SetService {
     machine: Mutex<(Feeder, Sealed<NodeSide>)>,
     columns: BTreeMap<u32, Column>,
     triggered: Notify,
+    client: net::Client,
 }
 
 impl SetService {
@@ -32,8 +36,14 @@ impl SetService {
         feeder: Feeder,
         port: Sealed<NodeSide>,
         columns: BTreeMap<u32, Column>,
+        client: net::Client,
     ) -> Arc<Self> {
-        Arc::new(Self { machine: Mutex::new((feeder, port)), columns, triggered: Notify::new() })
+        Arc::new(Self {
+            machine: Mutex::new((feeder, port)),
+            columns,
+            client,
+            triggered: Notify::new(),
+        })
     }
 
     pub fn routes(self: &Arc<Self>) -> Router {
@@ -68,6 +78,13 @@ impl SetService {
         // The feeder itself refuses an input that it lacks.
         let name = self.columns.get(&input).map(|it| &it.name);
         name.map_or(Ok(()), |it| operator.may_set(it, trace::matches))
+    }
+
+    /// The command does not wait for this.
+    async fn tell_supervisor(self: Arc<Self>, relayed: Relayed) -> Option<()> {
+        let own =
+            net::Endpoint::supervisor(self.client.network().credentials.member.as_ref()?.host);
+        self.client.post_json(own, RELAYED_PATH, &relayed, SUPERVISOR_LIMIT).await.ok()
     }
 
     /// Asks the feeder after each trigger, until its answer is final or the request's time is up.
@@ -108,6 +125,10 @@ async fn set(
     Json(request): Json<SetRequest>,
 ) -> Result<Json<Option<Verdict>>> {
     service.permit(&operator, request.command.setting().input)?;
+    if operator.is_limited() {
+        let relayed = Relayed { operator: operator.name(), command: request.command };
+        tokio::spawn(service.0.clone().tell_supervisor(relayed));
+    }
     Ok(relay(service, request).await?)
 }
 

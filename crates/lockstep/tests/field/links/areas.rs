@@ -191,3 +191,33 @@ fn a_change_may_give_the_name_of_a_linked_output_or_of_its_constructor_to_no_oth
     site.write("carry.csv", "signal,from\nDown,Up\nUp,Down\n");
     site.expect(2, "would mean another constructor of `way_w`", &change);
 }
+
+#[test]
+fn one_token_holds_in_every_area_of_a_railways_console_until_it_is_revoked() {
+    if std::process::Command::new("curl").arg("--version").output().is_err() {
+        return crate::support::skip("the test needs curl");
+    }
+    let site = sandbox();
+    let (_hosts, address) = (start(&site, 1_500), format!("{}.9", site.subnet()));
+    site.ok(&format!("issue console --bundles bundles --out console --serve {address}"));
+    site.ok("issue desk --bundles bundles --out desk --may heal");
+    site.ok("issue eastern --bundles bundles/areas/east --out eastern --may heal");
+    let console = site.spawn(&format!("console --dir console --listen {address} --port 0"));
+    let url = console.line().unwrap();
+    let order = |bundle: &str, area: &str, action: &str| {
+        let token = std::fs::read_to_string(site.path(bundle).join("token")).unwrap();
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}", "-X", "POST"]);
+        curl.args(["--oauth2-bearer", &token, "--cacert"]).arg(site.path("desk/ca.pem"));
+        curl.arg(format!("{url}areas/{area}/v1/nodes/rec-0a/{action}"));
+        let mut status = || String::from_utf8(curl.output().unwrap().stdout).unwrap();
+        eventually("the host answers", || Some(status()).filter(|it| it != "503"))
+    };
+    for area in ["east", "west"] {
+        assert_eq!([order("desk", area, "heal"), order("desk", area, "cut")], ["200", "403"]);
+    }
+    assert_eq!(["east", "west"].map(|it| order("eastern", it, "heal")), ["200", "403"]);
+    site.await_event("desk", "command", &["heal rec-0a, by eastern"]);
+    site.ok("revoke desk --bundles bundles");
+    assert_eq!(["east", "west"].map(|it| order("desk", it, "heal")), ["403"; 2]);
+}

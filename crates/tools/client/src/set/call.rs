@@ -155,9 +155,8 @@ impl Call<'_> {
         command: Command,
         progress: &Progress,
     ) -> Result<Result<u64, Hindrance>, Failure> {
-        let (Setting { input, bits, is_pulse }, column) = (self.setting, &self.input().column);
-        let verb = if is_pulse { "pulse" } else { "set" };
-        let what = format!("{verb} {} to {}", column.name, column.kind.format(bits));
+        let (input, what) =
+            (self.setting.input, Attempt::phrase(&self.input().column, self.setting));
         let mut feeders = Vec::from_iter(self.feeders().map(|it| it.endpoint));
         feeders.sort_by_key(|&it| it != feeder.endpoint);
         let (SetId { number, id }, plan) = (command.set_id(), self.cluster.manifest.run);

@@ -50,3 +50,11 @@ pub struct Attempt {
     #[serde(default)]
     pub operator: Option<String>,
 }
+
+impl Attempt {
+    /// For [`Self::what`].
+    pub fn phrase(input: &trace::Column, setting: protocol::command::Setting) -> String {
+        let verb = if setting.is_pulse { "pulse" } else { "set" };
+        format!("{verb} {} to {}", input.name, input.kind.format(setting.bits))
+    }
+}

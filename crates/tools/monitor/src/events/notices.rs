@@ -70,6 +70,10 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
         Notice::Revoked(badge) => Some(format!("{badge:?}")),
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
+        // The host of its feeder may have followed it up too.
+        Notice::Settled { attempt: Attempt { operator: Some(_), id, .. }, tick: Some(tick) } => {
+            Some(format!("{id} {tick}"))
+        }
         Notice::InDoubt(_) | Notice::Settled { .. } => None,
         Notice::ClockStepped { .. }
         | Notice::Outvoted { .. }

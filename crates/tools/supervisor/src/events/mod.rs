@@ -13,7 +13,6 @@ mod stalls;
 mod unsaved;
 
 use super::Host;
-use axum::Extension;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
@@ -22,7 +21,6 @@ use copies::Copies;
 pub use copies::{copy, copy_to, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
-use deploy::events::Command;
 use deploy::events::{
     Excerpts, Fact, Logbook, Notice, Observation, Page, Placement, Recent, STALL_MS, Stamp,
 };
@@ -291,16 +289,10 @@ pub fn routes(host: Arc<Host>) -> Router {
         };
         spawn_blocking(read).await.or(Err(StatusCode::GONE))
     };
-    let command = async |State(log): Log, Extension(operator), Json(command): Json<Command>| {
-        crate::access::may_report(&operator, &command.verb)?;
-        log.note(command.by(&operator));
-        Ok::<_, net::Denial>(Json(()))
-    };
     Router::new()
         .route(&format!("{}/{{day}}", api::LOGBOOK), get(pages))
         .route(api::LOGBOOK, get(index))
         .route(api::CLOCK, get(async || Json(deploy::events::unix_ms())))
-        .route(api::COMMAND, post(command))
         .route(
             api::COPY_EVENTS,
             post(copies::take).layer(DefaultBodyLimit::max(copies::MAX_REQUEST_BYTES)),
