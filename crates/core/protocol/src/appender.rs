@@ -49,7 +49,7 @@ impl Appender {
     /// Call it once the writer has started, and before the first record.
     pub fn resume(&mut self) {
         self.tips.clear();
-        self.ages.resume(self.writer.have_promised());
+        self.ages.resume();
         self.replay_from = self.writer.replay().last().map_or(0, |(_, entry)| entry.replay_from);
     }
 

@@ -191,7 +191,7 @@ impl Controller {
             lapses: Lapses::default(),
             probe: Probe::new(image, nonce),
             running: None,
-            inviter: Inviter::default(),
+            inviter: Inviter::new(&image.routes, nonce),
             reported_in: None,
             forks,
             summary,
@@ -321,8 +321,12 @@ impl Controller {
         }
         if self.summary.is_paired {
             let unheard = self.probe(port, now);
-            let (writer, clock) = (&mut self.log.writer, Dial::new(self.nonce).at(now));
-            self.inviter.step((&self.image.routes, port), writer, clock, self.io.probes);
+            self.inviter.step(
+                (&self.image.routes, port),
+                &mut self.log,
+                (now, &clock),
+                self.io.probes,
+            );
             self.compare_instances(count, unheard);
         }
         self.log.writer.show(port);
@@ -340,7 +344,10 @@ impl Controller {
         self.log.writer.set_clock(Bridge::reading(now));
         let event = self.log.writer.sample(port);
         let leap = self.log.ages.hear(self.log.writer.clocks(), now, &clock);
-        leap.inspect(|&length| self.io.inputs().thaw(length, clock()));
+        if let Some(length) = leap {
+            self.io.inputs().thaw(length, clock());
+            self.inviter.forget_clocks();
+        }
         match event {
             Some(Event::Started) => {
                 port.enter_era(self.log.writer.era());
@@ -456,14 +463,24 @@ impl Controller {
         snapshots::recover(&mut engine, entries, bridge)
             .expect("the log belongs to this controller's program");
         self.log.resume();
+        match self.inviter.dial() {
+            Some(_) => self.log.ages.note_start(bridge.asked()),
+            None => self.log.ages.begin_watch(self.log.writer.have_called()),
+        }
+        let dial = self.inviter.dial().unwrap_or(Dial::new(self.nonce));
+        let mut ages = LinkAges::new(&image.links, &image.program, dial);
+        let receivers = Receivers::new(&image.links.incoming);
+        for guest in image.routes.neighbours.iter().zip(self.inviter.guests()) {
+            receivers.keep_guest(guest, &mut ages, &mut self.log.ages);
+        }
         Running {
             rows: image.instance().map(|_| RowLog::new(&image.program, &engine)),
             snapshots: Snapshots::new(image, &mut engine, self.nonce),
             senders: Senders::new(&image.links.outgoing, engine.choices()),
             engine,
-            receivers: Receivers::new(&image.links.incoming),
+            receivers,
             speedometer: Speedometer::new(&image.program),
-            ages: LinkAges::new(&image.links, &image.program, Dial::new(self.nonce)),
+            ages,
         }
     }
 

@@ -15,14 +15,14 @@
 
 pub(crate) mod ages;
 
-use crate::age::{Arrival, Code};
+use crate::age::{Arrival, Code, Peer};
 use crate::appender::Appender;
 use crate::engine::{Ack, Choices, DATED_ROWS, Engine, RowDigest, Spare};
 use crate::entry::LogAges;
 use crate::gate;
 use crate::lists::Lists;
 use crate::ring::{Rings, Tick};
-use crate::routes::{Guest, Pongs, Routed};
+use crate::routes::{Guest, Neighbour, Pongs, Routed};
 use crate::rows::{is_partial, is_wide, longest_row, put_row, take_row};
 use ages::{LinkAges, STAMPS_BYTES};
 use alloc::boxed::Box;
@@ -440,14 +440,26 @@ impl Receivers {
         (ages, log): (&mut LinkAges, &mut LogAges),
         clock: impl Fn() -> Duration,
     ) {
-        if let Some(link) = self.acknowledging(guest) {
+        if let Some(link) = self.acknowledging(guest.cells) {
             ages.hear_guest(link, guest.clock, log, clock);
         }
     }
 
+    /// Takes over the clock of a guest that was heard before the start.
+    pub fn keep_guest(
+        &self,
+        (neighbour, guest): (&Neighbour, &Peer),
+        ages: &mut LinkAges,
+        log: &mut LogAges,
+    ) {
+        if let Some(link) = self.acknowledging(neighbour) {
+            ages.keep_guest(link, *guest, log);
+        }
+    }
+
     /// One of the neighbour's cells with acknowledgements, if it reads anything.
-    fn acknowledging(&self, guest: Guest) -> Option<usize> {
-        let mut links = guest.cells.incoming.iter().map(|pair| self.link_of(pair[0]));
+    fn acknowledging(&self, neighbour: &Neighbour) -> Option<usize> {
+        let mut links = neighbour.incoming.iter().map(|pair| self.link_of(pair[0]));
         links.find(|&link| !self.acks[link].is_empty())
     }
 
@@ -466,7 +478,7 @@ impl Receivers {
                 engine.rewind(buffer as usize, export as usize);
             }
         }
-        let link = self.acknowledging(guest);
+        let link = self.acknowledging(guest.cells);
         link.into_iter().for_each(|link| ages.swap_guest(link));
         show(engine, ages);
         link.into_iter().for_each(|link| ages.swap_guest(link));

@@ -87,6 +87,12 @@ pub struct Routes {
     answered: Box<[Option<Code>]>,
 }
 
+/// The clock in an announcement, if that is an invitation.
+pub(crate) fn invitation(mut announcement: &[u8]) -> Option<Code> {
+    announcement.number::<u64>().filter(|&counter| counter == 0)?;
+    announcement.number().filter(|&it| it > 0)
+}
+
 impl RouteWiring {
     /// An invitation is the epoch counter 0, and a reading of the instance's clock.
     pub fn invite(&self, clock: Code, port: &mut impl Port) {
@@ -196,11 +202,7 @@ impl Routes {
     }
 
     fn invitation(&self, at: usize, port: &mut impl Port) -> Option<Code> {
-        let mut news = port.sample(self.watched[at][0] as usize)?;
-        news.number::<u64>()
-            .filter(|&counter| counter == 0)
-            .and_then(|_| news.number())
-            .filter(|&it| it > 0)
+        invitation(port.sample(self.watched[at][0] as usize)?)
     }
 
     fn hear_pings(&mut self, neighbour: &Neighbour, port: &mut impl Port) {

@@ -191,9 +191,10 @@ impl Writer {
         self.votes(true).map(|vote| vote.map_or(0, |it| it.rank.length))
     }
 
-    /// Whether each recorder's latest status answers this writer's epoch.
-    pub fn have_promised(&self) -> [bool; SEATS] {
-        self.statuses.map(|status| status.is_some_and(|it| it.promised() == self.epoch))
+    /// Whether each recorder's latest status answers this writer's epoch, or alerts it.
+    pub fn have_called(&self) -> [bool; SEATS] {
+        let calls = |it: Status| it.promised() == self.epoch || it.alert().is_some();
+        self.statuses.map(|status| status.is_some_and(calls))
     }
 
     /// Whether the other instance was the last to write the log that this one has adopted.

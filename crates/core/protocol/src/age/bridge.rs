@@ -39,6 +39,11 @@ impl Bridge {
         Self { answers, ..Self::default() }
     }
 
+    /// By seat, a time before the recorder read the clock that it shows.
+    pub fn asked(&self) -> [Option<Stamp>; SEATS] {
+        self.answers.map(|it| Some(it?.0))
+    }
+
     pub fn note_echo(&mut self, seat: u8, echo: Echo) {
         if let Some(latest) = self.echoes.get_mut(usize::from(seat)) {
             *latest = Some(echo);

@@ -44,6 +44,12 @@ impl Peer {
         has_leapt
     }
 
+    /// Whether a reading comes soon after the last sample.
+    #[inline(always)]
+    pub fn goes_on(&self, code: Code) -> bool {
+        (0..RECENT_MS).contains(&code.wrapping_sub(self.lead.last()))
+    }
+
     /// Takes up the best echo that the roll calls allow. Returns whether that is a new one.
     #[inline]
     pub fn believe(&mut self, calls: &mut RollCall) -> bool {
@@ -147,6 +153,13 @@ impl RollCall {
             call.take_if(|_| witness.is_some() || holders.count() >= 2).map(|_| (made, witness))
         });
         let Some((made, witness)) = answers.max_by_key(|it| it.0) else { return false };
+        self.note_answer(made, witness);
+        witness.is_none()
+    }
+
+    /// The `witness` has read its clock after the call was `made`.
+    #[inline]
+    pub fn note_answer(&mut self, made: Stamp, witness: Option<&Lead>) {
         let doubt_ms = witness.map_or(0, |it| it.lateness_ms(made));
         self.bound = witness.map_or(Slips::default(), |it| it.slips);
         self.bound.add(doubt_ms, made);
@@ -154,6 +167,5 @@ impl RollCall {
         if doubt_ms > LITTLE_DOUBT_MS && Some(made.earlier_by(RECENT_MS)) < self.wanted {
             self.asked = None;
         }
-        witness.is_none()
     }
 }

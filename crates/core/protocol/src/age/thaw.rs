@@ -36,7 +36,7 @@ pub struct Lead {
 impl Lead {
     /// The last sample.
     #[inline]
-    pub(crate) fn last(&self) -> Code {
+    pub(super) fn last(&self) -> Code {
         self.last
     }
 
@@ -78,6 +78,10 @@ impl Lead {
     /// Whether it has had just one sample of the other's present boot.
     pub(super) fn is_new(&self) -> bool {
         self.samples == 1
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.samples >= SETTLING && self.unexplained.is_none()
     }
 
     /// The last sample is known not to have waited in its cell.

@@ -37,11 +37,27 @@ impl LogAges {
         }
     }
 
-    /// Entries that were not committed may be gone. The recorders that `have_promised` have just shown their clocks.
-    pub fn resume(&mut self, have_promised: [bool; SEATS]) {
+    /// From now on it notices a freeze, by the recorders that `have_called` and so have just shown their clocks.
+    /// The others' clocks need a roll call.
+    pub fn begin_watch(&mut self, have_called: [bool; SEATS]) {
+        for (recorder, has_called) in self.recorders.iter_mut().zip(have_called) {
+            if has_called { recorder.lead.settle() } else { *recorder = Peer::default() }
+        }
+    }
+
+    /// Entries that were not committed may be gone.
+    pub fn resume(&mut self) {
         (self.untold, self.calls) = ([true; SEATS], RollCall::default());
-        let fresh = self.recorders.iter_mut().zip(have_promised).filter(|it| it.1);
-        fresh.for_each(|(recorder, _)| recorder.lead.settle());
+    }
+
+    /// Counts the answers to a start as those to a roll call. The watch must have begun before any other clock was heard.
+    pub fn note_start(&mut self, asked: [Option<Stamp>; SEATS]) {
+        let answers =
+            self.recorders.iter().zip(asked).filter_map(|(it, asked)| Some((asked?, &it.lead)));
+        if let Some((made, witness)) = answers.filter(|it| it.1.is_settled()).max_by_key(|it| it.0)
+        {
+            self.calls.note_answer(made, Some(witness));
+        }
     }
 
     /// Takes each recorder's clock and its sample's annex, at a trigger that began at `now`. Returns the length of a leap,

@@ -11,7 +11,7 @@
 //! Rows do not wait for the roll call that a new reader's clock needs. Their stamps follow them, in the next few cells.
 
 use super::{ExportAt, Links};
-use crate::age::{Arrival, Code, Dial, HORIZON_MS, Peer, RECENT_MS, Stamp, Stamps};
+use crate::age::{Arrival, Code, Dial, HORIZON_MS, Peer, Stamp, Stamps};
 use crate::entry::LogAges;
 use crate::ring::{Rings, Tick};
 use alloc::boxed::Box;
@@ -60,12 +60,6 @@ struct Outgoing {
     /// The clock that the cell shows, and the sum of the acknowledgements that it came with.
     clock: Code,
     got: Tick,
-}
-
-/// Whether a reading comes soon after the last of that clock.
-#[inline(always)]
-fn goes_on(peer: &Peer, code: Code) -> bool {
-    (0..RECENT_MS).contains(&code.wrapping_sub(peer.lead.last()))
 }
 
 impl LinkAges {
@@ -154,7 +148,7 @@ impl LinkAges {
         }
         let arrived = arrival.and_then(|it| it.time(last, now));
         let at = self.incoming[link].0 as usize;
-        if !goes_on(&self.readers[at], theirs) && goes_on(&self.guests[at], theirs) {
+        if !self.readers[at].goes_on(theirs) && self.guests[at].goes_on(theirs) {
             (self.readers[at], self.repeats[at]) = (core::mem::take(&mut self.guests[at]), REPEATS);
         }
         self.has_thawed |= self.readers[at].hear(theirs, self.dial, (arrived, now), clock);
@@ -169,11 +163,17 @@ impl LinkAges {
         clock: impl Fn() -> Duration,
     ) {
         let guest = &mut self.guests[self.incoming[link].0 as usize];
-        if !goes_on(guest, theirs) {
+        if !guest.goes_on(theirs) {
             *guest = Peer::default();
         }
         self.has_thawed |= guest.hear(theirs, self.dial, (None, self.since.1), clock);
         guest.believe(&mut log.calls);
+    }
+
+    /// For a guest that was heard before the start.
+    pub fn keep_guest(&mut self, link: usize, mut guest: Peer, log: &mut LogAges) {
+        guest.believe(&mut log.calls);
+        self.guests[self.incoming[link].0 as usize] = guest;
     }
 
     /// Has rows be dated for the guest of an incoming cell's writer, or for that writer again.

@@ -447,7 +447,9 @@ impl LogCells {
         {
             let era = ledger.lineage().opened.tag();
             let call = alert.map_or(Call::Rest(era), |nonce| Call::Alert(nonce, era));
-            encoder.put(&status.calling(call, note)).show(port, other);
+            encoder
+                .put(&Status { clock: ledger.clock, ..status.calling(call, note) })
+                .show(port, other);
         }
         Ok(())
     }

@@ -274,3 +274,24 @@ fn a_freeze_of_any_node_around_a_takeover_makes_no_age_too_low() {
     let seeds = std::env::var("THAW_SEEDS").map_or(150, |it| it.parse().unwrap());
     assert_eq!(Vec::from_iter((0..seeds).filter(is_too_low)), [0; 0]);
 }
+
+#[test]
+fn a_freeze_of_a_standby_that_has_invited_its_neighbours_makes_no_age_too_low() {
+    let is_too_low = |&seed: &u64| {
+        let ((mut cluster, graph), mut random) =
+            (start_with(seed, true), SmallRng::seed_from_u64(seed));
+        let frozen = random.random_range(0..2);
+        let leaders = if random.random() { frozen..=frozen } else { 0..=1 };
+        let mut span = |most: u64| random.random_range(0..most) * MILLISECOND;
+        cluster.run_for(2 * SECOND + span(400)).unwrap();
+        for leader in leaders.map(NodeId::Controller) {
+            if seed.is_multiple_of(2) { cluster.resign(leader) } else { cluster.kill(leader) }
+        }
+        cluster.run_for(span(160)).unwrap();
+        freeze(&mut cluster, NodeId::Standby(frozen), 20 * MILLISECOND + span(400));
+        cluster.run_for(SECOND).unwrap();
+        check::ages_are_never_understated(&cluster, &graph).is_err()
+    };
+    let seeds = std::env::var("THAW_SEEDS").map_or(150, |it| it.parse().unwrap());
+    assert_eq!(Vec::from_iter((0..seeds).filter(is_too_low)), [0; 0]);
+}
