@@ -139,6 +139,13 @@ impl CatchUp {
         (self.logs[log].need, self.urgent) = (Need::Any, true);
     }
 
+    /// The log's writer may be dead, and its last entry may have reached only a peer. A successor starts a commit sooner on a settled log.
+    pub fn hurry(&mut self, log: usize) {
+        if matches!(self.logs[log].need, Need::None | Need::Behind(_)) {
+            self.left_behind(log);
+        }
+    }
+
     /// The log's writer is supplying it.
     pub fn supplied(&mut self, log: usize) {
         self.logs[log].need = Need::None;

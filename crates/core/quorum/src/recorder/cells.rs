@@ -185,7 +185,13 @@ impl Cells {
     }
 
     /// Lets a standby take over each log whose leader two recorders find silent.
-    pub fn elect(&mut self, port: &mut impl Port, ledger: &mut Ledger, now: Duration) {
+    pub fn elect(
+        &mut self,
+        port: &mut impl Port,
+        ledger: &mut Ledger,
+        catch_up: &mut CatchUp,
+        now: Duration,
+    ) {
         let Some(last) = &mut self.elected_at else { return };
         let elapsed = now.saturating_sub(core::mem::replace(last, now));
         let era = ledger.lineage().opened;
@@ -196,7 +202,11 @@ impl Cells {
             let peers = cells.heard.map(|(_, holding)| holding);
             let promised = ledger.replicas[log].meta().promised;
             cells.revisit |= election.follow(promised, era, &mut cells.link);
+            let suspected = election.suspects();
             cells.revisit |= election.count((port, &cells.link), peers, elapsed);
+            if election.suspects() && !suspected {
+                catch_up.hurry(log);
+            }
             if let Some(winner) = election.winner() {
                 ledger.touch(log).promise(winner);
                 cells.revisit |= election.follow(winner, era, &mut cells.link);

@@ -233,7 +233,7 @@ impl Recorder {
             let mut to_both = Vec::new();
             if this.membership.takes_entries(now) {
                 to_both = this.find_orphans();
-                this.cells.elect(port, &mut this.ledger, now);
+                this.cells.elect(port, &mut this.ledger, &mut this.catch_up, now);
                 if !this.cells.sample_writers(port, store, &mut this.ledger, &mut this.catch_up)? {
                     this.doubt();
                 }
