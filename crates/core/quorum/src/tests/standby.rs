@@ -376,3 +376,16 @@ fn instances_that_crash_whenever_they_lead_keep_taking_turns() {
     }
     assert!(crashes.iter().all(|&it| it >= 25), "{crashes:?}");
 }
+
+#[test]
+fn a_last_entry_that_reached_one_recorder_is_settled_by_the_election() {
+    for triggers in 0..4 {
+        let mut zone = running();
+        zone.run(triggers);
+        zone.cuts = [1, 2].map(|seat| (End::Writer(HOME), End::Recorder(seat))).into();
+        zone.run(1);
+        zone.controllers[HOME] = None;
+        zone.run_until(10, |zone| zone.writer(STANDBY).phase() != WriterPhase::Electing);
+        assert!(leads(&zone, STANDBY), "it needs a commit of its own");
+    }
+}
