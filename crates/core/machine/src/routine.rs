@@ -1,7 +1,7 @@
 //! A stage's code in the form that runs.
 //!
 //! ```text
-//!   registers: | state | constants | loads, in order | one result for each instruction |
+//!   registers: | state | constants | loads, in order | one result for each instruction, those of links last |
 //! ```
 //!
 //! Only state and constants belong to the stage. All stages of a controller work in the same
@@ -9,7 +9,7 @@
 
 use crate::op::{Arithmetic, Own};
 use crate::program::Stage;
-use crate::step::{self, Step};
+use crate::step::{self, Step, Steps};
 use crate::{Instruction, Tables, Value, processor};
 use alloc::boxed::Box;
 use alloc::vec;
@@ -19,7 +19,7 @@ use alloc::vec::Vec;
 pub struct Routine {
     /// The state, and then the constants.
     kept: Box<[Value]>,
-    steps: Box<[Step]>,
+    steps: Steps,
     /// The same code in full, for rare operations and for undefined values.
     code: Box<[Instruction]>,
     /// The register of each column of the row, and then of each state's next value.
@@ -69,7 +69,11 @@ impl Registers {
 impl Routine {
     pub fn new(stage: &Stage) -> Self {
         let loads = stage.reads.iter().flat_map(|read| &read.loads).map(|&(_, register)| register);
-        let written = Vec::from_iter(loads.chain(stage.code.iter().map(|it| it.result)));
+        let links = step::links(stage);
+        let results = |of_links| {
+            stage.code.iter().zip(&links).filter(move |it| *it.1 == of_links).map(|it| it.0.result)
+        };
+        let written = Vec::from_iter(loads.chain(results(false)).chain(results(true)));
         let mut kept = Vec::from_iter(stage.updates.iter().map(|&(state, _)| state));
         let mut constant = vec![true; stage.registers.len()];
         kept.iter().chain(&written).for_each(|&register| constant[register as usize] = false);
@@ -87,7 +91,7 @@ impl Routine {
         let code: Box<[_]> = stage.code.iter().map(renumber).collect();
         Self {
             kept: kept.iter().map(|&register| stage.registers[register as usize]).collect(),
-            steps: step::shorten(&code),
+            steps: Steps::new(&code, &links),
             results: results.map(place).collect(),
             code,
             width: stage.row.len(),
@@ -96,8 +100,8 @@ impl Routine {
     }
 
     /// What a firing reads, for hints to the cache.
-    pub fn memory(&self) -> (&[Value], &[Step], &[u32]) {
-        (&self.kept, &self.steps, &self.results)
+    pub fn memory(&self) -> (&[Value], &[Step], [&[u32]; 2]) {
+        (&self.kept, &self.steps.steps, [&self.steps.terms, &self.results])
     }
 
     /// The code in full, which runs only now and then.
@@ -123,23 +127,24 @@ impl Routine {
     /// Runs the code, fills `row` and updates the state.
     #[inline]
     pub fn finish(&mut self, registers: &mut Registers, row: &mut [Value]) {
-        let done = if registers.faulty {
-            0
-        } else {
-            step::run(
-                &self.steps,
-                &self.code,
-                &registers.tables,
-                &mut registers.bits,
-                self.first_result,
-            )
-        };
-        if done < self.code.len() {
-            self.run_from(done, registers);
+        let Registers { tables, bits, faulty, .. } = registers;
+        if *faulty {
+            self.run_from(0, registers);
+        } else if let Err(undefined) = self.steps.run(&self.code, tables, bits, self.first_result) {
+            self.run_from(self.first_undone(undefined), registers);
         }
         let (columns, updates) = self.results.split_at(self.width);
         row.iter_mut().zip(columns).for_each(|(value, &from)| *value = registers.get(from));
         self.kept.iter_mut().zip(updates).for_each(|(value, &from)| *value = registers.get(from));
+    }
+
+    /// Where to go on once the steps have stopped at this register. A chain has stored none of its links, and so begins again.
+    #[cold]
+    fn first_undone(&self, register: usize) -> usize {
+        self.code
+            .iter()
+            .position(|it| it.result as usize + 1 == register)
+            .map_or(0, |done| done + 1)
     }
 
     #[cold]
@@ -162,7 +167,8 @@ mod tests {
     fn random_stage(rng: &mut StdRng, constants: u32) -> Stage {
         use Op::*;
         let ops = [Add, Add, Mul, Mul, Sub, Mod, Div, And, Or, Not, Select, Neg, BitOr];
-        let ops = [&ops[..], &[Test::Eq, Test::Lt, Test::Ge].map(Compare)].concat();
+        let chains = [And, Or].repeat(rng.random_range(0..20));
+        let ops = [&ops[..], &chains, &[Test::Eq, Test::Lt, Test::Ge].map(Compare)].concat();
         let first = 4 + constants;
         let end = first + rng.random_range(1..30);
         let value = |_| Value::defined(*[0, 1, 2, 3, 7, -5, i64::MAX].choose(rng).unwrap() as u64);
@@ -174,15 +180,36 @@ mod tests {
         };
         let code = (first..end).map(instruction).collect();
         let updates = (0..4).map(|state| (state, rng.random_range(0..end))).collect();
-        Stage { registers, reads: Vec::new(), code, row: (first..end).collect(), updates }
+        let share = rng.random::<f64>().powi(3);
+        let row = (first..end).filter(|_| rng.random_bool(share)).collect();
+        Stage { registers, reads: Vec::new(), code, row, updates }
     }
 
     #[test]
-    fn a_routine_gives_what_its_instructions_give_one_by_one_with_faults_and_far_registers() {
+    fn a_chain_at_which_the_steps_stop_is_run_again_from_its_first_link() {
+        let or =
+            |result: u32| Instruction { op: Op::Or, result, args: [result - 1, 0, 0], site: 0 };
+        let (registers, code) = (vec![Value::default(); 7], (1..7).map(or).collect());
+        let routine = Routine::new(&Stage {
+            registers,
+            reads: vec![],
+            code,
+            row: vec![3, 6],
+            updates: vec![],
+        });
+        let stops = routine.results.iter().map(|&it| routine.first_undone(it as usize));
+        assert_eq!((routine.steps.steps.len(), Vec::from_iter(stops)), (2, vec![0, 3]));
+    }
+
+    #[test]
+    fn a_routine_gives_what_its_instructions_give_one_by_one_with_chains_faults_and_far_registers()
+    {
         let mut rng = StdRng::seed_from_u64(1);
+        let mut terms = 0;
         for case in 0..5_000 {
             let mut stage = random_stage(&mut rng, if case % 250 == 0 { 65_520 } else { 3 });
             let mut routine = Routine::new(&stage);
+            terms += routine.steps.terms.len();
             let mut registers = Registers::new([&routine].into_iter(), Tables::new());
             for _ in 0..4 {
                 for Instruction { op, result, args, site } in &stage.code {
@@ -192,12 +219,14 @@ mod tests {
                 let mut row = vec![Value::default(); stage.row.len()];
                 routine.begin(&mut registers);
                 routine.finish(&mut registers, &mut row);
-                assert_eq!(row, stage.registers[stage.row[0] as usize..], "case {case}");
+                let expected = stage.row.iter().map(|&it| stage.registers[it as usize]);
+                assert_eq!(row, Vec::from_iter(expected), "case {case}");
                 let state =
                     Vec::from_iter(stage.updates.iter().map(|it| stage.registers[it.1 as usize]));
                 assert_eq!(routine.state(), state, "case {case}");
                 stage.registers[..4].copy_from_slice(&state);
             }
         }
+        assert!(terms > 5_000, "the cases have only {terms} terms in chains");
     }
 }

@@ -94,8 +94,8 @@ impl ProgramPart {
                     source.hash(&mut sum);
                 }
                 if let Some(routine) = engine.and_then(|it| it.routine(number as usize)) {
-                    let (kept, steps, results) = routine.memory();
-                    (share.of(kept), share.of(steps), share.of(results)).hash(&mut sum);
+                    let (kept, steps, lists) = routine.memory();
+                    (share.of(kept), share.of(steps), lists.map(|it| share.of(it))).hash(&mut sum);
                     share.of(routine.code()).hash(&mut sum);
                 }
             }

@@ -74,14 +74,14 @@ impl Stage {
 
     #[inline]
     pub fn warm(&self) {
-        let (kept, steps, results) = self.routine.memory();
+        let (kept, steps, lists) = self.routine.memory();
         warm(&self.reads);
         warm(&self.columns);
         warm(&self.compares);
         warm(kept);
         // The processor fetches the rest by itself, while it runs these.
         warm(&steps[..steps.len().min(FIRST_STEPS)]);
-        warm(results);
+        lists.into_iter().for_each(|it| warm(&it[..it.len().min(FIRST_STEPS)]));
     }
 
     /// Each buffer and row that the firing of `tick` needs and lacks.
