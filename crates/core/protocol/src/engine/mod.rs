@@ -59,8 +59,11 @@ use surplus::{Consumer, Surplus};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_SWEEPS: usize = 256;
+/// A row that every buffer is past, and one that none reaches.
+const NO_ROW: (usize, Tick) = (0, Tick::MIN);
+const NEXT_TRIGGER: (usize, Tick) = (0, Tick::MAX);
 
-/// `rings`, `flows`, `sources`, `readers` and `idle` each have one element for each buffer of the
+/// `rings`, `flows`, `sources`, `readers`, `awaited` and `idle` each have one element for each buffer of the
 /// program. Most buffers of a dense plan are mirrors, whose `Flow` no trigger touches.
 #[derive(Clone, Debug)]
 pub struct Engine {
@@ -82,6 +85,8 @@ pub struct Engine {
     choices: Choices,
     /// The buffers of sensors and stages.
     makers: Box<[usize]>,
+    /// For each stage, a buffer and a row without which it can do nothing more in this trigger.
+    awaited: Box<[(usize, Tick)]>,
     streams: Vec<Stream>,
     scans: Scans,
     surplus: Surplus,
@@ -161,6 +166,7 @@ impl Engine {
             scans: Scans::default(),
             surplus: Surplus::new(program, &consumers),
             commands: Commands::new(),
+            awaited: vec![NO_ROW; sources.len()].into(),
             idle: vec![(0, 0); sources.len()].into(),
             sources,
             commit_time: CommitTime::default(),
@@ -249,7 +255,12 @@ impl Engine {
         for sweep in 0..MAX_SWEEPS {
             let mut fired = self.latch_scans(log);
             for maker in 0..self.makers.len() {
-                fired |= self.run_buffer(self.makers[maker], log);
+                let buffer = self.makers[maker];
+                let (from, row) = self.awaited[buffer];
+                if sweep == 0 || row < self.rings[from].head() {
+                    self.awaited[buffer] = NO_ROW;
+                    fired |= self.run_buffer(buffer, log);
+                }
             }
             if !fired {
                 return sweep > 0;
@@ -280,12 +291,18 @@ impl Engine {
     #[inline(always)]
     fn may_make_row(&mut self, buffer: usize, log: &Appender) -> bool {
         if !self.flows[buffer].may_fire(self.rings[buffer].head(), &self.pacing) {
+            if let Source::Stage(_) = self.sources[buffer] {
+                self.awaited[buffer] = NEXT_TRIGGER;
+            }
             return false;
         }
         if self.rings[buffer].is_full() {
             self.forget_unneeded(buffer);
         }
-        self.obstacle(buffer, log).is_none()
+        let mut awaited = NO_ROW;
+        let obstacle = self.obstacle_noting(buffer, log, |row| awaited = row);
+        self.awaited[buffer] = awaited;
+        obstacle.is_none()
     }
 
     /// Returns false if a shadow has been found to differ from its home.
@@ -320,6 +337,12 @@ impl Engine {
     /// What, apart from its pace, keeps a sensor or stage from making its next row.
     #[inline]
     fn obstacle(&self, buffer: usize, log: &Appender) -> Option<Wait> {
+        self.obstacle_noting(buffer, log, drop)
+    }
+
+    /// The same. If that is a row which a stage lacks, it gives `note` the buffer and the row.
+    #[inline(always)]
+    fn obstacle_noting(&self, buffer: usize, log: &Appender, note: impl FnOnce((usize, Tick))) -> Option<Wait> {
         let tick = self.rings[buffer].head();
         if tick >= self.tick_limit {
             return Some(Wait::Done);
@@ -334,6 +357,7 @@ impl Engine {
                 None => stage
                     .missing(tick, &self.rings)
                     .next()
+                    .inspect(|&row| note(row))
                     .map(|(from, row)| self.wait_for(from, row)),
             },
             Source::Mirror(_) => None,
