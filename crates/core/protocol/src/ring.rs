@@ -45,6 +45,8 @@ pub struct Ring {
     /// Whether the row before the head, forgotten or not, was ever in this ring.
     has_last: bool,
     width: u32,
+    /// The count of [`Rings::late_stamps`] when one of its rows last got one.
+    pub late_stamps: u64,
 }
 
 /// What is known of the readings behind a row.
@@ -151,8 +153,8 @@ pub struct Rings {
     rings: Box<[Ring]>,
     values: Box<[Value]>,
     labels: Box<[Label]>,
-    /// Whether a row has got its age after it was made.
-    pub has_late_stamps: bool,
+    /// How often a row has got its age after it was made.
+    pub late_stamps: u64,
 }
 
 impl Rings {
@@ -171,6 +173,7 @@ impl Rings {
                 capacity,
                 has_last: false,
                 width,
+late_stamps: 0,
             }
         };
         let mut rings: Box<[Ring]> = shapes.map(ring).collect();
@@ -190,7 +193,7 @@ impl Rings {
             labels += lines as usize * count;
         }
         let values = vec![Value::default(); values].into();
-        Self { rings, values, labels: vec![Label::UNKNOWN; labels].into(), has_late_stamps: false }
+        Self { rings, values, labels: vec![Label::UNKNOWN; labels].into(), late_stamps: 0 }
     }
 
     #[inline(always)]
@@ -244,7 +247,8 @@ impl Rings {
         let known = &mut self.labels[at].stamps;
         let betters = |new: Stamp, old| new.earlier_by(WORTH_TELLING_MS) > old;
         if betters(stamps.same_tick, known.same_tick) || betters(stamps.oldest, known.oldest) {
-            (*known, self.has_late_stamps) = (known.or_later(stamps), true);
+            (*known, self.late_stamps) = (known.or_later(stamps), self.late_stamps + 1);
+self.rings[ring].late_stamps = self.late_stamps;
         }
     }
 

@@ -94,6 +94,8 @@ pub struct Engine {
     registers: Registers,
     /// The head at the last health report, and the triggers for which it has been there.
     idle: Box<[(Tick, u32)]>,
+    /// How many of the rings' late stamps have been passed on.
+    late_stamps: u64,
     commit_time: CommitTime,
     /// The rows by which slow commits widen each window on a sensor.
     stretch: Tick,
@@ -170,6 +172,7 @@ impl Engine {
             idle: vec![(0, 0); sources.len()].into(),
             sources,
             commit_time: CommitTime::default(),
+late_stamps: 0,
             stretch: 0,
             consumed: 0,
             moved: false,

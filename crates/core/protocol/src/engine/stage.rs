@@ -26,6 +26,8 @@ pub struct Stage {
     differs_from: Option<usize>,
     /// How many entries of the log its last row needs.
     needs: u64,
+    /// The count of late stamps when it last dated its rows again.
+    late_stamps: Option<u64>,
     /// The `same_tick` stamp of its last row, if it has state that carries that row's readings on.
     pub(super) previous: Option<Stamp>,
 }
@@ -67,6 +69,7 @@ impl Stage {
             first: 0,
             initial: reads().flat_map(|it| &it.initial).copied().collect(),
             differs_from: None,
+late_stamps: None,
             needs: 0,
             previous: (!program.updates.is_empty()).then_some(Stamp::UNKNOWN),
         }
@@ -165,9 +168,14 @@ impl Stage {
         true
     }
 
-    /// Dates its last rows again, by what is now known of the rows behind them.
+    /// Dates its last rows again, if more is now known of the rows behind them.
     #[cold]
     pub fn stamp_late(&mut self, own: usize, rings: &mut Rings, now: Stamp) {
+        let known = self.late_stamps.replace(rings.late_stamps);
+        let mut behind = self.reads.iter().map(|it| it.buffer as usize).chain([own]);
+        if behind.all(|buffer| Some(rings[buffer].late_stamps) <= known) {
+            return;
+        }
         let head = rings[own].head();
         let reads = |delay| self.reads.iter().filter(move |it| it.delay == delay && it.loads > 0);
         for tick in (head - DATED_ROWS).max(self.first + 1)..head {
