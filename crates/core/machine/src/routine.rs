@@ -51,6 +51,25 @@ impl Registers {
         &self.bits
     }
 
+    /// Sets the registers from `first` on.
+    #[inline(always)]
+    pub fn load(&mut self, first: usize, values: impl ExactSizeIterator<Item = Value> + Clone) {
+        let mut faults = 0;
+        for (bits, value) in self.bits[first..][..values.len()].iter_mut().zip(values.clone()) {
+            *bits = processor::stored(Own::code(value.bits));
+            faults |= value.fault;
+        }
+        if faults != 0 {
+            self.load_faults(first, values);
+        }
+    }
+
+    #[cold]
+    fn load_faults(&mut self, first: usize, values: impl Iterator<Item = Value>) {
+        self.faults[first..].iter_mut().zip(values).for_each(|(fault, it)| *fault = it.fault);
+        self.faulty = true;
+    }
+
     #[inline(always)]
     pub fn set(&mut self, register: usize, value: Value) {
         self.bits[register] = processor::stored(Own::code(value.bits));
@@ -120,7 +139,7 @@ impl Routine {
         if core::mem::take(&mut registers.faulty) {
             registers.faults.fill(0);
         }
-        self.kept.iter().enumerate().for_each(|(register, &value)| registers.set(register, value));
+        registers.load(0, self.kept.iter().copied());
         self.kept.len()
     }
 

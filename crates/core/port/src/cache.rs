@@ -19,9 +19,10 @@ pub fn warm<T>(items: &[T]) {
     // A hint reads nothing, so any address may be named as an offset from any slice of bytes.
     let origin: &[u8] = &[];
     let start = items.as_ptr().addr();
+    let end = start.wrapping_add(size_of_val(items));
     let mut line = start - start % LINE_BYTES;
-    while !items.is_empty() && line < start + size_of_val(items) {
+    while !items.is_empty() && line < end {
         prefetch_index(origin, line.wrapping_sub(origin.as_ptr().addr()));
-        line += LINE_BYTES;
+        line = line.wrapping_add(LINE_BYTES);
     }
 }

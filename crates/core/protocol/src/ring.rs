@@ -139,11 +139,18 @@ impl Ring {
 
     #[inline(always)]
     fn line_of(&self, tick: Tick) -> u32 {
-        assert!(self.tail <= tick && tick < self.head + self.recalled(), "row {tick} is not kept");
-        if tick >= self.head {
-            return (self.line + (tick - self.head) as u32) % self.lines;
+        if self.tail <= tick && tick < self.head {
+            self.line_before(self.head.wrapping_sub(tick) as u32)
+        } else {
+            self.line_of_recalled(tick)
         }
-        self.line_before(self.head.wrapping_sub(tick) as u32)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn line_of_recalled(&self, tick: Tick) -> u32 {
+        assert!((self.head..self.head + self.recalled()).contains(&tick), "row {tick} is not kept");
+        (self.line + (tick - self.head) as u32) % self.lines
     }
 }
 
@@ -208,6 +215,13 @@ late_stamps: 0,
         self.labels[ring.labels.place(ring.line_of(tick))]
     }
 
+    #[inline(always)]
+    pub fn labelled_row(&self, ring: usize, tick: Tick) -> (Label, &[Value]) {
+        let ring = &self.rings[ring];
+        let line = ring.line_of(tick);
+        (self.labels[ring.labels.place(line)], &self.values[ring.values.place(line)..][..ring.width()])
+    }
+
     /// The first row that needs more than `committed` entries of the log, or is not there yet.
     #[inline(always)]
     pub fn committed_end(&self, ring: usize, committed: u64) -> Tick {
@@ -227,11 +241,13 @@ late_stamps: 0,
     #[inline(always)]
     fn label_place(&self, ring: usize, tick: Tick) -> Option<usize> {
         let ring = &self.rings[ring];
-        let (end, lines) = (ring.head + ring.recalled(), Tick::from(ring.lines));
-        ((end - lines).max(0)..end).contains(&tick).then(|| match tick < ring.head {
-            true => ring.labels.place(ring.line_before((ring.head - tick) as u32)),
-            false => ring.labels.place(ring.line_of(tick)),
-        })
+        let back = ring.head.wrapping_sub(tick);
+        let line = match back {
+            1.. if tick >= 0 && back <= Tick::from(ring.lines) - ring.recalled() => ring.line_before(back as u32),
+            ..=0 if back > -ring.recalled() => ring.line_of_recalled(tick),
+            _ => return None,
+        };
+        Some(ring.labels.place(line))
     }
 
     /// Those of any row, even a forgotten one.

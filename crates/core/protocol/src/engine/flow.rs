@@ -321,7 +321,7 @@ impl Engine {
     /// Pays for a row that has been made.
     #[inline]
     pub(super) fn spend(&mut self, buffer: usize, row: Tick) {
-        let is_riding = self.flows[buffer].ride.lead > 0 && self.closed_by(buffer, row).is_some();
+        let is_riding = self.flows[buffer].ride.lead > 0 && self.is_closed(buffer, row);
         self.flows[buffer].ride.make_row(is_riding, &self.pacing);
         self.flows[buffer].spend(row, &self.pacing);
     }
@@ -329,8 +329,15 @@ impl Engine {
     /// The consumer whose window a new row is outside.
     #[inline(always)]
     fn closed_by(&self, buffer: usize, row: Tick) -> Option<BufferRef> {
-        let (limit, consumer) = self.limit(buffer)?;
-        (row >= limit.max(self.flows[buffer].replay_to)).then_some(consumer)
+        if self.is_closed(buffer, row) { Some(self.limit(buffer)?.1) } else { None }
+    }
+
+    #[inline(always)]
+    fn is_closed(&self, buffer: usize, row: Tick) -> bool {
+        let (flow, unstretched) = (&self.flows[buffer], row - self.stretch(buffer));
+        row >= flow.replay_to
+            && (self.readers[buffer].iter().any(|it| unstretched >= self.limit_of(it))
+                || flow.exports.iter().any(|it| unstretched >= it.ack.limit))
     }
 
     /// The first row that no boot has made, as far as this one knows.

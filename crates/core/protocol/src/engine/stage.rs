@@ -144,7 +144,7 @@ late_stamps: None,
                 }
             } else {
                 // Even a row that is only waited for counts: a restart takes it to have been made.
-                let label = rings.label(read.buffer as usize, row);
+                let (label, values) = rings.labelled_row(read.buffer as usize, row);
                 self.needs = self.needs.max(label.needs);
                 match read.delay {
                     _ if columns.is_empty() => {}
@@ -152,10 +152,7 @@ late_stamps: None,
                     1 => stamps.include_previous(label.stamps.same_tick),
                     _ => {}
                 }
-                let values = rings.row(read.buffer as usize, row);
-                for (&column, register) in columns.iter().zip(first_load + loaded..) {
-                    registers.set(register, values[column as usize]);
-                }
+registers.load(first_load + loaded, columns.iter().map(|&it| values[it as usize]));
             }
             loaded += columns.len();
         }
@@ -196,6 +193,6 @@ late_stamps: None,
         let before = self.reads[..read].iter().map(|it| it.delay as usize * it.loads as usize);
         let loads = self.reads[read].loads as usize;
         let values = &self.initial[before.sum::<usize>() + tick as usize * loads..][..loads];
-        (first..).zip(values).for_each(|(register, &value)| registers.set(register, value));
+        registers.load(first, values.iter().copied());
     }
 }
