@@ -180,7 +180,7 @@ impl Rings {
                 capacity,
                 has_last: false,
                 width,
-late_stamps: 0,
+                late_stamps: 0,
             }
         };
         let mut rings: Box<[Ring]> = shapes.map(ring).collect();
@@ -219,7 +219,10 @@ late_stamps: 0,
     pub fn labelled_row(&self, ring: usize, tick: Tick) -> (Label, &[Value]) {
         let ring = &self.rings[ring];
         let line = ring.line_of(tick);
-        (self.labels[ring.labels.place(line)], &self.values[ring.values.place(line)..][..ring.width()])
+        (
+            self.labels[ring.labels.place(line)],
+            &self.values[ring.values.place(line)..][..ring.width()],
+        )
     }
 
     /// The first row that needs more than `committed` entries of the log, or is not there yet.
@@ -243,7 +246,9 @@ late_stamps: 0,
         let ring = &self.rings[ring];
         let back = ring.head.wrapping_sub(tick);
         let line = match back {
-            1.. if tick >= 0 && back <= Tick::from(ring.lines) - ring.recalled() => ring.line_before(back as u32),
+            1.. if tick >= 0 && back <= Tick::from(ring.lines) - ring.recalled() => {
+                ring.line_before(back as u32)
+            }
             ..=0 if back > -ring.recalled() => ring.line_of_recalled(tick),
             _ => return None,
         };
@@ -264,7 +269,7 @@ late_stamps: 0,
         let betters = |new: Stamp, old| new.earlier_by(WORTH_TELLING_MS) > old;
         if betters(stamps.same_tick, known.same_tick) || betters(stamps.oldest, known.oldest) {
             (*known, self.late_stamps) = (known.or_later(stamps), self.late_stamps + 1);
-self.rings[ring].late_stamps = self.late_stamps;
+            self.rings[ring].late_stamps = self.late_stamps;
         }
     }
 

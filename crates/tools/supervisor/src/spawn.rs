@@ -10,6 +10,9 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+/// A controller whose file is this long has over 20 MB of memory, so that huge pages add little to it.
+const LARGE_JOB_BYTES: u64 = 1 << 20;
+
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Kind {
     Controller,
@@ -42,6 +45,9 @@ pub(crate) fn node(role: Role, file: &Path, gate: Option<&io::PipeReader>) -> io
     let mut command = command(kind, file);
     let stdin = gate.map_or(Ok(Stdio::null()), |gate| gate.try_clone().map(Stdio::from))?;
     command.arg(parent()).args(gate.map(|_| "--wait")).stdin(stdin);
+    if role.fires() && file.metadata().is_ok_and(|it| it.len() >= LARGE_JOB_BYTES) {
+        use_huge_pages(&mut command);
+    }
     let mut start = || command.spawn();
     let child = if role.fires() { at_fixed_addresses(start) } else { start() }?;
     Ok(Pid::from_child(&child))
@@ -77,6 +83,14 @@ fn at_fixed_addresses<T>(start: impl FnOnce() -> T) -> T {
         personality::set(before).expect("the thread had this personality a moment ago");
     }
     started
+}
+
+/// A large controller touches thousands of small pages at each trigger. An older C library ignores the setting, and the
+/// user's own settings come later, and so prevail.
+fn use_huge_pages(command: &mut Command) {
+    const SETTINGS: &str = "GLIBC_TUNABLES";
+    let own = std::env::var(SETTINGS).map(|it| format!(":{it}")).unwrap_or_default();
+    command.env(SETTINGS, format!("glibc.malloc.hugetlb=1{own}"));
 }
 
 pub(crate) fn cleaner(dir: &Path) -> io::Result<Child> {

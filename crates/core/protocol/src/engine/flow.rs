@@ -443,9 +443,9 @@ impl Engine {
     }
 
     pub(super) fn forget_below(&mut self, buffer: usize, oldest: Tick) {
-if !self.flows[buffer].exports.is_empty() {
-        self.choices.pass(&self.rings, buffer, oldest.min(self.rings[buffer].head()));
-}
+        if !self.flows[buffer].exports.is_empty() {
+            self.choices.pass(&self.rings, buffer, oldest.min(self.rings[buffer].head()));
+        }
         self.rings[buffer].forget_below(oldest);
     }
 

@@ -174,7 +174,7 @@ impl Engine {
             idle: vec![(0, 0); sources.len()].into(),
             sources,
             commit_time: CommitTime::default(),
-late_stamps: 0,
+            late_stamps: 0,
             stretch: 0,
             consumed: 0,
             moved: false,
@@ -350,7 +350,12 @@ late_stamps: 0,
 
     /// The same. If that is a row which a stage lacks, it gives `note` the buffer and the row.
     #[inline(always)]
-    fn obstacle_noting(&self, buffer: usize, log: &Appender, note: impl FnOnce((usize, Tick))) -> Option<Wait> {
+    fn obstacle_noting(
+        &self,
+        buffer: usize,
+        log: &Appender,
+        note: impl FnOnce((usize, Tick)),
+    ) -> Option<Wait> {
         let tick = self.rings[buffer].head();
         if tick >= self.tick_limit {
             return Some(Wait::Done);

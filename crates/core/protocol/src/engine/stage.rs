@@ -69,7 +69,7 @@ impl Stage {
             first: 0,
             initial: reads().flat_map(|it| &it.initial).copied().collect(),
             differs_from: None,
-late_stamps: None,
+            late_stamps: None,
             needs: 0,
             previous: (!program.updates.is_empty()).then_some(Stamp::UNKNOWN),
         }
@@ -152,7 +152,7 @@ late_stamps: None,
                     1 => stamps.include_previous(label.stamps.same_tick),
                     _ => {}
                 }
-registers.load(first_load + loaded, columns.iter().map(|&it| values[it as usize]));
+                registers.load(first_load + loaded, columns.iter().map(|&it| values[it as usize]));
             }
             loaded += columns.len();
         }
