@@ -3,6 +3,7 @@
 use crate::link;
 use crate::offer::{Echo, FeedCells, Offer};
 use crate::routes::RouteWiring;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 use machine::program::Program;
@@ -74,7 +75,9 @@ pub struct RecorderImage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Logged {
     pub controller: u32,
-    pub program: Program,
+    /// Hosts and recorders copy an image several times while the streams stand still for a change.
+    pub program: Arc<Program>,
+    /// In an image, its carried values have yet to be put into the program.
     pub start: crate::Start,
 }
 

@@ -16,7 +16,10 @@ pub(crate) type Wish = (Vec<(usize, Option<u64>)>, oneshot::Sender<Vec<(u64, Vec
 
 const OPEN_REQUESTS: usize = 4;
 
-pub(crate) fn routes(image: &RecorderImage) -> (Router, Receiver<Wish>) {
+pub(crate) fn routes(
+    image: &RecorderImage,
+    wake: impl Fn() + Clone + Send + Sync + 'static,
+) -> (Router, Receiver<Wish>) {
     let ((wish, wishes), image) = (sync_channel::<Wish>(OPEN_REQUESTS), Arc::new(image.clone()));
     let answer = async move |body: Bytes| {
         let asked: BTreeMap<u32, Option<u64>> =
@@ -28,6 +31,7 @@ pub(crate) fn routes(image: &RecorderImage) -> (Router, Receiver<Wish>) {
             .filter_map(|(log, it)| Some((log, *asked.get(&it.controller)?)));
         let (logs, (sender, ends)) = (Vec::from_iter(logs), oneshot::channel());
         wish.try_send((logs.clone(), sender)).or(Err(StatusCode::TOO_MANY_REQUESTS))?;
+        wake();
         let ends = ends.await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?;
         // A length that is already in the archive has no entries.
         if ends.iter().any(|(length, end)| *length > 0 && end.is_empty()) {

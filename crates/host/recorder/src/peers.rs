@@ -38,6 +38,8 @@ pub enum Message {
     Reply(Reply),
     /// That peer gives no answer, but its process is there.
     Paused(Address),
+    /// A change is about to ask for what the logs have, and to propose their ending.
+    Notice,
     Proposal(Ending, Vec<Epoch>, oneshot::Sender<Result<(), Setback>>),
 }
 
@@ -112,6 +114,12 @@ impl Peers {
         })
     }
 
+    /// Each call of what it gives posts a [`Message::Notice`].
+    pub fn notice(&self) -> impl Fn() + Clone + use<> {
+        let inbox = self.post.clone();
+        move || _ = inbox.try_send(Message::Notice)
+    }
+
     pub fn routes(&self) -> Router {
         let (own, inbox) = (self.host, self.post.clone());
         let end = async move |Extension(net::Sender(host)), Json((ending, eras))| {
@@ -128,8 +136,9 @@ impl Peers {
                 tokio::spawn(async move { client.get(to, PATH, PATIENCE).await });
             }
         };
+        let notice = self.notice();
         let routes = Router::new()
-            .route(PATH, post(answer).get(async || ()))
+            .route(PATH, post(answer).get(async move || notice()))
             .route(END, post(end).get(connect));
         routes.with_state((self.zones.clone(), self.post.clone()))
     }

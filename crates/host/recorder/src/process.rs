@@ -18,6 +18,8 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LOCK_POLL: Duration = Duration::from_millis(2);
 /// Longer than the gap between two commits of a zone that is moving.
 const IDLE: Duration = Duration::from_millis(30);
+/// Longer than the time between two notices of a change.
+const ALERT: Duration = Duration::from_millis(1500);
 
 /// Has what follows the plan of the present store, if that has seen it end.
 pub(crate) const SUCCESSOR: &str = "successor";
@@ -53,7 +55,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let hosts = config.zones.values().flatten().map(|seat| seat.host).collect();
     let (standing, shown) = tokio::sync::watch::channel(core.standing());
     let show = get(async move || Json(*shown.borrow()));
-    let (ledgers, wishes) = crate::ledgers::routes(&config.image);
+    let (ledgers, wishes) = crate::ledgers::routes(&config.image, peers.notice());
     let routes = http::routes(reader.clone(), hosts)
         .route(api::STANDING, show.clone())
         .route(&format!("{}{}", api::FOR_HOSTS, api::STANDING), show)
@@ -81,8 +83,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, logs };
     let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
     cells::priority::raise(cells::priority::Rank::Recorder);
-    let mut woken_by = None;
+    let (mut woken_by, mut alert_until) = (None, Instant::now());
     loop {
+        let began = Instant::now();
         let mut questions = Vec::new();
         for message in woken_by.take().into_iter().chain(peers.inbox.try_iter()) {
             if let Message::Request(request, _) = &message {
@@ -92,6 +95,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 Message::Reply(reply) => core.receive(reply),
                 Message::Paused(peer) => core.note_life(peer),
                 Message::Request(request, asker) => questions.push((request, asker)),
+                Message::Notice => alert_until = began + ALERT,
                 Message::Proposal(ending, eras, asker) => {
                     core.propose(ending.clone(), eras);
                     proposers.push((ending, asker));
@@ -153,9 +157,10 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
         store.tend()?;
         store.close_journal(IDLE)?;
-        // The streams stand still through an era's rounds, so no message of those waits for the timer.
-        if core.era().is_none() || core.is_proposing() {
-            woken_by = core.guard(|| peers.inbox.recv_timeout(config.clock.period).ok());
+        // The streams stand still through a change and an era's rounds, so no message of those waits for the timer.
+        if core.era().is_none() || core.is_proposing() || began < alert_until {
+            let rest = config.clock.period.saturating_sub(began.elapsed());
+            woken_by = core.guard(|| peers.inbox.recv_timeout(rest).ok());
         } else {
             core.guard(|| timer.wait_at(port.cells()));
         }

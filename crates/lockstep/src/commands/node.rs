@@ -35,7 +35,10 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
             pass_gate(wait);
             at(Rank::Medium, ())
         })?),
-        Kind::Feeder => Ok(node::feeder::run(at(Rank::Trigger, load(&file, wait)?.0))?),
+        Kind::Feeder => {
+            node::fault::watch_code()?;
+            Ok(node::feeder::run(at(Rank::Trigger, load(&file, wait)?.0))?)
+        }
         Kind::Recorder => {
             node::fault::watch_code()?;
             let (config, opening) = load(&file, wait)?;

@@ -105,7 +105,16 @@ impl Draft {
 
     /// Takes the state for the buffers that begin at the replay's next tick.
     pub fn take_state(&mut self, replay: &Replay, past: &mut Past) -> Result<(), Error> {
-        let Some(wanted) = self.wanted.remove(&replay.tick()) else { return Ok(()) };
+        self.take_state_of((replay, replay.tick()), past)
+    }
+
+    /// Takes the replay's state for the buffers that begin at `tick`.
+    pub fn take_state_of(
+        &mut self,
+        (replay, tick): (&Replay, u64),
+        past: &mut Past,
+    ) -> Result<(), Error> {
+        let Some(wanted) = self.wanted.remove(&tick) else { return Ok(()) };
         let state = replay.interpreter.state();
         for (controller, place, memory) in wanted {
             self.starts[controller].carried[place] = match state[memory as usize] {

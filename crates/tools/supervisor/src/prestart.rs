@@ -5,9 +5,8 @@
 //!
 //! | Nodes | Go on |
 //! |---|---|
-//! | controllers and standbys | as the old plan's nodes stop, if they have been primed. With no medium, nobody hears them yet. |
-//! | recorders | once the plan's files are in place, and the host has noted its start. |
-//! | media and feeders | once the drivers have joined the new ports. |
+//! | recorders and controllers | once the plan's files are in place, and the host has noted its start. With no medium, nobody hears them yet. |
+//! | media, feeders and standbys | once the drivers have joined the new ports. |
 //!
 //! The old plan's controllers are only suspended at the switch, and end one by one a while after.
 
@@ -51,7 +50,7 @@ impl Prestart {
         let nodes = bundle.share.members.iter().map(|member| &member.node);
         let mut prestart = Self::default();
         prestart.node_files = Some(NodeFiles::new(bundle)?);
-        for role in [Role::Controller, Role::Standby, Role::Recorder, Role::Medium, Role::Feeder] {
+        for role in [Role::Recorder, Role::Medium, Role::Controller, Role::Feeder, Role::Standby] {
             let (reader, writer) = io::pipe()?;
             prestart.gates.push((role, reader, writer));
         }
@@ -106,8 +105,6 @@ impl Prestart {
 
     pub fn retire(&mut self, controllers: Vec<Pid>, ports: Option<Memory>) {
         controllers.iter().for_each(|&pid| _ = kill_process(pid, Signal::STOP));
-        let is_open = self.node_files.as_ref().is_some_and(|it| it.is_open);
-        self.let_go(|role| is_open && role.fires());
         self.retired.extend(controllers);
         self.retired.append(&mut self.current);
         let mut remains = self.retirement.take().map_or_else(Vec::new, |it| it.1);
@@ -150,7 +147,8 @@ impl Prestart {
         self.unstarted.clear();
         let node_files = self.node_files.take_if(|it| !it.memory.has_lost_a_file());
         match &node_files {
-            Some(files) => self.let_go(|role| files.is_open && role == Role::Recorder),
+            Some(files) => self
+                .let_go(|role| files.is_open && matches!(role, Role::Recorder | Role::Controller)),
             None => self.replace(Self::default()),
         }
         node_files

@@ -15,9 +15,10 @@ use crate::Start;
 use crate::engine::Engine;
 use crate::field::Ledger;
 use crate::image::{Logged, RecorderImage};
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use graph::Graph;
-use machine::program::{Program, Source};
+use machine::program::Source;
 use quorum::{Audit, Auditor, Entry, Findings, LogEnd};
 use replay::Replayed;
 use summary::Summary;
@@ -29,9 +30,7 @@ impl RecorderImage {
     /// For a plan that takes over from an earlier one. `start` gives each controller's.
     pub fn beginning_at<'a>(mut self, start: impl Fn(u32) -> Option<&'a Start>) -> Self {
         for logged in &mut self.programs {
-            logged.start = start(logged.controller)
-                .map(|it| it.filling(&mut logged.program))
-                .unwrap_or_default();
+            logged.start = start(logged.controller).cloned().unwrap_or_default();
         }
         self
     }
@@ -39,8 +38,8 @@ impl RecorderImage {
     /// Each ledger at the end of a log, with its input and how many ticks it covers. `replay` is from the last
     /// entry's `replay_from` on.
     pub fn ledgers(&self, log: usize, replay: &[Entry]) -> Option<Vec<(u32, u64, Ledger)>> {
-        let Logged { controller, program, start } = &self.programs[log];
-        let mut engine = Engine::new(*controller, &without_code(program), None);
+        let Logged { controller, program, start } = &self.programs[log].without_code();
+        let mut engine = Engine::new(*controller, program, None);
         engine.start_at(start);
         crate::snapshots::recover(
             &mut engine,
@@ -59,12 +58,7 @@ impl RecorderImage {
 /// A log that is not its program's is left out of the audit. Its controller says so.
 impl Auditor for Logs {
     fn summarize(&self, log: usize, replay: &[Entry], unsettled: &[Entry]) -> Vec<u8> {
-        let Logged { controller, program, start } = &self.0[log];
-        let logged = Logged {
-            controller: *controller,
-            program: without_code(program),
-            start: start.clone(),
-        };
+        let logged = self.0[log].without_code();
         Summary::of(&logged, replay, unsettled).map_or(Vec::new(), |(summary, _)| encode(&summary))
     }
 
@@ -85,7 +79,7 @@ impl Auditor for Logs {
     }
 
     fn exhibit(&self, log: usize, replay: &[Entry]) -> Vec<u8> {
-        encode(&(&self.0[log], replay))
+        encode(&(self.0[log].filled(), replay))
     }
 
     fn replay(&self, zones: &[Vec<&[u8]>]) -> Vec<usize> {
@@ -107,14 +101,27 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::new()).expect("a vector has room")
 }
 
-/// All that a log's snapshots depend on, which is a small part of a program and quick to load.
-fn without_code(program: &Program) -> Program {
-    let mut program = Program { tables: Default::default(), ..program.clone() };
-    for buffer in &mut program.buffers {
-        if let Source::Stage(stage) = &mut buffer.source {
-            stage.code = Vec::new();
-            stage.registers.fill(machine::Value::defined(0));
+impl Logged {
+    /// With the carried values in its program.
+    fn filled(&self) -> Self {
+        let mut filled = self.clone();
+        if !self.start.carried.is_empty() {
+            filled.start = self.start.filling(Arc::make_mut(&mut filled.program));
         }
+        filled
     }
-    program
+
+    /// All that a log's snapshots depend on, which is a small part of a program and quick to load.
+    fn without_code(&self) -> Self {
+        let mut filled = self.filled();
+        let program = Arc::make_mut(&mut filled.program);
+        program.tables = Default::default();
+        for buffer in &mut program.buffers {
+            if let Source::Stage(stage) = &mut buffer.source {
+                stage.code = Vec::new();
+                stage.registers.fill(machine::Value::defined(0));
+            }
+        }
+        filled
+    }
 }

@@ -83,7 +83,7 @@ pub fn wire_log(
             logs.push(columns.clone());
             programs.push(Logged {
                 controller,
-                program: program.clone(),
+                program: program.clone().into(),
                 start: Default::default(),
             });
         }

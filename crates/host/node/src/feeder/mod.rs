@@ -9,7 +9,7 @@ pub mod spool;
 
 use crate::Error;
 use crate::clock::{Clock, Timer, since_boot};
-use crate::fault::{self, Fault};
+use crate::fault::Fault;
 use cells::NodeSide;
 use port::Sealed;
 use proofreader::Proofreader;
@@ -55,7 +55,6 @@ pub fn run(config: Config) -> Result<(), Error> {
     let port = Sealed::new(NodeSide::open(&port, &image.layout)?, &image.layout, run);
     let mut feeder = Feeder::new(&image);
     let mut timer = Timer::new(clock);
-    fault::watch_code()?;
     let mut turns = (0..WIRING_CHECK_EVERY).cycle();
     let mut check = |feeder: &Feeder| {
         Fault::Tables.unless(turns.next() != Some(0) || feeder.is_wired_as(&image))

@@ -14,8 +14,11 @@ use control::coordinator::{Ending, Event, Outcome, Task, Volumes};
 use deploy::change::{Arrival, Limit, Succession, Takeover, pack};
 use deploy::past::Base;
 use provision::{NextPlan, Planned};
+use rayon::prelude::*;
 use recorder::api::Seal;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::Duration;
 use volumes::{Name, Volume};
 
@@ -41,6 +44,8 @@ struct Attempts<'a, 'b> {
 struct Closed {
     succession: Succession,
     takeover: Takeover,
+    /// Reads the takeover back while the keepers store it.
+    own: Option<JoinHandle<Option<Digests>>>,
     /// As the cross-checker has them.
     second: Digests,
 }
@@ -50,7 +55,7 @@ impl Closed {
         Arrival {
             succession: self.succession.clone(),
             opening: self.takeover.openings[&host].clone(),
-            digest: self.second.openings[&host],
+            digest: self.second.openings.get(&host).copied().unwrap_or_default(),
             past: self.succession.keepers.contains_key(&host).then(|| self.takeover.past.clone()),
         }
     }
@@ -159,7 +164,7 @@ impl Attempts<'_, '_> {
             }
             Task::CatchUp => self.catch_up(hosts).map(Event::CaughtUp),
             Task::Close => self.close(hosts),
-            Task::Confirm => return self.sources.confirm(hosts).map(|()| Event::Confirmed),
+            Task::Confirm => return self.confirm(hosts).map(|()| Event::Confirmed),
         };
         // A still later start opens another era, in which the recorders refuse the ending.
         let must_look = outcome.as_ref().map_or_else(may_pass, |_| task == Task::Close);
@@ -222,6 +227,7 @@ impl Attempts<'_, '_> {
         let [files, client] = self.parcels.each_ref().map(Volume::name);
         let Self { change, crosscheck, sources, .. } = self;
         let is_even = matches!(change.course, Course::Even(_));
+        hosts.connect_ahead();
         let end = || {
             let (mut beside, inputs) = (connect(change.timeline.cluster)?, sources.positions());
             let remains = |timeline: &mut Timeline, ends: &Ends| {
@@ -235,8 +241,9 @@ impl Attempts<'_, '_> {
             sources.hear(hosts)?;
             sources.carry(&ledgers, planned, &mut handover.opening);
             let (past, opening) = (&handover.past, handover.opening_for(next.manifest.zones.len()));
-            let openings = next.shares.iter().map(|it| {
-                let was_absent = hosts.down.contains_key(&it.host);
+            let down = &hosts.down;
+            let openings = next.shares.par_iter().map(|it| {
+                let was_absent = down.contains_key(&it.host);
                 (it.host, deploy::Opening { was_absent, ..opening.for_share(it) })
             });
             let takeover = Takeover {
@@ -245,8 +252,9 @@ impl Attempts<'_, '_> {
                 openings: openings.collect(),
                 past: change.encode(past)?,
             };
-            let volume = pack(&takeover, vec![files, client]);
-            let own = Digests::of(&volume);
+            let volume = Arc::new(pack(&takeover, vec![files, client]));
+            let packed = volume.clone();
+            let own = std::thread::spawn(move || Digests::of(&packed));
             Ok((rests, handover.past, takeover, volume, own))
         };
         let ((rests, past, takeover, volume, own), second) =
@@ -258,7 +266,6 @@ impl Attempts<'_, '_> {
         } else if second.tally != tally {
             return Err(Error::Overrun(tick));
         }
-        crosscheck.compare(own, &second.digests)?;
         let succession = next.succession(past.chapters.len(), volume.name())?;
 
         self.tick =
@@ -266,13 +273,21 @@ impl Attempts<'_, '_> {
         let closed = self.closed.insert(Closed {
             succession: succession.clone(),
             takeover,
+            own: Some(own),
             second: second.digests,
         });
         let arrivals = next.hosts.keys().map(|&host| (host, closed.arrival(host))).collect();
         let all =
-            (0..).zip(&rests).chain([(0, &volume)]).map(|(zone, it)| (zone, it.bytes().into()));
+            (0..).zip(&rests).chain([(0, &*volume)]).map(|(zone, it)| (zone, it.bytes().into()));
         let volumes = Volumes { all: all.collect(), floor: past.floor() };
         Ok(Event::Closed(volumes, Ending { succession, eras, tally, arrivals }.into()))
+    }
+
+    fn confirm(&mut self, hosts: &Hosts) -> Result<(), Error> {
+        let Closed { own, second, .. } = self.closed.as_mut().expect("the old plan has closed");
+        let own = own.take().and_then(|it| it.join().expect("a read does not panic"));
+        self.crosscheck.compare(own, second)?;
+        self.sources.confirm(hosts)
     }
 
     fn publish(&self) {

@@ -3,11 +3,13 @@
 //! The streams stand still for most of this. So nothing here grows with the number of earlier plans, and what does
 //! not depend on other work is done beside it.
 
+use super::properties::Judge;
 use super::{Change, Course, NOTICE_TICKS, PATIENCE, STANDSTILL, ask_eras};
 use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
 use crate::sweep::Sweep;
 use crate::{Error, Resumption, Tell};
+use client::replay::Replay;
 use client::timeline::{Timeline, Track};
 use deploy::past::{Edition, FirstState, Past};
 use deploy::{At, Cluster, Handover};
@@ -156,22 +158,26 @@ impl Change<'_> {
             self.ends.follow(&mut beside, &mut self.old, tick)?;
             let closing = self.old.partial_checkpoint(&mut beside)?;
             let opening = carry.apply(&closing)?;
-            if let Some(judge) = &mut self.judge {
-                judge.check(&mut beside, (carry, &closing), &opening, tick)?;
-            }
-            self.new.jump(tick, &opening);
-            let states = [closing.to_bytes(&self.old.model), opening.to_bytes(&self.new.model)];
+            let Replay { model, interpreter, .. } = &mut self.new;
+            let (old, model) = (&self.old.model, &*model);
+            let store = || rayon::join(|| closing.to_bytes(old), || opening.to_bytes(model));
+            let check = |it: &mut Judge| it.check(&mut beside, (carry, &closing), &opening, tick);
+            let ((states, ()), verdicts) = side_by_side(
+                || rayon::join(store, || interpreter.restore(&opening)),
+                || self.judge.as_mut().map(check),
+            );
+            verdicts.transpose()?;
             Ok::<_, Error>((opening, states))
         };
         let (remains, carried) = side_by_side(|| remains(&mut self.timeline, &self.ends), carry);
-        let ((opening, [closing, state]), remains) = (carried?, remains?);
+        let ((opening, (closing, state)), remains) = (carried?, remains?);
 
         self.close(&mut past, &remains.rests, closing);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (model, state) = (planned.model.left_out(), FirstState::Carried(state));
         past.editions.push(Edition { from: tick, model, state, time_ms });
 
-        draft.take_state(&self.new, &mut past)?;
+        draft.take_state_of((&self.new, tick), &mut past)?;
         draft.hold(opening.held.iter().copied());
         Ok((remains, draft.finish(past)))
     }

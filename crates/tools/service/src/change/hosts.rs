@@ -17,6 +17,9 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
+/// Two volumes, the opening, and the question whether it lives.
+const REQUESTS_AT_ONCE: usize = 4;
+
 pub struct Hosts<'a> {
     next: &'a NextPlan,
     network: Network,
@@ -181,6 +184,15 @@ impl<'a> Hosts<'a> {
     /// Slows the controllers. Only another change makes the coordinator finish during a task.
     pub fn pace(&self, limit: Limit) -> Result<(), Error> {
         self.events.as_ref().and_then(|it| it.send(Event::Pace(limit)).ok()).ok_or(Error::Displaced)
+    }
+
+    /// Opens a connection for each request that a recorder's host will get at the same moment, in the gap.
+    pub fn connect_ahead(&self) {
+        let seats = self.next.manifest.zones.as_flattened().iter().map(|it| it.endpoint.host);
+        for host in seats.flat_map(|host| [host; REQUESTS_AT_ONCE]) {
+            let network = self.network.clone();
+            self.runtime.spawn(async move { network.send(host, Step::Ask, PROMPTLY).await });
+        }
     }
 
     /// For the hosts that are up now.
