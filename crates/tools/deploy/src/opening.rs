@@ -9,13 +9,14 @@ use recorder::store::Origins;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use volumes::Name;
 
 /// The default is tick 0.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Opening {
     /// By controller. It comes first, since a controller's channels decode it from the start of the file.
-    pub controllers: BTreeMap<u32, Start>,
+    pub controllers: BTreeMap<u32, Arc<Start>>,
     pub origins: Origins,
     /// By zone, the volumes of earlier plans that its recorders keep.
     pub inherited: BTreeMap<u32, Vec<Name>>,
@@ -71,7 +72,7 @@ impl Opening {
             inherited: self.inherited.get(&config.image.zone).cloned().unwrap_or_default(),
             floor: self.floor,
             earlier_plans: self.earlier_plans.clone(),
-            image: config.image.beginning_at(|it| self.controllers.get(&it)),
+            image: config.image.beginning_at(|it| self.controllers.get(&it).map(Arc::as_ref)),
             ..config
         }
     }

@@ -195,7 +195,8 @@ impl Draft {
         for (output, place) in (0..).zip(&self.streams) {
             add(Column::Output(output), place, &controllers[place.controller].streams);
         }
-        let (controllers, origins) = ((0..).zip(self.starts).collect(), self.origins);
+        let (controllers, origins) =
+            ((0..).zip(self.starts.into_iter().map(Into::into)).collect(), self.origins);
         let opening =
             Opening { controllers, origins, earlier_plans: past.plans(), ..Opening::default() };
         Handover { past, opening }

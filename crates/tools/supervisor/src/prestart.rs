@@ -5,8 +5,9 @@
 //!
 //! | Nodes | Go on |
 //! |---|---|
-//! | recorders and controllers | once the plan's files are in place, and the host has noted its start. With no medium, nobody hears them yet. |
-//! | media, feeders and standbys | once the drivers have joined the new ports. |
+//! | controllers | as the old plan's nodes stop, if they have been primed. So they have asked for their logs before any recorder listens. |
+//! | media and standbys | once the old media have ended, and the host has noted its start. |
+//! | recorders and feeders | once the drivers have joined the new ports. No controller latches anything before that. |
 //!
 //! The old plan's controllers are only suspended at the switch, and end one by one a while after.
 
@@ -105,6 +106,8 @@ impl Prestart {
 
     pub fn retire(&mut self, controllers: Vec<Pid>, ports: Option<Memory>) {
         controllers.iter().for_each(|&pid| _ = kill_process(pid, Signal::STOP));
+        let is_open = self.node_files.as_ref().is_some_and(|it| it.is_open);
+        self.let_go(|role| is_open && role == Role::Controller);
         self.retired.extend(controllers);
         self.retired.append(&mut self.current);
         let mut remains = self.retirement.take().map_or_else(Vec::new, |it| it.1);
@@ -147,8 +150,9 @@ impl Prestart {
         self.unstarted.clear();
         let node_files = self.node_files.take_if(|it| !it.memory.has_lost_a_file());
         match &node_files {
-            Some(files) => self
-                .let_go(|role| files.is_open && matches!(role, Role::Recorder | Role::Controller)),
+            Some(files) => {
+                self.let_go(|role| files.is_open && matches!(role, Role::Medium | Role::Standby))
+            }
             None => self.replace(Self::default()),
         }
         node_files

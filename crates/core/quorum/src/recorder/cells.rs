@@ -39,7 +39,7 @@ pub(super) struct Cells {
     sample_all_peers: bool,
     /// When the logs that have a standby last counted their votes. None if there is no such log.
     elected_at: Option<Duration>,
-    unrest: Unrest,
+    pub unrest: Unrest,
     encoder: FrameEncoder,
 }
 

@@ -76,6 +76,10 @@ pub(super) struct Unrest {
 }
 
 impl Unrest {
+    /// For the first seconds of a plan, in which every machine starts and ends all its processes.
+    pub const AT_A_CHANGE: Self =
+        Self { late_seconds: !(u64::MAX >> (MISHAP_SECONDS + SHARES)), in_second: Duration::ZERO };
+
     /// Takes the time since the last call, and whether a beat was late in it.
     #[inline]
     pub fn pass(&mut self, elapsed: Duration, was_late: bool) {

@@ -150,6 +150,7 @@ impl Recorder {
     /// was there when the disk was made can know that it is no copy, put back later.
     pub fn founding(mut self) -> Self {
         self.open();
+        self.cells.unrest = detector::Unrest::AT_A_CHANGE;
         self
     }
 

@@ -237,7 +237,7 @@ impl Sources {
         let ledgers = BTreeMap::from_iter(carried.chain(self.added.iter().copied()));
         for (&controller, start) in &mut opening.controllers {
             let inputs = crate::draft::sensors(&planned.plan.programs[controller as usize]);
-            for ((_, input), sensor) in inputs.zip(&mut start.sensors) {
+            for ((_, input), sensor) in inputs.zip(&mut std::sync::Arc::make_mut(start).sensors) {
                 sensor.ledger = ledgers.get(&input).copied();
             }
         }
