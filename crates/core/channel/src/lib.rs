@@ -119,8 +119,9 @@ impl Channel {
 
     /// As [`Controller::hold`].
     #[inline(never)]
-    pub fn hold(&mut self, tick: Option<u64>) {
+    pub fn hold(&mut self, tick: Option<u64>, barred: &protocol::Barred) {
         self.controller.hold(tick);
+        self.controller.bar(barred);
     }
 
     /// As [`Controller::mark_faulty`].

@@ -89,9 +89,10 @@ impl Comparator {
     }
 
     /// As [`Controller::hold`].
-    pub fn hold(&mut self, tick: Option<u64>) {
-        self.a.hold(tick);
-        self.b.hold(tick);
+    pub fn hold(&mut self, restraint: Option<protocol::Restraint>) {
+        let (end, barred) = (restraint.map(|it| it.end), restraint.unwrap_or_default().barred);
+        self.a.hold(end, &barred);
+        self.b.hold(end, &barred);
     }
 
     /// As [`Controller::mark_faulty`].

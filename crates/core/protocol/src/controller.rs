@@ -53,6 +53,7 @@ pub struct Controller {
     image: ControllerImage,
     nonce: u64,
     tick_limit: Option<u64>,
+    barred: Box<crate::Barred>,
     log: Appender,
     io: ProcessIo,
     punctuality: Punctuality,
@@ -184,6 +185,7 @@ impl Controller {
             image: image.clone(),
             nonce,
             tick_limit,
+            barred: Box::default(),
             log,
             io,
             punctuality,
@@ -250,6 +252,12 @@ impl Controller {
         self.summary.hold = tick;
         let limit = self.limit();
         self.running.iter_mut().for_each(|(running, _)| running.engine.end_at(limit));
+    }
+
+    /// Fires nothing within these ticks until the next call.
+    pub fn bar(&mut self, ticks: &crate::Barred) {
+        *self.barred = *ticks;
+        self.running.iter_mut().for_each(|(running, _)| running.engine.bar(ticks));
     }
 
     fn limit(&self) -> Option<u64> {
@@ -457,6 +465,7 @@ impl Controller {
     fn recover(&mut self, now: Duration) -> Running {
         let image = &self.image;
         let mut engine = Engine::new(image.controller, &image.program, self.limit());
+        engine.bar(&self.barred);
         engine.start_at(&image.start);
         let entries = self.log.writer.replay().map(|(_, entry)| entry.payload);
         let bridge = Bridge::new(&self.log.writer, now);

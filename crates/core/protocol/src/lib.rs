@@ -23,6 +23,7 @@ pub use feeder::{Feeder, MAX_QUEUED_SETS, Refused, Supply};
 pub use image::{ControllerImage, FeederImage, LogColumns, RecorderImage};
 pub use program_parts::{ProgramPart, ROTATION};
 pub use quorum::{Claim, Instance, Lacks};
+pub use restraint::{Barred, MAX_GROUPS, Restraint};
 pub use start::{Committed, Start, tally};
 
 mod appender;
@@ -41,6 +42,7 @@ mod probe;
 mod process_io;
 mod program_parts;
 mod punctuality;
+mod restraint;
 mod ring;
 mod routes;
 mod rows;

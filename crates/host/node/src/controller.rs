@@ -112,7 +112,7 @@ impl Process {
             }
             let is_signalled = must_look.swap(false, Ordering::Relaxed);
             if is_signalled || hold.is_on() {
-                channels.hold(hold.tick(is_signalled));
+                channels.hold(hold.restraint(is_signalled));
             }
             if is_signalled {
                 channels.mark_faulty(mark.is_set());

@@ -292,11 +292,15 @@ impl Lists {
         self.add("streams that have stopped, and go on after a gap", revived);
         self.add("streams that have stopped, and still have no value", ended);
 
-        let [lead, rest] = [change.lead(), change.spread() - change.lead()];
-        let [lead, rest] = [lead, rest].map(|ticks| ticks as f64 / trace::TICK_HZ);
+        let service::Outlook { ticks, lead, slowed_for, wait } = change.outlook(planned);
+        let [lead, slowed_for, rest] = [lead, slowed_for, wait].map(|it| it.as_secs_f64());
+        if ticks > 1 {
+            self.text +=
+                &format!("regions that are far apart will change at {ticks} different ticks\n");
+        }
         if lead >= 1.0 {
             self.text += &format!(
-                "warning: some streams are {lead:.0} s ahead of others, and will be slowed until those have caught up\n"
+                "warning: some streams are {lead:.0} s ahead of others that must change at the same tick, and will be slowed for about {slowed_for:.0} s\n"
             );
         } else if rest >= 1.0 {
             self.text += &format!(

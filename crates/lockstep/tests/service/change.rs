@@ -41,6 +41,10 @@ pub fn assert_sums(site: &Sandbox, dir: &str, changed: Option<usize>) -> Vec<i64
         numbers(&site.ok(&format!("export --dir {dir} sum")), "sum").into_iter().flatten(),
     );
     let steps = numbers(&site.ok(&format!("export --dir {dir} --inputs step")), "step");
+    // `change` prints the tick of the region that is furthest behind.
+    let editions = deploy::Cluster::open(&site.path(dir)).unwrap().past.editions.clone();
+    let edition = editions.iter().find(|it| Some(it.from as usize) == changed);
+    let changed = edition.map(|it| it.first_tick_of("sum") as usize).or(changed);
     for tick in 1..sums.len() {
         let factor = if changed.is_some_and(|it| tick >= it) { 2 } else { 1 };
         assert_eq!(

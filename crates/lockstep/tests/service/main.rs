@@ -22,6 +22,7 @@ mod pacing;
 mod properties;
 mod pruning;
 mod readers;
+mod regions;
 mod repair;
 mod repeated_backup;
 mod replay;

@@ -1,4 +1,4 @@
-//! A change of a model whose regions are far apart.
+//! A change of a model whose regions are far apart, and must share a tick since an `assert` joins them.
 
 use crate::await_more;
 use crate::change::*;
@@ -11,6 +11,11 @@ const LEAD: u64 = 600;
 /// The region of `sum` is so many ticks ahead of the ring's.
 fn apart(lead: u64) -> (Sandbox, Background) {
     let site = site_with_new_model();
+    let model = std::fs::read_to_string(site.path("new.lus")).unwrap();
+    site.write(
+        "new.lus",
+        &model.replace("ring = b + 1;", "ring = b + 1; assert ring > 0 or sum > 0;"),
+    );
     let run = site.start(&format!("{OLD} --random-inputs"));
     site.order("run", Action::Pause, "r1");
     await_more(&site, "run", "sum", lead);

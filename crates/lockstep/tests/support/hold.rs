@@ -23,9 +23,9 @@ pub fn await_limit(host: &Background, change: &Background, wanted: fn(u64) -> bo
         });
         (hold.is_some() || !is_alive(change.pid())).then_some(hold)
     })?;
-    let is_wanted = |it: &node::hold::Lease| it.tick().is_some() && wanted(it.limit.to);
+    let is_wanted = |it: &node::hold::Lease| it.restraint().is_some() && wanted(it.limit.last.to);
     eventually("it holds", || {
-        let last = hold.read().filter(is_wanted).map(|it| it.limit.to);
+        let last = hold.read().filter(is_wanted).map(|it| it.limit.last.to);
         (last.is_some() || !is_alive(change.pid())).then_some(last)
     })
 }

@@ -129,6 +129,32 @@ impl Checkpoint {
         Self { memories, last_inputs: None, held, faults }
     }
 
+    /// A state whose regions are at different ticks. Each memory and each input is from the part that is given for it.
+    pub fn composed(
+        parts: &[Self],
+        model: &Model,
+        of_memory: impl Fn(usize) -> usize,
+        of_input: impl Fn(usize) -> usize,
+    ) -> Self {
+        let faults = Vec::from_iter(parts.iter().flat_map(|it| it.faults.iter().cloned()));
+        let memory = |memory| {
+            let part = of_memory(memory);
+            let earlier = || parts[..part].iter().map(|it| it.faults.len() as u32).sum::<u32>();
+            match parts[part].memories[memory] {
+                Err(Undefined::Carried(fault)) => Err(Undefined::Carried(earlier() + fault)),
+                value => value,
+            }
+        };
+        let last = |input| parts[of_input(input)].last_inputs.as_ref()?[input];
+        Self {
+            last_inputs: parts[0].last_inputs.as_ref().map(|it| (0..it.len()).map(last).collect()),
+            held: (0..parts[0].held.len())
+                .map(|input| parts[of_input(input)].held[input])
+                .collect(),
+            ..Self::of((0..parts[0].memories.len()).map(memory).collect(), model, &faults)
+        }
+    }
+
     pub fn to_bytes(&self, model: &Model) -> Vec<u8> {
         let fault = |it| if let Undefined::Carried(number) = it { Some(number) } else { None };
         let stored = Stored {

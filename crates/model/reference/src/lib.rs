@@ -11,6 +11,7 @@ mod checkpoint;
 mod inheritance;
 mod part;
 mod prover;
+pub mod regions;
 pub mod rule;
 mod schedule;
 mod split;
@@ -30,6 +31,7 @@ use lustre::{Cause, Model, Span};
 use part::{Given, Part};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use split::Split;
+use std::ops::Range;
 use unfold::{Assert, Unfolded};
 
 /// A leaf's bits, as a trace's column reads them, or why there are none.
@@ -72,6 +74,10 @@ pub struct Interpreter {
     last_inputs: Option<Vec<Option<u64>>>,
     /// Those of the checkpoint that it began from.
     faults: Vec<Fault>,
+    /// The results of the memories that move only at some ticks, with those ticks.
+    confined: Vec<(u32, Range<u64>)>,
+    /// The next to run. It matters only to those memories.
+    tick: u64,
     outputs: Vec<Value>,
     unmet: Vec<Unmet>,
 }
@@ -117,9 +123,21 @@ impl Interpreter {
             results,
             last_inputs: None,
             faults: Vec::new(),
+            confined: Vec::new(),
+            tick: 0,
             outputs: Vec::new(),
             unmet: Vec::new(),
         })
+    }
+
+    /// Has each memory keep its value at all but these ticks, in which its region runs under this model.
+    pub fn confine(&mut self, ticks: impl IntoIterator<Item = Range<u64>>) {
+        self.confined = self.split.memories.iter().copied().zip(ticks).collect();
+    }
+
+    /// Says which tick is the next. Call it before [`Self::restore`], and only [confined](Self::confine) memories need it.
+    pub fn set_tick(&mut self, tick: u64) {
+        self.tick = tick;
     }
 
     /// What each memory holds before the next tick.
@@ -171,6 +189,7 @@ impl Interpreter {
         self.set_state(&checkpoint.memories);
         self.faults.clone_from(&checkpoint.faults);
         if let Some(inputs) = &checkpoint.last_inputs {
+            self.tick = self.tick.saturating_sub(1);
             self.step(inputs);
         }
         // No later input can make up for one that was missing then.
@@ -219,6 +238,10 @@ impl Interpreter {
             }
             None => shares.for_each(run),
         }
+        for (result, _) in self.confined.iter().filter(|it| !it.1.contains(&self.tick)) {
+            next[*result as usize] = last[*result as usize];
+        }
+        self.tick += 1;
         std::mem::swap(last, next);
 
         let at = |result: u32| last[result as usize];

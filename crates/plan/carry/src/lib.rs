@@ -14,6 +14,7 @@
 //! draft         writes the file
 //! mapping       the source of each new memory
 //! values        the new state from the old
+//! regions       the parts that can be carried at different ticks
 //! rehearsal     the new model beside the old, on past inputs
 //! ```
 //!
@@ -32,6 +33,7 @@ mod numbered;
 mod pairs;
 mod proof;
 mod refusal;
+mod regions;
 mod rehearsal;
 mod suggestions;
 mod values;
@@ -139,7 +141,17 @@ impl Carry {
     /// The new model's state at K, from the old model's. It is refused if a value no longer fits, as when
     /// a counter has left a narrowed range since this was made.
     pub fn apply(&self, old: &Checkpoint) -> Result<Checkpoint, Refusal> {
-        let present = Present::new(&self.mapping.sides.old, old);
+        self.apply_in_groups(old, &[])
+    }
+
+    /// The same if groups of whole [regions](Self::regions) are each at their own K. `groups` goes by old memory.
+    pub fn apply_in_groups(
+        &self,
+        old: &Checkpoint,
+        groups: &[usize],
+    ) -> Result<Checkpoint, Refusal> {
+        let mut present = Present::new(&self.mapping.sides.old, old);
+        present.groups = groups;
         self.mapping.apply(&self.sources, &present).map_err(|it| refuse(&self.mapping, it))
     }
 

@@ -18,6 +18,8 @@ pub struct Present<'a> {
     pub last: Numbered<Value>,
     /// Each memory at K.
     pub memories: Numbered<Value>,
+    /// By memory, a number that it shares with those that have the same K. Empty if all have.
+    pub groups: &'a [usize],
     /// The cause of each undefined value among those, none of which refers to the old model's text.
     faults: Vec<Fault>,
 }
@@ -35,12 +37,18 @@ impl<'a> Present<'a> {
         });
         if at.last_inputs.is_none() {
             let memories = Numbered(at.memories.clone());
-            return Self { at, last, memories, faults: at.faults.clone() };
+            return Self { at, last, memories, groups: &[], faults: at.faults.clone() };
         }
         let Checkpoint { memories: last, faults, .. } =
             Checkpoint::of(last.0, &old.model, &at.faults);
         let last = Numbered(last);
-        Self { at, memories: old.memories.iter().map(|it| last[it.next]).collect(), last, faults }
+        Self {
+            at,
+            memories: old.memories.iter().map(|it| last[it.next]).collect(),
+            last,
+            groups: &[],
+            faults,
+        }
     }
 }
 
@@ -254,7 +262,8 @@ impl Mapping {
             (rustc_hash::FxHashMap::default(), rustc_hash::FxHashSet::default());
         for memory in old.all_memories() {
             let class = classes.old[old.leaf_of(memory)];
-            let first = *firsts.entry(class).or_insert(memory);
+            let first =
+                *firsts.entry((class, present.groups.get(memory as usize))).or_insert(memory);
             let text =
                 |it: u32| present.memories[it].ok().map(|bits| old.memory_kinds[it].format(bits));
             if present.memories[first] != present.memories[memory] && text(first) != text(memory) {

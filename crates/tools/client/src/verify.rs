@@ -10,6 +10,7 @@ use deploy::Cluster;
 use protocol::entry::StopCause;
 use recorder::api::Stop;
 use reference::{Checkpoint, Tally, Undefined};
+use std::collections::HashSet;
 use std::{fmt, thread};
 
 #[derive(Clone, Debug, Default)]
@@ -102,14 +103,17 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
             true => Replay::with_properties(&mut timeline, &editions, number, report.floor)?,
             false => Replay::at_first_tick(
                 &mut timeline,
-                (edition, edition.model.load()?.with_properties()),
+                &editions,
+                (number, edition.model.load()?.with_properties()),
                 None,
                 last,
             )?,
         };
         before.iter().for_each(|before| replay.inherit_history(before));
         let end = editions.get(number + 1).map(|next| next.from);
-        compare(&mut timeline, &mut replay, (number, end), &mut report)?;
+        let mut tally = Tally::default();
+        let known = report.faults.len();
+        compare(&mut timeline, &mut replay, (number, end), (&mut report, known, &mut tally))?;
         let chapter = cluster.past.chapters.iter().rfind(|it| it.edition == number);
         if let Some((tick, bytes)) =
             chapter.and_then(|it| it.closing.as_ref()).filter(|it| Some(it.0) == end)
@@ -123,17 +127,22 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
                 report.faults.push(Finding { stream: "the state".into(), tick: *tick, what });
             }
         }
+        let last = editions.get(number + 1).map(|next| next.whole_from());
+        if last > end {
+            compare(&mut timeline, &mut replay, (number, last), (&mut report, known, &mut tally))?;
+        }
+        report.verdicts.extend(tally.verdicts(&replay.model, &replay.interpreter));
         before = Some(replay);
     }
     Ok(report)
 }
 
-/// Runs one edition to its `end`, or as far as anything is saved.
+/// Runs one edition to its `end`, or as far as anything is saved. The first `known` faults are of earlier editions.
 fn compare(
     timeline: &mut Timeline,
     reference: &mut Replay,
     (edition, end): (usize, Option<u64>),
-    report: &mut Report,
+    (report, known, tally): (&mut Report, usize, &mut Tally),
 ) -> Result<(), Error> {
     let (manifest, stopped) =
         (&timeline.cluster.manifest, end.is_some() || timeline.cluster.is_stopped());
@@ -143,7 +152,8 @@ fn compare(
         thread::sleep(crate::COMMIT_SPREAD);
     }
     let inputs = reference.inputs(timeline)?;
-    let columns = [&inputs[..], &streams].concat();
+    let mut columns = [&inputs[..], &streams].concat();
+    timeline.confine(&mut columns, edition);
     let stops = Vec::from_iter(streams.iter().map(|track| {
         track.pieces.iter().rfind(|piece| piece.edition == edition).and_then(|piece| piece.stop)
     }));
@@ -159,8 +169,8 @@ fn compare(
     let pruned = streams.iter().filter(|track| track.is_pruned).map(|track| track.first());
     report.pruned = pruned.fold(report.pruned, u64::max);
     report.ticks = (lengths().min().unwrap_or(0), lengths().max().unwrap_or(0));
-    let mut faulty = vec![false; streams.len()];
-    let mut tally = Tally::default();
+    let found = HashSet::<_>::from_iter(report.faults[known..].iter().map(|it| &it.stream));
+    let mut faulty = Vec::from_iter(streams.iter().map(|it| found.contains(&it.column.name)));
     rows::for_each::<Error>(timeline, &columns, ticks, false, |row| {
         let (latched, cells) = row.values.split_at(inputs.len());
         let step = reference.step(latched);
@@ -206,10 +216,7 @@ fn compare(
             }
         }
         Ok(())
-    })?;
-
-    report.verdicts.extend(tally.verdicts(&reference.model, &reference.interpreter));
-    Ok(())
+    })
 }
 
 impl fmt::Display for Finding {

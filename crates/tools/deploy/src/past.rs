@@ -77,6 +77,35 @@ pub enum FirstState {
     ByName {
         restarted: Vec<String>,
     },
+    /// A checkpoint in which each region is before its own first tick.
+    ByRegion(Vec<u8>, FirstTicks),
+}
+
+/// Where each region took up a model, if they did so at different ticks. The least is the edition's `from`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FirstTicks {
+    /// By name, for the columns of this model and of the one before whose tick is a later one.
+    pub columns: BTreeMap<String, u64>,
+    /// Checkpoints of those two models with their properties, in which each memory holds its tick.
+    pub memories: Vec<u8>,
+    pub old_memories: Vec<u8>,
+}
+
+impl Edition {
+    pub fn first_ticks(&self) -> Option<&FirstTicks> {
+        if let FirstState::ByRegion(_, ticks) = &self.state { Some(ticks) } else { None }
+    }
+
+    /// The tick from which it holds for the region of this column.
+    pub fn first_tick_of(&self, column: &str) -> u64 {
+        self.first_ticks().and_then(|it| it.columns.get(column).copied()).unwrap_or(self.from)
+    }
+
+    /// The tick from which it holds for every region.
+    pub fn whole_from(&self) -> u64 {
+        let ticks = self.first_ticks().into_iter().flat_map(|it| it.columns.values().copied());
+        ticks.fold(self.from, u64::max)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,13 +172,19 @@ impl Past {
             .map(|()| head)
     }
 
-    pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        stored::write(&dir.join(names::PAST), self)
-    }
-
     /// The identity of each plan that was taken over from.
     pub fn plans(&self) -> Vec<u64> {
         self.chapters.iter().map(|chapter| chapter.plan).collect()
+    }
+
+    /// The tick from which the present model holds for this column.
+    pub fn first_tick_of(&self, column: &str) -> u64 {
+        self.editions.last().map_or(0, |it| it.first_tick_of(column))
+    }
+
+    /// Whether this edition shares some ticks with another, since regions have changed at different ticks.
+    pub fn overlaps(&self, edition: usize) -> bool {
+        self.editions.iter().skip(edition).take(2).any(|it| it.first_ticks().is_some())
     }
 
     pub fn floor(&self) -> u64 {
@@ -176,7 +211,7 @@ impl Past {
             return;
         }
         for number in 1..self.editions.len() {
-            if self.editions[number].from < floor {
+            if self.editions[number].whole_from() < floor {
                 let Edition { model, state, .. } = &mut self.editions[number - 1];
                 model.forget();
                 *state = FirstState::Initial;
@@ -226,11 +261,11 @@ impl Past {
     /// By position, for the streams that had stopped under the last plan: from the end of their values to
     /// where the present plan takes them up.
     pub fn gaps(&self, streams: &[crate::Stream]) -> BTreeMap<usize, Range<u64>> {
-        let from = self.editions.last().map_or(0, |it| it.from);
+        let from = |it: &Kept| self.first_tick_of(&it.column.name);
         let stopped = self.chapters.last().into_iter().flat_map(|it| &it.streams);
         let stopped = stopped.filter(|it| it.stop.is_some());
         let mut gaps = HashMap::<_, _>::from_iter(
-            stopped.map(|it| (&it.column.name, it.ticks.end..it.ticks.end.max(from))),
+            stopped.map(|it| (&it.column.name, it.ticks.end..it.ticks.end.max(from(it)))),
         );
         for kept in self.chapters.iter().flat_map(|it| &it.streams) {
             if let Some(gap) = gaps.get_mut(&kept.column.name).filter(|_| !kept.ticks.is_empty()) {

@@ -75,7 +75,8 @@ pub(crate) fn compare(
         error => Error::File { path: cluster.dir.clone(), cause: std::io::Error::other(error) },
     };
     let mut timeline = Timeline::new(cluster);
-    let tracks = timeline.present(Side::Inputs).map_err(unreadable)?;
+    let mut tracks = timeline.present(Side::Inputs).map_err(unreadable)?;
+    timeline.confine(&mut tracks, cluster.edition().0);
     let open = |(path, share): &(PathBuf, &Share)| {
         Ok((Spool::open(path)?, Vec::from_iter(share.inputs().cloned())))
     };

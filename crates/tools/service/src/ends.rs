@@ -33,7 +33,9 @@ pub struct WrongValue {
 
 impl Ends {
     pub fn ask(timeline: &mut Timeline) -> Result<Self, Error> {
-        let [inputs, streams] = timeline.both()?;
+        let mut both = timeline.both()?;
+        both.iter_mut().for_each(|it| timeline.confine(it, timeline.cluster.edition().0));
+        let [inputs, streams] = both;
         Ok(Self { inputs, streams, passed: None, idle: BTreeMap::new() })
     }
 
@@ -81,6 +83,13 @@ impl Ends {
         self.awaited().filter(|it| it.stop().is_none()).min_by_key(|it| it.end())
     }
 
+    /// The one that lacks the most ticks below its own of these, and how many, unless none lacks any.
+    pub fn furthest_from(&self, ends: &[u64]) -> Option<(&Track, u64)> {
+        let awaited = self.all().zip(ends).enumerate().filter(|it| !self.idle.contains_key(&it.0));
+        let lacking = awaited.map(|(_, (track, end))| (track, end.saturating_sub(track.end())));
+        lacking.filter(|it| it.0.stop().is_none() && it.1 > 0).min_by_key(|it| !it.1)
+    }
+
     /// The ticks below this are committed in every column that is neither idle nor has stopped.
     pub fn least(&self) -> u64 {
         self.last().map_or_else(|| self.most(), Track::end)
@@ -105,7 +114,7 @@ impl Ends {
 
     /// How each memory begins, for a new plan of the present model that goes on from these ends.
     pub fn begins(&self, cluster: &Cluster, model: &lustre::Model) -> Vec<Begins> {
-        let has_run = self.all().all(|it| it.end() > cluster.edition().1);
+        let has_run = self.all().all(|it| it.end() > cluster.past.first_tick_of(&it.column.name));
         let memories = model.memory_offsets().concat().pop().unwrap_or(0) as usize;
         vec![if has_run { Begins::Running } else { Begins::Carried }; memories]
     }

@@ -21,7 +21,7 @@ mod salvage;
 mod sweep;
 
 pub use backup::backup;
-pub use change::{Change, Course, Crosschecker};
+pub use change::{Change, Course, Crosschecker, Outlook};
 pub use checker::Checker;
 pub use ends::WrongValue;
 pub use rehearsal::rehearse;
@@ -59,6 +59,8 @@ pub enum Error {
         "the streams went past tick {0}, because a host was restarted or did not hear from `change`"
     )]
     Overrun(u64),
+    #[error("the region of {0} would change at two ticks")]
+    SplitRegion(String),
     #[error("the recorders of zone {0} have started again")]
     Reopened(usize),
     #[error(

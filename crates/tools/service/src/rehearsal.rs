@@ -18,9 +18,9 @@ pub fn rehearse(
     count: u64,
     tell: Tell,
 ) -> Result<(Range<u64>, Rehearsed, Draft), Error> {
-    let (mut timeline, editions, (number, first)) =
+    let (mut timeline, editions, (number, _)) =
         (Timeline::new(cluster), cluster.editions()?, cluster.edition());
-    let ends = Ends::ask(&mut timeline)?;
+    let (ends, first) = (Ends::ask(&mut timeline)?, editions[number].whole_from());
     // State is worked out from the old model's last tick, so a change follows at least one of those.
     let (end, earliest) = (ends.least_of_streams(), if first == 0 { 0 } else { first + 1 });
     let earliest = earliest.max(timeline.ask_floor()?);
@@ -29,7 +29,7 @@ pub fn rehearse(
     let mut replay_to = |tick| {
         let mut replay = Replay::at(&mut timeline, &editions, number, tick)?;
         replay.advance(&mut timeline, tick)?;
-        Ok::<_, Error>((replay.partial_checkpoint(&mut timeline)?, replay))
+        Ok::<_, Error>((replay.recent_state(&mut timeline)?, replay))
     };
     let (state, mut old) = replay_to(ticks.start)?;
     let at_end = (ticks.start == 0).then(|| replay_to(end)).transpose()?.map(|it| it.0);

@@ -194,7 +194,7 @@ impl Engine {
             return None;
         }
         let (tick, number) = (self.rings[buffer].head(), sensor.sets.last.set.number + 1);
-        let may_pulse = tick + 1 < self.tick_limit && log.has_room_for(super::sensor::PULSE_BYTES);
+        let may_pulse = !self.is_held(tick + 1) && log.has_room_for(super::sensor::PULSE_BYTES);
         let command = self.offered(buffer)?.into_iter().flatten().find(|it| {
             let is_possible = !it.setting.is_pulse || may_pulse && it.setting.bits != sensor.held;
             let is_next =
@@ -232,13 +232,16 @@ impl Engine {
     /// What keeps a sensor's next tick from taking any command.
     fn hindrance(&mut self, buffer: usize) -> Option<Hindrance> {
         let Commands { lease, last_trigger, commits, next_tick, .. } = self.commands;
-        let (now, limit, window) = (self.now, self.tick_limit, self.slowest_window(buffer));
+        let (now, window) = (self.now, self.slowest_window(buffer));
+        let (sensor, ring) = self.sensor(buffer);
+        let logged = sensor.logged(ring);
+        let is_held = self.is_held(logged);
         let (sensor, ring) = self.sensor(buffer);
         window.inspect(|&end| sensor.readers.observe(end, last_trigger));
         let is_unread = window.is_some() && sensor.readers.has_stalled(now, lease);
         let behind = next_tick.max(sensor.commands_from) - sensor.logged(ring);
         let hindrances = [
-            (sensor.logged(ring) >= limit, Hindrance::Held),
+            (is_held, Hindrance::Held),
             (commits.has_stalled(now, lease), Hindrance::CommitsStalled),
             (is_unread, Hindrance::ReadersStalled),
             (behind > FAR_BEHIND, Hindrance::FarBehind),

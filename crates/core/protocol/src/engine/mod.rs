@@ -72,6 +72,8 @@ pub struct Engine {
     controller: u32,
     pacing: Pacing,
     tick_limit: Tick,
+    is_barred: bool,
+    barred: alloc::boxed::Box<crate::Barred>,
     /// When this trigger began.
     now: Duration,
     /// A reading from before this time may have waited through a freeze of the clock.
@@ -155,6 +157,8 @@ impl Engine {
         Self {
             controller,
             pacing: program.pacing,
+            is_barred: false,
+            barred: Default::default(),
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
             now: Duration::ZERO,
             thawed: Duration::ZERO,
@@ -317,7 +321,7 @@ impl Engine {
     #[inline(always)]
     fn make_row(&mut self, buffer: usize, log: &mut Appender) -> bool {
         let head = self.rings[buffer].head();
-        assert!(head < self.tick_limit, "nothing fires at or past the limit");
+        assert!(!self.is_held(head), "nothing fires at or past the limit");
         let command = self.admit(buffer, log);
         match &mut self.sources[buffer] {
             Source::Sensor(sensor) => {
@@ -357,7 +361,7 @@ impl Engine {
         note: impl FnOnce((usize, Tick)),
     ) -> Option<Wait> {
         let tick = self.rings[buffer].head();
-        if tick >= self.tick_limit {
+        if self.is_held(tick) {
             return Some(Wait::Done);
         }
         let missing = match &self.sources[buffer] {

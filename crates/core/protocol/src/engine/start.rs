@@ -12,6 +12,17 @@ impl Engine {
         self.tick_limit = limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX);
     }
 
+    pub fn bar(&mut self, ticks: &crate::Barred) {
+        (*self.barred, self.is_barred) = (*ticks, ticks.iter().any(|it| it.0 < it.1));
+    }
+
+    /// Whether the run's end or a change keeps this tick from being fired.
+    #[inline]
+    pub(super) fn is_held(&self, tick: Tick) -> bool {
+        let is_within = |it: &(u64, u64)| (it.0..it.1).contains(&(tick as u64));
+        tick >= self.tick_limit || self.is_barred && self.barred.iter().any(is_within)
+    }
+
     /// Call it on a new engine.
     pub fn start_at(&mut self, start: &Start) {
         let mut sensors = start.sensors.iter();

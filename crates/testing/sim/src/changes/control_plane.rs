@@ -175,7 +175,7 @@ impl Cluster {
                 && self.random.random_bool(0.5)
             {
                 let hold = host.hold().filter(|it| now < it.until);
-                controller.hold(hold.map(|it| it.limit.to));
+                controller.hold(hold.map(|it| it.limit.last.to));
             }
         }
     }

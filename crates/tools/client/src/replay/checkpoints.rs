@@ -117,11 +117,18 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
     }
     let edition = editions.iter().rposition(|it| it.from <= tick).unwrap_or(0);
     let first = || match editions.get(edition).map(|it| (it.from, &it.state))? {
-        (from, FirstState::Carried(state)) => Some(Found::settled(from, state.clone(), Vec::new())),
+        (from, FirstState::Carried(state) | FirstState::ByRegion(state, _)) => {
+            Some(Found::settled(from, state.clone(), Vec::new()))
+        }
         _ => None,
     };
     let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);
-    Ok(found.map(|found| found.base()))
+    // A base has one model's state, so it cannot stand where some regions still run the model before.
+    let overlap = editions.get(edition).map_or(0..0, |it| it.from..it.whole_from());
+    match found {
+        Some(found) if overlap.contains(&found.tick) => base_before(timeline, overlap.start - 1),
+        found => Ok(found.map(|found| found.base())),
+    }
 }
 
 /// A zone that has never taken a floor so late may have been put back to before it.

@@ -13,10 +13,14 @@ use deploy::events::Finding;
 use deploy::past::{Edition, FirstState};
 use lustre::Model;
 use reference::{Checkpoint, Interpreter, Step};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 pub struct Replay {
     pub model: Model,
     pub interpreter: Interpreter,
+    /// The model's number, if the history has it.
+    edition: Option<usize>,
     /// The next tick to run.
     tick: u64,
     /// A tick, and what each input held before it.
@@ -42,7 +46,22 @@ impl Replay {
         };
         let held = (tick, vec![None; model.inputs().len()]);
         let (findings, earlier_findings) = Default::default();
-        let mut replay = Self { model, interpreter, tick, held, findings, earlier_findings };
+        let mut replay =
+            Self { model, interpreter, edition: None, tick, held, findings, earlier_findings };
+        state.iter().for_each(|state| replay.jump(tick, state));
+        Ok(replay)
+    }
+
+    /// The same for an edition, whose regions each run only from their own first ticks to their own last.
+    fn of_edition(
+        editions: &[Edition],
+        (number, model): (usize, Model),
+        show: Option<&[usize]>,
+        (tick, state): (u64, Option<Checkpoint>),
+    ) -> Result<Self, Error> {
+        let ticks = ticks_of_memories(editions, number, &model)?;
+        let mut replay = Self { edition: Some(number), ..Self::new(model, show, tick, None)? };
+        replay.interpreter.confine(ticks);
         state.iter().for_each(|state| replay.jump(tick, state));
         Ok(replay)
     }
@@ -98,7 +117,8 @@ impl Replay {
             _ => return Ok(()),
         };
         let mut earlier = Self::with_properties(timeline, editions, edition, before)?;
-        earlier.advance(timeline, self.tick)?;
+        let end = if edition < number { editions[number].whole_from() } else { self.tick };
+        earlier.advance(timeline, end)?;
         self.inherit_history(&earlier);
         Ok(())
     }
@@ -119,7 +139,8 @@ impl Replay {
         if let Some(Found { tick, plan, envelope }) = checkpoints::latest(timeline, number, tick)?
             && let Ok(state) = Checkpoint::from_bytes(&envelope.state, &model)
         {
-            let mut replay = Self::new(model, show, tick, Some(state))?;
+            let mut replay =
+                Self::of_edition(editions, (number, model), show, (tick, Some(state)))?;
             match plan == timeline.cluster.manifest.run {
                 true => replay.findings = envelope.findings,
                 false => replay.earlier_findings = envelope.findings,
@@ -131,19 +152,21 @@ impl Replay {
             let mut old = Self::at(timeline, editions, number - 1, from)?;
             old.advance(timeline, from).map(|()| old)
         };
-        Self::at_first_tick(timeline, (&editions[number], model), show, before)
+        Self::at_first_tick(timeline, editions, (number, model), show, before)
     }
 
     /// `before` gives the edition before at its end, if that is needed.
     pub fn at_first_tick(
         timeline: &mut Timeline,
-        (Edition { from: tick, state, .. }, model): (&Edition, Model),
+        editions: &[Edition],
+        (number, model): (usize, Model),
         show: Option<&[usize]>,
         before: impl FnOnce(&mut Timeline) -> Result<Self, Error>,
     ) -> Result<Self, Error> {
+        let Edition { from: tick, state, .. } = &editions[number];
         let state = match state {
             FirstState::Initial => None,
-            FirstState::Carried(bytes) => {
+            FirstState::Carried(bytes) | FirstState::ByRegion(bytes, _) => {
                 let unreadable = |cause| Error::FirstState { tick: *tick, cause };
                 Some(Checkpoint::from_bytes(bytes, &model).map_err(unreadable)?)
             }
@@ -157,11 +180,12 @@ impl Replay {
                 Some(by_name::carry((&from, &last), (&to, initial), restarted).convert(&to, &model))
             }
         };
-        Self::new(model, show, *tick, state)
+        Self::of_edition(editions, (number, model), show, (*tick, state))
     }
 
     /// Goes on before `tick`, in this state.
     pub fn jump(&mut self, tick: u64, state: &Checkpoint) {
+        self.interpreter.set_tick(tick);
         self.interpreter.restore(state);
         (self.tick, self.held) = (tick, (tick, state.held.clone()));
     }
@@ -186,7 +210,8 @@ impl Replay {
     }
 
     pub fn inputs(&self, timeline: &mut Timeline) -> Result<Vec<Track>, Error> {
-        let inputs = timeline.tracks(Side::Inputs, &self.model.inputs())?;
+        let mut inputs = timeline.tracks(Side::Inputs, &self.model.inputs())?;
+        self.edition.inspect(|&it| timeline.confine(&mut inputs, it));
         self.require(&inputs).map(|()| inputs)
     }
 
@@ -205,11 +230,55 @@ impl Replay {
     pub fn partial_checkpoint(&mut self, timeline: &mut Timeline) -> Result<Checkpoint, Error> {
         let mut state = self.interpreter.partial_checkpoint(&self.model, Vec::new());
         if let Some(last) = state.last_inputs.as_ref().filter(|_| self.held.0 < self.tick) {
-            self.held = (self.tick, held(timeline, &self.model, &self.held, (self.tick, last))?);
+            self.held = (
+                self.tick,
+                held(timeline, (&self.model, self.edition), &self.held, (self.tick, last))?,
+            );
         }
         state.held.clone_from(&self.held.1);
         Ok(state)
     }
+
+    /// The same, but each region whose first tick the replay has yet to reach is after that tick.
+    pub fn recent_state(&mut self, timeline: &mut Timeline) -> Result<Checkpoint, Error> {
+        let mut state = self.partial_checkpoint(timeline)?;
+        let mut later = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for (input, column) in self.model.inputs().into_iter().enumerate() {
+            let first = timeline.cluster.past.first_tick_of(&column.name);
+            if first >= self.tick && state.last_inputs.is_some() {
+                later.entry(first).or_default().extend([(input, column)]);
+            }
+        }
+        for (first, (inputs, columns)) in later {
+            let tracks = timeline.tracks(Side::Inputs, &columns)?;
+            rows::for_each::<Error>(timeline, &tracks, first..first + 1, false, |row| {
+                let last = state.last_inputs.as_mut().expect("it has run a tick");
+                inputs.iter().zip(row.values).for_each(|(&input, &bits)| last[input] = bits);
+                Ok(())
+            })?;
+        }
+        Ok(state)
+    }
+}
+
+/// For each memory of an edition's model, the ticks at which its region runs under that model. It is empty if
+/// all regions have the same.
+pub(crate) fn ticks_of_memories(
+    editions: &[Edition],
+    number: usize,
+    model: &Model,
+) -> Result<Vec<Range<u64>>, Error> {
+    let firsts = editions[number].first_ticks().map(|it| &it.memories);
+    let ends = editions.get(number + 1).and_then(Edition::first_ticks).map(|it| &it.old_memories);
+    let read = |bytes: Option<&Vec<u8>>| {
+        let state = bytes.map(|it| Checkpoint::from_bytes(it, model)).transpose();
+        let state = state.map_err(|cause| Error::FirstState { tick: editions[number].from, cause });
+        state.map(|it| it.map(|it| it.memories).unwrap_or_default())
+    };
+    let (firsts, ends) = (read(firsts)?, read(ends)?);
+    let tick = |all: &[reference::Value], memory: usize| all.get(memory).and_then(|it| it.ok());
+    let ticks = |it| tick(&firsts, it).unwrap_or(0)..tick(&ends, it).unwrap_or(u64::MAX);
+    Ok((0..firsts.len().max(ends.len())).map(ticks).collect())
 }
 
 /// What each input holds before tick `to`: its last value that is no substitute, or its very last if a
@@ -217,7 +286,7 @@ impl Replay {
 /// of the tick before, and `earlier` what they held before an earlier tick.
 fn held(
     timeline: &mut Timeline,
-    model: &Model,
+    (model, edition): (&Model, Option<usize>),
     (from, earlier): &(u64, Vec<Option<u64>>),
     (mut to, last): (u64, &[Option<u64>]),
 ) -> Result<Vec<Option<u64>>, Error> {
@@ -237,8 +306,9 @@ fn held(
         }
     }
     let columns = Vec::from_iter(unsure.iter().map(|&input| inputs[input].clone()));
-    let mut unsure =
-        Vec::from_iter(unsure.into_iter().zip(timeline.tracks(Side::Inputs, &columns)?));
+    let mut tracks = timeline.tracks(Side::Inputs, &columns)?;
+    edition.inspect(|&it| timeline.confine(&mut tracks, it));
+    let mut unsure = Vec::from_iter(unsure.into_iter().zip(tracks));
     let mut step = 1;
     while to > *from && !unsure.is_empty() {
         let (ticks, tracks) =

@@ -125,7 +125,7 @@ impl<'a> Timeline<'a> {
                     kind: column.kind.clone(),
                     source: Source::Chapter { chapter: number, zone, column: side.column(place) },
                 };
-                track.add(piece, past.editions[chapter.edition].from);
+                track.add(piece, past.editions[chapter.edition].first_tick_of(&column.name));
             }
         }
         tracks
@@ -201,6 +201,14 @@ impl<'a> Timeline<'a> {
         self.with_logs([(side, self.past(side, columns))]).map(|[tracks]| tracks)
     }
 
+    /// Takes from these tracks what other editions have saved at the ticks of this edition.
+    pub fn confine(&self, tracks: &mut [Track], edition: usize) {
+        if self.cluster.past.overlaps(edition) {
+            let pieces = tracks.iter_mut().flat_map(|it| &mut it.pieces);
+            pieces.filter(|it| it.edition != edition).for_each(|it| it.ticks.end = it.ticks.start);
+        }
+    }
+
     fn with_logs<const N: usize>(
         &mut self,
         mut sides: [(Side, Vec<Track>); N],
@@ -216,7 +224,7 @@ impl<'a> Timeline<'a> {
                 live.push(track);
             }
         }
-        let (edition, from) = cluster.edition();
+        let edition = cluster.edition().0;
         let all = self.archive.progress(&columns)?;
         if columns.is_empty() && !cluster.past.chapters.is_empty() {
             self.base()?;
@@ -224,6 +232,7 @@ impl<'a> Timeline<'a> {
         let (floor, latest) = (self.floor(), Base::floor(self.archive.base()));
         for (track, progress) in live.into_iter().zip(all) {
             let Progress { column, first, stop, .. } = progress;
+            let from = cluster.past.first_tick_of(&track.column.name);
             let ticks = first..rows::length(&progress);
             let is_dropped = first <= latest.max(floor);
             let first = if is_dropped { first.min(track.origin(from)) } else { first };

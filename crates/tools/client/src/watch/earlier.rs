@@ -45,7 +45,8 @@ impl Earlier {
         for (stream, track) in &mut tracks {
             track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at)));
             let is_present = (*stream as usize) < cluster.manifest.streams.len();
-            end_before_gaps(&mut track.pieces, is_present.then_some(cluster.edition().1));
+            let from = cluster.past.first_tick_of(&track.column.name);
+            end_before_gaps(&mut track.pieces, is_present.then_some(from));
             // Volumes below the floor are there for a while yet, but what follows them may not be.
             match cursors.is_floating(*stream) {
                 true => track.drop_below(timeline.floor()),
@@ -93,9 +94,10 @@ impl Earlier {
             return Err(error);
         }
         self.must_ask = false;
-        let (edition, from) = cluster.edition();
+        let edition = cluster.edition().0;
         let mut wanted = Vec::new();
         self.tracks.retain_mut(|(stream, track)| {
+            let from = cluster.past.first_tick_of(&track.column.name);
             // A piece is over when the cursor is past it, and has been told how it ends.
             while let Some(piece) = track.pieces.first() {
                 let next_begins = track.pieces.get(1).map_or(from, |next| next.ticks.start);

@@ -192,7 +192,9 @@ impl World {
                     let from = self.history.saved;
                     self.coordinate(
                         id,
-                        Event::Pace(Limit { from, to: u64::MAX, ms_per_tick: 200 }),
+                        Event::Pace(
+                            deploy::change::Ramp { from, to: u64::MAX, ms_per_tick: 200 }.into(),
+                        ),
                     );
                 }
                 self.report(id, 10..1_500, move |world| {

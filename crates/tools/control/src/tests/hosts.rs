@@ -72,7 +72,7 @@ impl World {
     /// The first tick that a host's controllers do not fire.
     pub fn limit(&self, host: u32) -> Option<u64> {
         let hold = self.machine(host).process.as_ref()?.hold.filter(|it| self.now < it.until)?;
-        Some(hold.limit.after(self.now - hold.since))
+        Some(hold.limit.after(self.now - hold.since).end)
     }
 
     fn answers(&self, asker: u32, host: u32) -> Option<&Process> {

@@ -14,7 +14,8 @@ mod host;
 pub mod sources;
 
 pub use host::{Files, install_client, write_client};
-pub use node::hold::Limit;
+pub use node::hold::{Limit, Ramp};
+pub use protocol::MAX_GROUPS;
 
 use crate::{Error, Opening};
 use net::{Authority, Host, Network};

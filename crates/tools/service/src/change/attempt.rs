@@ -36,6 +36,8 @@ struct Attempts<'a, 'b> {
     parcels: [Volume; 2],
     /// Where the old plan is to end, and once it has closed, the first tick that any stream lacks.
     tick: u64,
+    /// Where each group is to end.
+    ticks: Vec<u64>,
     ahead: Option<Sweep>,
     closed: Option<Closed>,
     tell: Tell<'b>,
@@ -97,6 +99,7 @@ pub fn make(
         sources: Sources::new(cluster, next, &carried),
         parcels: [pack(&next.hosts, Vec::new()), pack(&next.client, Vec::new())],
         tick: 0,
+        ticks: Vec::new(),
         ahead: None,
         closed: None,
         tell,
@@ -139,6 +142,7 @@ impl Attempts<'_, '_> {
         let cause = match Hosts::new(next)?.coordinate((cluster, number), work, tell) {
             Outcome::Made => {
                 self.publish();
+                self.tell_of_groups();
                 return Ok(self.tick);
             }
             Outcome::Undecided(cause) => return Err(Error::Undecided { tick: self.tick, cause }),
@@ -193,13 +197,18 @@ impl Attempts<'_, '_> {
     }
 
     fn catch_up(&mut self, hosts: &Hosts) -> Result<Limit, Error> {
-        let Self { change, crosscheck, sources, tell, .. } = self;
+        let Self { change, planned, crosscheck, sources, tell, .. } = self;
         sources.meet(hosts);
         change.keep_up(*tell)?;
         let (tick, limit) = if let Course::Even(_) = change.course {
-            let pace = change.converge(hosts, *tell)?;
-            let Change { judge, timeline, old, .. } = change;
-            crosscheck.keep_up_during(hosts, || {
+            let groups = change.divide(planned);
+            let pace = match &groups {
+                Some(groups) => change.measure(groups)?,
+                None => change.converge(hosts, *tell)?,
+            };
+            crosscheck.keep_up_during(hosts, groups.clone(), || {
+                change.form_groups(planned, groups.as_deref())?;
+                let Change { judge, timeline, old, .. } = change;
                 judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
             })?;
             // That may have taken long, and a new driver may have begun meanwhile.
@@ -207,10 +216,11 @@ impl Attempts<'_, '_> {
             // A silent recorder may delay this by seconds, so no stream is held for it.
             change.timeline.archive.seal(0.., &Seal::Plain)?;
             change.catch_up()?;
-            let limit = change.last_limit(pace);
-            (limit.to, limit)
+            let limit = change.last_limit(pace)?;
+            self.ticks = limit.ends().collect();
+            (self.ticks[0], limit)
         } else {
-            self.ahead = crosscheck.keep_up_during(hosts, || change.run_ahead(*tell))?;
+            self.ahead = crosscheck.keep_up_during(hosts, None, || change.run_ahead(*tell))?;
             change.timeline.archive.seal(0.., &Seal::Plain)?;
             (change.ends.most(), Limit::at(change.ends.least()))
         };
@@ -225,7 +235,7 @@ impl Attempts<'_, '_> {
     fn close(&mut self, hosts: &Hosts) -> Result<Event, Error> {
         let (planned, next, tick, ahead) = (self.planned, self.next, self.tick, self.ahead.take());
         let [files, client] = self.parcels.each_ref().map(Volume::name);
-        let Self { change, crosscheck, sources, .. } = self;
+        let Self { change, crosscheck, sources, ticks, .. } = self;
         let is_even = matches!(change.course, Course::Even(_));
         hosts.connect_ahead();
         let end = || {
@@ -235,7 +245,7 @@ impl Attempts<'_, '_> {
             };
             let (Remains { rests, ledgers }, mut handover) =
                 sources.hear_during(hosts.listener(), || match is_even {
-                    true => change.end_evenly(planned, tick, remains),
+                    true => change.end_evenly(planned, ticks, remains),
                     false => change.end_unevenly(planned, ahead, remains),
                 })?;
             sources.hear(hosts)?;
@@ -258,7 +268,7 @@ impl Attempts<'_, '_> {
             Ok((rests, handover.past, takeover, volume, own))
         };
         let ((rests, past, takeover, volume, own), second) =
-            crosscheck.end_during(hosts, is_even.then_some(tick), end)?;
+            crosscheck.end_during(hosts, is_even.then(|| ticks.clone()), end)?;
         // The recorders would refuse the ending in either case.
         let (eras, tally) = (change.eras.clone(), change.ends.tally());
         if let Some(zone) = second.eras.iter().zip(&eras).position(|(its, own)| its != own) {
@@ -288,6 +298,15 @@ impl Attempts<'_, '_> {
         let own = own.take().and_then(|it| it.join().expect("a read does not panic"));
         self.crosscheck.compare(own, second)?;
         self.sources.confirm(hosts)
+    }
+
+    fn tell_of_groups(&self) {
+        let Some(groups) = &self.change.groups else { return };
+        for (group, tick) in self.ticks.iter().enumerate() {
+            let own = self.change.ends.all().zip(groups.of_columns()).filter(|it| it.1 == group);
+            let name = own.last().map_or("", |it| &it.0.column.name);
+            (self.tell)(&format!("the region of {name} has changed at tick {tick}"), 0, 0);
+        }
     }
 
     fn publish(&self) {

@@ -88,10 +88,14 @@ impl Change<'_> {
         }
     }
 
-    /// Returns as soon as all below `tick` is saved, and replays meanwhile. It fails if the last column stands still, or
-    /// as soon as the recorders would refuse the ending.
-    fn drain(&mut self, tick: u64, beside: &mut Timeline) -> Result<(), Error> {
-        let (mut moved, mut asked) = ((self.ends.least(), Instant::now()), Instant::now());
+    /// Returns as soon as all is saved below each group's tick, and replays meanwhile. It fails if the last column stands
+    /// still, or as soon as the recorders would refuse the ending.
+    fn drain(&mut self, ticks: &[u64], beside: &mut Timeline) -> Result<(), Error> {
+        let lasts = match &self.groups {
+            Some(groups) => Vec::from_iter(groups.of_columns().map(|it| ticks[it])),
+            None => vec![ticks[0]; self.ends.all().count()],
+        };
+        let (mut moved, mut asked) = ((u64::MAX, Instant::now()), Instant::now());
         loop {
             if asked.elapsed() > ERA_POLL {
                 let eras = ask_eras(&mut self.timeline)?;
@@ -102,19 +106,20 @@ impl Change<'_> {
                 asked = Instant::now();
             }
             self.ends.refresh(&mut self.timeline)?;
-            match self.ends.least() {
-                _ if self.ends.most() > tick => return Err(Error::Overrun(tick)),
-                least if least == tick => return Ok(()),
-                least if least > moved.0 => moved = (least, Instant::now()),
-                _ if moved.1.elapsed() < PATIENCE => std::thread::sleep(POLL),
-                tick => {
-                    let name =
-                        self.ends.last().map(|it| it.column.name.clone()).unwrap_or_default();
-                    return Err(Error::Stalled { name, tick });
-                }
+            if let Some((_, &last)) = self.ends.all().zip(&lasts).find(|it| it.0.end() > *it.1) {
+                return Err(Error::Overrun(last));
             }
-            if self.ends.least() + LAST_TICKS <= tick {
-                self.ends.follow(beside, &mut self.old, self.ends.least())?;
+            let Some((track, lacking)) = self.ends.furthest_from(&lasts) else { return Ok(()) };
+            if lacking < moved.0 {
+                moved = (lacking, Instant::now());
+            } else if moved.1.elapsed() < PATIENCE {
+                std::thread::sleep(POLL);
+            } else {
+                return Err(Error::Stalled { name: track.column.name.clone(), tick: track.end() });
+            }
+            if lacking >= LAST_TICKS {
+                self.groups.iter_mut().try_for_each(|it| it.follow(beside, &self.ends))?;
+                self.ends.follow(beside, &mut self.old, self.ends.least().min(ticks[0]))?;
                 self.judge.iter_mut().try_for_each(|it| it.follow(beside, self.old.tick()))?;
             }
         }
@@ -134,13 +139,17 @@ impl Change<'_> {
     pub(super) fn end_evenly(
         &mut self,
         planned: &Planned,
-        tick: u64,
+        ticks: &[u64],
         remains: impl FnOnce(&mut Timeline, &Ends) -> Result<Remains, client::Error> + Send,
     ) -> Result<(Remains, Handover), Error> {
         // This much is done before the streams stand still.
-        let cluster = self.timeline.cluster;
-        let firsts = planned.plan.programs.iter().map(|it| vec![tick; it.buffers.len()]);
-        let mut draft = Draft::new(planned, firsts.collect());
+        let (cluster, tick) = (self.timeline.cluster, ticks[0]);
+        let firsts = match &self.groups {
+            Some(groups) => groups.firsts(ticks),
+            None => planned.plan.programs.iter().map(|it| vec![tick; it.buffers.len()]).collect(),
+        };
+        let mut draft = Draft::new(planned, firsts);
+        let first_ticks = self.groups.as_ref().map(|it| it.first_ticks(ticks));
         let mut past = match cluster.past.editions.is_empty() {
             true => Past { editions: cluster.editions()?, ..Past::clone(&cluster.past) }.outline(),
             false => cluster.past.outline(),
@@ -151,17 +160,34 @@ impl Change<'_> {
         self.old.partial_checkpoint(&mut beside)?;
         self.judge.iter_mut().try_for_each(|it| it.follow(&mut beside, self.old.tick()))?;
         beside.wanted_from = self.old.tick();
-        self.drain(tick, &mut beside)?;
+        self.drain(ticks, &mut beside)?;
 
         let Course::Even(carry) = &self.course else { unreachable!("the caller has looked") };
         let carry = || {
             self.ends.follow(&mut beside, &mut self.old, tick)?;
             let closing = self.old.partial_checkpoint(&mut beside)?;
-            let opening = carry.apply(&closing)?;
+            let (last, of_memories) = match &mut self.groups {
+                Some(groups) => {
+                    let last = groups.last_state((&mut beside, &self.ends), ticks, &closing)?;
+                    (&{ last }, groups.of_memories())
+                }
+                None => (&closing, Vec::new()),
+            };
+            let opening = carry.apply_in_groups(last, &of_memories)?;
             let Replay { model, interpreter, .. } = &mut self.new;
             let (old, model) = (&self.old.model, &*model);
             let store = || rayon::join(|| closing.to_bytes(old), || opening.to_bytes(model));
-            let check = |it: &mut Judge| it.check(&mut beside, (carry, &closing), &opening, tick);
+            let check = |judge: &mut Judge| {
+                let Some(groups) = &self.groups else {
+                    return judge.check(&mut beside, (carry, last), &opening, tick);
+                };
+                judge.compose((&mut beside, tick), |it, _| {
+                    Ok(groups.last_state_with_properties(it))
+                })?;
+                let verdicts = judge.check(&mut beside, (carry, last), &opening, tick);
+                judge.forget();
+                verdicts
+            };
             let ((states, ()), verdicts) = side_by_side(
                 || rayon::join(store, || interpreter.restore(&opening)),
                 || self.judge.as_mut().map(check),
@@ -174,10 +200,14 @@ impl Change<'_> {
 
         self.close(&mut past, &remains.rests, closing);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let (model, state) = (planned.model.left_out(), FirstState::Carried(state));
+        let state = match first_ticks {
+            Some(ticks) => FirstState::ByRegion(state, ticks),
+            None => FirstState::Carried(state),
+        };
+        let model = planned.model.left_out();
         past.editions.push(Edition { from: tick, model, state, time_ms });
 
-        draft.take_state_of((&self.new, tick), &mut past)?;
+        ticks.iter().try_for_each(|&it| draft.take_state_of((&self.new, it), &mut past))?;
         draft.hold(opening.held.iter().copied());
         Ok((remains, draft.finish(past)))
     }
@@ -206,7 +236,7 @@ impl Change<'_> {
     pub(super) fn encode(&mut self, past: &Past) -> Result<Vec<u8>, Error> {
         Ok(match self.course {
             Course::Even(_) => past.encode_as_outline(&self.timeline.prunes()?),
-            Course::Uneven { .. } => deploy::stored::encode(past),
+            Course::Uneven { .. } => past.encode(),
         })
     }
 

@@ -34,9 +34,10 @@ pub(super) enum Question {
     /// Make the plan unless that has been done, and replay to the present. It names the machine of `change`.
     Prepare(Box<Order>, Option<String>),
     /// Replay to the present again, and as far as any regions have run on, just before the hold.
-    KeepUp,
-    /// Work out the state at this tick, or else wherever the columns come to rest.
-    End(Option<u64>),
+    /// It has the group of each column, if there are several.
+    KeepUp(Option<Vec<u8>>),
+    /// Work out the state at each group's tick, or else wherever the columns come to rest.
+    End(Option<Vec<u64>>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,10 +135,11 @@ impl<'a> Crosscheck<'a> {
     pub fn keep_up_during<T>(
         &mut self,
         hosts: &Hosts,
+        groups: Option<Vec<u8>>,
         work: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let reply =
-            hosts.crosscheck(self.candidates[0], &self.request(Some(encode(&Question::KeepUp))));
+        let reply = hosts
+            .crosscheck(self.candidates[0], &self.request(Some(encode(&Question::KeepUp(groups)))));
         let result = work()?;
         self.compare_plans(hosts.await_reply(reply, None, || ())).map(|()| result)
     }
@@ -153,11 +155,11 @@ impl<'a> Crosscheck<'a> {
     pub fn end_during<T>(
         &mut self,
         hosts: &Hosts,
-        tick: Option<u64>,
+        ticks: Option<Vec<u64>>,
         work: impl FnOnce() -> Result<T, Error>,
     ) -> Result<(T, Ended), Error> {
-        let reply =
-            hosts.crosscheck(self.candidates[0], &self.request(Some(encode(&Question::End(tick)))));
+        let reply = hosts
+            .crosscheck(self.candidates[0], &self.request(Some(encode(&Question::End(ticks)))));
         let result = work()?;
         match self.read(hosts.await_reply(reply, Some(LATER), || ()))? {
             Finding::Ended(ended) => Ok((result, ended)),

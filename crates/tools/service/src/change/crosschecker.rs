@@ -63,15 +63,16 @@ impl<'a> Crosschecker<'a> {
         let Work { change, planned, blueprint, hash, ahead } =
             self.work.as_mut().ok_or("it has been restarted")?;
         let handover = match question {
-            Question::Prepare(..) | Question::KeepUp => {
+            Question::Prepare(..) | Question::KeepUp(_) => {
                 change.keep_up(&silent)?;
-                if let Question::KeepUp = question {
+                if let Question::KeepUp(groups) = question {
+                    change.form_groups(planned, groups.as_deref())?;
                     *ahead = change.run_ahead(&silent)?;
                 }
                 return Ok(Finding::Plan(*hash));
             }
-            Question::End(Some(tick)) => {
-                change.end_evenly(planned, tick, |_, _| Ok(Remains::default()))?.1
+            Question::End(Some(ticks)) => {
+                change.end_evenly(planned, &ticks, |_, _| Ok(Remains::default()))?.1
             }
             Question::End(None) => {
                 change.end_unevenly(planned, ahead.take(), Remains::without_ledgers)?.1
@@ -90,7 +91,7 @@ impl<'a> Work<'a> {
         let (mut timeline, idle) = (Timeline::new(cluster), order.idle.clone());
         let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
             let (eras, ends, mut old) = read(timeline, true, &idle, &silent)?;
-            let now = old.partial_checkpoint(timeline)?;
+            let now = old.recent_state(timeline)?;
             Ok((eras, ends, old, now))
         })?;
         let new = Replay::new(order.recipe.model.load()?, None, 0, None)?;
@@ -109,6 +110,7 @@ impl<'a> Work<'a> {
             ends,
             idle,
             regions: Vec::new(),
+            groups: None,
             migration: order.migration.clone(),
             judge: None,
             verdicts: Vec::new(),

@@ -1,4 +1,4 @@
-//! A new model or plan that takes over at one tick, with the state that is carried.
+//! A new model or plan that takes over at one tick in each region, with the state that is carried.
 //!
 //! If a stream stands still, no one tick can be reached. A new plan of the same model then takes over
 //! wherever each column has ended.
@@ -7,13 +7,16 @@ mod attempt;
 mod closing;
 mod crosscheck;
 mod crosschecker;
+mod groups;
 mod hosts;
 mod pacing;
+mod partition;
 mod properties;
 mod sources;
 mod standstill;
 
 pub use crosschecker::Crosschecker;
+pub use pacing::Outlook;
 
 use crate::ends::{Ends, next_checkpoint};
 use crate::{Error, Tell, WrongValue};
@@ -50,6 +53,8 @@ pub struct Change<'a> {
     idle: BTreeMap<usize, u64>,
     /// The region of each stream. It is for the pace, which only `change` itself sets.
     regions: Vec<u32>,
+    /// If regions are to change at different ticks.
+    groups: Option<groups::Groups>,
     migration: Migration,
     /// For the properties of a new model, or of a state that rows alter.
     judge: Option<Judge>,
@@ -65,7 +70,7 @@ pub struct Change<'a> {
 }
 
 pub enum Course {
-    /// Every stream comes to one tick, at which this is carried over.
+    /// The streams of each region come to one tick, at which this is carried over.
     Even(Box<Carry>),
     /// This column stands still at this tick.
     Uneven { name: String, tick: u64 },
@@ -138,7 +143,7 @@ impl<'a> Change<'a> {
             let (eras, ends, mut old) = read(timeline, true, &idle, tell)?;
             judge.iter_mut().for_each(Judge::forget);
             judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))?;
-            match old.partial_checkpoint(timeline).map_err(Error::from) {
+            match old.recent_state(timeline).map_err(Error::from) {
                 Err(error) if is_gone(&error) => Err(error),
                 now => Ok((eras, ends, old, now)),
             }
@@ -164,7 +169,12 @@ impl<'a> Change<'a> {
                 };
                 let state = carry.apply(&now)?;
                 if let Some(judge) = &mut judge {
+                    let is_composed = cluster.past.overlaps(cluster.edition().0);
+                    if is_composed {
+                        judge.compose((&mut timeline, old.tick()), Replay::recent_state)?;
+                    }
                     verdicts = judge.check(&mut timeline, (&carry, &now), &state, old.tick())?;
+                    is_composed.then(|| judge.forget());
                 }
                 undefined = first_undefined(&mut new, &state);
                 Course::Even(carry.into())
@@ -179,6 +189,7 @@ impl<'a> Change<'a> {
             ends,
             idle,
             regions,
+            groups: None,
             migration: migration.clone(),
             judge,
             verdicts,
@@ -209,12 +220,12 @@ impl<'a> Change<'a> {
     }
 
     /// How many ticks the furthest column is ahead of the last.
-    pub fn spread(&self) -> u64 {
+    fn spread(&self) -> u64 {
         self.ends.most() - self.ends.least()
     }
 
     /// The part of that which lies between regions.
-    pub fn lead(&self) -> u64 {
+    fn lead(&self) -> u64 {
         pacing::lead(&self.ends, &self.regions)
     }
 
@@ -258,7 +269,8 @@ impl<'a> Change<'a> {
     }
 
     fn catch_up(&mut self) -> Result<(), Error> {
-        catch_up(&mut self.timeline, &mut self.ends, &mut self.old)
+        catch_up(&mut self.timeline, &mut self.ends, &mut self.old)?;
+        self.groups.iter_mut().try_for_each(|it| it.follow(&mut self.timeline, &self.ends))
     }
 }
 

@@ -22,6 +22,26 @@ impl Judge {
         Ok(start.has_properties().then_some(Self { start, old: None, tick: 0 }))
     }
 
+    pub fn needs_old_model(&self) -> bool {
+        self.start.needs_old_model()
+    }
+
+    /// Gives the old model, once it is before `tick`, the state that `compose` makes of it. The next
+    /// [check](Self::check) goes by that, and it must then [forget](Self::forget).
+    pub fn compose(
+        &mut self,
+        (timeline, tick): (&mut Timeline, u64),
+        compose: impl FnOnce(&mut Replay, &mut Timeline) -> Result<Checkpoint, client::Error>,
+    ) -> Result<(), Error> {
+        self.follow(timeline, tick)?;
+        if let Some(old) = &mut self.old {
+            let state = compose(old, timeline)?;
+            old.interpreter.confine([]);
+            old.interpreter.restore(&state);
+        }
+        Ok(())
+    }
+
     /// For a new era, which may have another history.
     pub fn forget(&mut self) {
         self.old = None;

@@ -67,7 +67,11 @@ fn search(timeline: &mut Timeline, chapter: &Chapter, end: u64) -> Result<Vec<Fi
     let mut replay = Replay::at(timeline, editions, chapter.edition, end - 1)?;
     let mut findings = std::mem::take(&mut replay.earlier_findings);
     let (inputs, streams) = (replay.inputs(timeline)?, replay.model.outputs());
-    let tracks = [&inputs[..], &timeline.tracks(Side::Streams, &streams)?].concat();
+    let mut tracks = [&inputs[..], &timeline.tracks(Side::Streams, &streams)?].concat();
+    timeline.confine(&mut tracks, chapter.edition);
+    // Regions that were ahead at a change of model have later ticks in it.
+    let next = editions.get(chapter.edition + 1).filter(|it| it.from == end);
+    let end = next.map_or(end, |it| it.whole_from());
     let mut spans = BTreeMap::new();
     rows::for_each::<Error>(timeline, &tracks, replay.tick()..end, false, |row| {
         let (latched, saved) = row.values.split_at(inputs.len());

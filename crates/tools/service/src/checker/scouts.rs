@@ -59,12 +59,14 @@ impl Scouts {
             };
             let fit = self.posts.iter().chain(&posts).filter(is_fit).max_by_key(|it| it.tick);
             let Post { tick, state, .. } = fit.expect("the whole model's replay serves all");
+            scout.interpreter.set_tick(*tick);
             scout.interpreter.set_state(state);
             if scout.run(*tick..group.start, &serves)? {
                 posts.push(Post { tick: group.start, state: scout.interpreter.state(), serves });
             }
             scout.run(group, &[]).map(drop)
         });
+        interpreter.set_tick(tick);
         interpreter.restore(&own);
         outcome?;
         (self.posts, self.checked) = (posts, ends);

@@ -1,0 +1,175 @@
+//! Changes of a model whose regions are so far apart that each changes at its own tick.
+
+use crate::change::{watch, watched};
+use crate::support::{Background, Sandbox, eventually};
+use crate::{await_more, column};
+use deploy::api::Action;
+
+const LEAD: u64 = 400;
+const STATIONS: [&str; 2] = ["x", "y"];
+
+/// Each station counts its ticks, and sums its input with a weight that is the model's number. A property with
+/// its own memory counts along. `step` is a local in the odd models, and a stream in the even ones.
+fn model(number: usize, more: &str) -> String {
+    let each = |text: &str| STATIONS.map(|it| text.replace('#', it)).concat();
+    let (streams, locals) = if number.is_multiple_of(2) {
+        ("; x_step, y_step: int", "")
+    } else {
+        ("", "x_step, y_step,")
+    };
+    let equations = each(&format!(
+        "#_count = 0 -> pre #_count + 1;
+         #_step = {number} * (if #_in then 3 else 1);
+         # = (0 -> pre #) + #_step + #_count mod 2;
+         --%PROPERTY #_count = (0 -> 1 + pre #_count);\n"
+    ));
+    format!(
+        "node main(x_in, y_in: bool) returns (x, y: int{streams});
+         var {locals} x_count, y_count: int; let\n{equations}{more}\ntel"
+    )
+}
+
+/// The station `behind` has been paused.
+fn apart(behind: &str, options: &str) -> (Sandbox, Background) {
+    let site = Sandbox::new();
+    site.write("model.lus", &model(1, ""));
+    let rows = STATIONS.map(|it| "#,#\n#_in,#\n#_step,#\n#_count,#\n".replace('#', it));
+    site.write("placement.csv", &format!("signal,controller\n{}", rows.concat()));
+    site.confirm_changes_to("model.lus");
+    let run = site.start(&format!("model.lus --placement placement.csv --random-inputs {options}"));
+    site.order("run", Action::Pause, behind);
+    await_more(&site, "run", if behind == "x" { "y" } else { "x" }, LEAD);
+    site.order("run", Action::Resume, behind);
+    (site, run)
+}
+
+const CHANGE: &str = "change model.lus --placement placement.csv --dir run";
+
+/// Gives each station's tick.
+fn change(site: &Sandbox, number: usize) -> [usize; 2] {
+    site.write("model.lus", &model(number, ""));
+    let said = site.stderr(0, &format!("{CHANGE} --yes"));
+    STATIONS.map(|station| {
+        let line = said.lines().find(|it| it.contains(&format!("the region of {station}")));
+        line.and_then(|it| it.rsplit(' ').next()?.parse().ok()).expect(&said)
+    })
+}
+
+/// Works out each station's values from its inputs, and compares those that are saved and those that are replayed.
+fn assert_values(site: &Sandbox, dir: &str, changes: &[[usize; 2]]) -> [Vec<i64>; 2] {
+    let said = site.stderr(0, &format!("verify --dir {dir}"));
+    assert!(!said.contains("evaluated"), "{said}");
+    let saved = site.ok(&format!("export --dir {dir}"));
+    let replayed = site.ok(&format!("replay --dir {dir}"));
+    let inputs = site.ok(&format!("export --dir {dir} --inputs"));
+    [0, 1].map(|station| {
+        let cells = |trace, suffix| {
+            let cells = column(trace, &format!("{}{suffix}", STATIONS[station]));
+            Vec::from_iter(cells.iter().map(|it| it.parse::<i64>().ok()))
+        };
+        let sums = Vec::from_iter(cells(&saved, "").into_iter().flatten());
+        let inputs = column(&inputs, &format!("{}_in", STATIONS[station]));
+        let [own, steps, counts] = ["", "_step", "_count"].map(|it| cells(&replayed, it));
+        let (saved_steps, mut sum) = (cells(&saved, "_step"), 0);
+        assert!(sums.len() > changes[changes.len() - 1][station] + 15);
+        // The last few ticks may be saved in only some columns.
+        for tick in 0..sums.len() - 15 {
+            let number = 1 + changes.iter().filter(|it| it[station] <= tick).count() as i64;
+            let step = number * if inputs[tick] == "true" { 3 } else { 1 };
+            sum += step + tick as i64 % 2;
+            assert_eq!(
+                [Some(sums[tick]), own[tick], steps[tick], counts[tick], saved_steps[tick]],
+                [
+                    Some(sum),
+                    Some(sum),
+                    Some(step),
+                    Some(tick as i64),
+                    (number % 2 == 0).then_some(step)
+                ],
+                "station {station} at tick {tick}, with changes at {changes:?}"
+            );
+        }
+        sums
+    })
+}
+
+fn run_on(site: &Sandbox, dir: &str) {
+    STATIONS.iter().for_each(|it| _ = await_more(site, dir, it, 20));
+}
+
+#[test]
+fn each_station_changes_at_its_own_tick_and_every_reader_follows_through_overlapping_changes() {
+    let (site, run) = apart("y", "");
+    let watcher = watch(&site, "run", "x y --from 0");
+    let changes = [2, 3, 4].map(|number| change(&site, number));
+    assert!(changes.iter().all(|[x, y]| x - y > LEAD as usize / 2), "{changes:?}");
+    run_on(&site, "run");
+    let sums = assert_values(&site, "run", &changes);
+    for (station, sums) in STATIONS.iter().zip(sums) {
+        let seen = || Some(watched(&site, station)).filter(|it| it.len() > sums.len());
+        let seen = eventually("the watch has them", seen);
+        assert!(seen.into_iter().zip(sums.into_iter().enumerate()).all(|it| it.0 == it.1));
+    }
+    let steps = site.ok(&format!("watch --dir run x_step --from 0 --to {}", changes[2][0] + 5));
+    let ticks = steps.lines().filter_map(|it| it.split(' ').nth(1)?.parse::<usize>().ok());
+    assert!(ticks.eq((changes[0][0]..changes[1][0]).chain(changes[2][0]..changes[2][0] + 5)));
+    assert_eq!(
+        site.status().unwrap()["alarms"].as_array().map_or(0, |it| {
+            it.iter()
+                .map(|it| it.to_string())
+                .filter(|it| it.contains("wrong") || it.contains("propert"))
+                .count()
+        }),
+        0
+    );
+
+    site.ok("backup --dir run --out copy");
+    drop((watcher, run));
+    assert_values(&site, "copy", &changes);
+    let _restored =
+        site.spawn("run model.lus --placement placement.csv --random-inputs --dir copy");
+    eventually("it runs", || site.pid("copy", "x"));
+    run_on(&site, "copy");
+    assert_values(&site, "copy", &changes);
+}
+
+#[test]
+fn the_floor_passes_a_change_whose_ticks_differ_and_all_that_is_kept_is_verified() {
+    let (site, _run) = apart("x", "--keep 1s");
+    let [_, last] = change(&site, 2);
+    while site.floor("run") <= Some(last as u64) {
+        let outcome = site.output("verify --dir run");
+        let said = String::from_utf8_lossy(&outcome.stderr);
+        assert!(
+            outcome.status.success() || said.contains("is gone") || said.contains("pruned"),
+            "{said}"
+        );
+        assert!(await_more(&site, "run", "x", 50) < last as u64 + 3_000, "the floor stands still");
+    }
+}
+
+#[test]
+fn stations_that_a_property_or_a_row_joins_share_a_tick_and_change_says_how_long_that_takes() {
+    let (site, _run) = apart("y", "");
+    site.write("model.lus", &model(2, ""));
+    site.expect(0, "will change at 2 different ticks", CHANGE);
+
+    let assert_joined = |change: &str| {
+        let said = site.stderr(0, change);
+        assert!(
+            said.contains("will be slowed for about") && !said.contains("different ticks"),
+            "{said}"
+        );
+    };
+    site.write("model.lus", &model(2, "--%PROPERTY x + y >= 0;"));
+    assert_joined(CHANGE);
+
+    site.write("next.lus", &model(2, ""));
+    let change = site.confirmed(&CHANGE.replace("model.lus", "next.lus"));
+    let rows = change.rsplit(' ').next().unwrap();
+    let text = std::fs::read_to_string(rows).unwrap();
+    assert!(text.contains("\ny,keep,"), "{text}");
+    std::fs::write(rows, text.replace("\ny,keep,", "\ny,x,").replace("\nx,keep,", "\nx,y,"))
+        .unwrap();
+    assert_joined(&change);
+}
