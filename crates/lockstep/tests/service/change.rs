@@ -268,8 +268,12 @@ fn a_change_that_cannot_reach_a_controller_leaves_the_old_plan_running() {
 
 /// Waits for a file that a step of `change` makes, or for its end.
 pub fn await_step(site: &Sandbox, change: &Background, path: &str) {
-    let began = Instant::now();
+    // A switch may end a recorder before it has written its `successor`. Its store then becomes `earlier`.
+    let is_past =
+        || path.ends_with("/successor") && site.path(path).with_file_name("earlier").exists();
+    let (began, was_past) = (Instant::now(), is_past());
     while !site.path(path).exists()
+        && (was_past || !is_past())
         && support::is_alive(change.pid())
         && began.elapsed() < support::PATIENCE
     {
