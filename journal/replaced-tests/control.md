@@ -22,3 +22,13 @@ These have had no second reading.
 | The two tests in `service/keep.rs` that bound the size of `past.bin` | They add the size of `earlier.bin` before compression. The bounds are the same. |
 | The rule `TwoKeepers`, in the control plane's simulator | It has a scenario of its own, `lost_keeper`. In `dead_host` its harm showed so rarely that one more message in each change moved it beyond 3,000 seeds. |
 | `a_change_goes_round_a_dead_pair_which_never_runs_again_until_it_is_added_anew` | The retired pair's drivers may write the safe value, and still no live value. A new driver that learns of no other writer writes the safe value after 700 ms, by design. The test asserted that they write nothing, which held only if the retired hosts ended within that time. It failed once on a loaded machine, with just those safe values. |
+| `await_step`, in `service/change.rs` | A wait for a recorder's `successor` also ends once its store has become `earlier`. The faster switch often ends the recorder before it has written that file. The wait then lasted until `change` ended, and `a_recorder_that_was_too_late_for_the_last_volumes_serves_without_a_host_that_then_dies` killed its host only after the paused recorder had been written off. |
+
+# Tests that regions with their own ticks have altered
+
+These have had no second reading.
+
+| Test | What differs |
+|---|---|
+| All of `service/pacing.rs` | The new model has an `assert` that joins the two regions, so that they still share a tick. The scenarios and limits are the same. |
+| `assert_sums`, in `service/change.rs` | If `sum` has changed at a later tick than `change` has printed, it goes by the stored tick of `sum`. `service/regions.rs` checks values against the ticks that `change` names. |
