@@ -182,9 +182,10 @@ fn status_names_a_hold_and_it_ends_when_nobody_renews_it() {
         let path = format!("{}/{token}", deploy::api::CHANGE);
         runtime.block_on(client.post(deploy::api::supervisor(0), &path, body, support::PATIENCE))
     };
-    let limit = Some(deploy::change::Limit::at(tick));
+    let limit = || Some(deploy::change::Limit::at(tick).into());
     let ballot = deploy::change::Ballot { plan: 1, round: (0, 1) };
-    let hold = |token| ask(token, Step::Hold { plan: cluster.manifest.run, ballot, limit });
+    let hold =
+        |token| ask(token, Step::Hold { plan: cluster.manifest.run, ballot, limit: limit() });
     let refusal = hold(&network.credentials.token).unwrap_err();
     assert!(
         refusal.to_string().contains("the host's own token"),

@@ -502,7 +502,8 @@ impl Coordinator {
     fn renew(&mut self, limit: Option<Limit>) {
         self.ballot.round.1 += 1;
         let (plan, ballot) = (self.proposal.plan, self.ballot);
-        let mut requests = self.to_each(|_| Step::Hold { plan, ballot, limit });
+        let mut requests =
+            self.to_each(|_| Step::Hold { plan, ballot, limit: limit.map(Box::new) });
         let decider = self.deciders.front().filter(|_| limit.is_some_and(Limit::has_end));
         requests.extend(decider.map(|it| (it.host, Step::Connect(it.port))));
         self.repeat(requests, [Duration::ZERO, LEASE / 5, LEASE / 2]);

@@ -212,7 +212,8 @@ impl Host {
                 Ok(None)
             }
             Step::Hold { plan, ballot, limit } => {
-                self.renew(ballot.plan, limit.filter(|_| plan == self.profile.plan)).map(|()| None)
+                let limit = limit.filter(|_| plan == self.profile.plan);
+                self.renew(ballot.plan, limit.map(|it| *it)).map(|()| None)
             }
             Step::Release(ballot) => {
                 if ballot.plan == self.change.owner || without!(Owner) {

@@ -97,6 +97,7 @@ pub enum Event {
 }
 
 /// They are carried out in order.
+#[expect(clippy::large_enum_variant, reason = "a step gives only a few")]
 pub enum Action {
     Reply(RequestId, Result<(), Refusal>),
     /// Do this, and reply with its outcome.

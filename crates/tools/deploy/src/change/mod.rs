@@ -95,7 +95,7 @@ pub enum Step {
     Hold {
         plan: u64,
         ballot: Ballot,
-        limit: Option<Limit>,
+        limit: Option<Box<Limit>>,
     },
     /// Ends this plan's hold, and its nodes that were started ahead.
     Release(Ballot),
