@@ -145,6 +145,12 @@ impl Channel {
         self.controller.trigger(port, Some(field), count, || now);
     }
 
+    /// As [`Controller::has_dispute`].
+    #[inline(never)]
+    pub fn has_dispute(&self) -> bool {
+        self.controller.has_dispute()
+    }
+
     /// The `nth` of the cells of `port` that the last trigger wrote, and its sealed contents.
     #[inline(never)]
     pub fn written(&self, port: usize, nth: usize) -> Option<(usize, &[u8])> {

@@ -121,6 +121,7 @@ impl Comparator {
         Fault::Timer.unless(self.a.is_on_time(count, now, (host.now(), host.timer_ns())))?;
         self.a.trigger(count, now);
 
+        Fault::ChannelsDiffer.unless(!self.b.has_dispute())?;
         Fault::ChannelsDiffer.unless((0..PORTS).all(|port| self.agree(port)))?;
         ports.iter_mut().enumerate().for_each(|(port, cells)| self.show(port, *cells));
 

@@ -15,13 +15,14 @@ pub enum Unit {
     Div,
     Shift,
     Compare,
+    Select,
     Real,
 }
 
 impl Unit {
-    pub const ALL: [Self; 10] = {
+    pub const ALL: [Self; 11] = {
         use Unit::*;
-        [And, Or, Xor, Add, Sub, Mul, Div, Shift, Compare, Real]
+        [And, Or, Xor, Add, Sub, Mul, Div, Shift, Compare, Select, Real]
     };
 }
 

@@ -5,7 +5,7 @@
 //! that is wrong in the same way twice still makes the two channels differ.
 //!
 //! That holds for one operation. In a formula, a bad unit may strike the channels at different operations, with the same
-//! effect. So channel B also does each operation in the plain way, and its result is undefined unless the two agree.
+//! effect. So channel B also does each operation in the plain way, and disputes the result unless the two agree.
 //!
 //! `black_box` keeps the compiler from finding channel A's instruction again.
 
@@ -13,7 +13,7 @@ use crate::op::{Arithmetic, look_up};
 use crate::plain::Plain;
 use crate::{Op, Tables, Test, Word, processor as cpu};
 use core::cmp::Ordering;
-use core::hint::{black_box, select_unpredictable};
+use core::hint::black_box;
 use rustc_apfloat::ieee::Double;
 use rustc_apfloat::{Float, Round, Status, StatusAnd};
 
@@ -33,8 +33,13 @@ impl Arithmetic for Complemented {
     fn compute(op: Op, a: u64, b: u64, c: impl FnOnce() -> u64, tables: &Tables) -> Option<u64> {
         let c = if op == Op::Select { c() } else { ZERO };
         let word = Self::by_other_means(op, a, b, c, tables)?;
-        let plain = Plain::compute(op, plain(a), !b, || !c, tables);
-        plain.is_none_or(|bits| bits == !word).then_some(word)
+        (Plain::compute(op, plain(a), !b, || !c, tables) == Some(!word)).then_some(word)
+    }
+
+    #[cold]
+    fn confirms_undefined(op: Op, a: u64, b: u64, tables: &Tables) -> bool {
+        Self::by_other_means(op, a, b, ZERO, tables).is_none()
+            && Plain::compute(op, plain(a), !b, || 0, tables).is_none()
     }
 }
 
@@ -42,14 +47,14 @@ impl Complemented {
     #[inline(always)]
     fn by_other_means(op: Op, a: u64, b: u64, c: u64, tables: &Tables) -> Option<u64> {
         Some(match op {
-            Op::Select => select_unpredictable(a != ZERO, b, c),
+            Op::Select => c ^ (b ^ c) & black_box(u64::from(a != ZERO).wrapping_neg()),
             Op::Not => !differing_bits(a, !1),
             Op::And | Op::BitAnd => cpu::or(a, b),
             Op::Or | Op::BitOr => cpu::and(a, b),
             Op::Xor => !differing_bits(a, b),
             Op::Compare(test) => compare(test, a ^ SIGN, b ^ SIGN),
             Op::CompareUnsigned(test) => compare(test, a, b),
-            Op::Index => (a > b).then_some(a)?,
+            Op::Index => (compare(Test::Lt, a, b) != ZERO).then_some(a)?,
             Op::Lookup(table) => !look_up(tables, table, !cpu::sub(a, plain(b)))?,
 
             Op::Div | Op::Mod | Op::WordDiv(_) | Op::WordRem(_) if b == ZERO => return None,

@@ -117,18 +117,25 @@ impl Op {
         let (no, yes) = (Value::defined(0), Value::defined(1));
         let b = if self.arity() == 1 { no } else { b };
         match self {
-            Op::Select if a == no => c,
-            Op::Select if a.is_defined() => b,
+            Op::Select if a.is_defined() => {
+                let pick = |b, c| {
+                    A::compute(self, A::code(a.bits), A::code(b), || A::code(c), tables).map(A::code)
+                };
+                let picked = pick(b.bits, c.bits).zip(pick(b.fault.into(), c.fault.into()));
+                picked.map_or(Value::DISPUTED, |(bits, fault)| Value { bits, fault: fault as u32 })
+            }
             _ if a.fault | b.fault == 0 => {
-                let result = A::compute(self, A::code(a.bits), A::code(b.bits), || 0, tables);
+                let (x, y) = (A::code(a.bits), A::code(b.bits));
                 let overflows = match self {
                     Op::Div => b.bits != 0,
                     Op::RealDiv => b.bits << 1 != 0,
                     _ => false,
                 };
-                // An operation that only a bad processor can make undefined has site 0, which means no fault.
-                let undefined = Value::undefined(site.saturating_add(overflows.into()).max(1));
-                result.map_or(undefined, |word| Value::defined(A::code(word)))
+                match A::compute(self, x, y, || 0, tables) {
+                    Some(word) => Value::defined(A::code(word)),
+                    None if !A::confirms_undefined(self, x, y, tables) => Value::DISPUTED,
+                    None => Value::undefined(site.saturating_add(overflows.into())),
+                }
             }
             Op::And if a == no || b == no => no,
             Op::Or if a == yes || b == yes => yes,
@@ -143,8 +150,13 @@ pub trait Arithmetic {
     /// Turns a value's bits into a register's word, or that word back into the bits.
     fn code(bits: u64) -> u64;
 
-    /// The word of the result, from the words of defined arguments. None if it is undefined.
+    /// The word of the result, from the words of defined arguments. None if it is undefined or disputed.
     fn compute(op: Op, a: u64, b: u64, c: impl FnOnce() -> u64, tables: &Tables) -> Option<u64>;
+
+    /// Whether an operation that has given no result is undefined, and not disputed.
+    fn confirms_undefined(_op: Op, _a: u64, _b: u64, _tables: &Tables) -> bool {
+        true
+    }
 }
 
 /// That of the channel for which this crate is compiled.

@@ -19,7 +19,7 @@ impl Arithmetic for Plain {
         let (x, y) = (f64::from_bits(a), f64::from_bits(b));
         let real = |result: f64| result.is_finite().then(|| cpu::real(result.to_bits()));
         Some(match op {
-            Op::Select => core::hint::select_unpredictable(a == 0, c(), b),
+            Op::Select => cpu::select(a == 0, c(), b),
             Op::Not => cpu::xor(a, 1),
             Op::And | Op::BitAnd => cpu::and(a, b),
             Op::Or | Op::BitOr => cpu::or(a, b),
@@ -27,7 +27,7 @@ impl Arithmetic for Plain {
             Op::Compare(test) => test.on(i.cmp(&j)),
             Op::CompareUnsigned(test) => test.on(a.cmp(&b)),
             Op::CompareReal(test) => x.partial_cmp(&y).map_or(0, |ordering| test.on(ordering)),
-            Op::Index => (a < b).then_some(a)?,
+            Op::Index => (Test::Lt.on(a.cmp(&b)) != 0).then_some(a)?,
             Op::Lookup(table) => look_up(tables, table, cpu::add(a, b))?,
 
             Op::Div | Op::Mod | Op::WordDiv(_) | Op::WordRem(_) if b == 0 => return None,

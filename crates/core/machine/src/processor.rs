@@ -67,6 +67,12 @@ pub fn compared(ordering: Ordering) -> u64 {
     on!(Compare, (ordering as i8 + 1) as u64)
 }
 
+/// A conditional move.
+#[inline(always)]
+pub fn select(holds: bool, then: u64, otherwise: u64) -> u64 {
+    on!(Select, core::hint::select_unpredictable(holds, then, otherwise))
+}
+
 /// A word on its way from memory to a register.
 #[inline(always)]
 pub fn stored(word: u64) -> u64 {

@@ -36,6 +36,7 @@ pub struct Registers {
     /// All zero unless `faulty`.
     faults: Box<[u32]>,
     faulty: bool,
+    has_dispute: bool,
     tables: Tables,
 }
 
@@ -43,7 +44,12 @@ impl Registers {
     /// Enough for each of `routines`.
     pub fn new<'a>(routines: impl Iterator<Item = &'a Routine>, tables: Tables) -> Self {
         let count = routines.map(|it| it.first_result + it.code.len()).max().unwrap_or(0);
-        Self { bits: vec![0; count].into(), faults: vec![0; count].into(), faulty: false, tables }
+        Self { bits: vec![0; count].into(), faults: vec![0; count].into(), faulty: false, has_dispute: false, tables }
+    }
+
+    /// Whether two ways to do an operation have ever differed. Nothing computed since then may be used.
+    pub fn has_dispute(&self) -> bool {
+        self.has_dispute
     }
 
     /// For hints to the cache.
@@ -170,6 +176,7 @@ impl Routine {
     fn run_from(&self, first: usize, registers: &mut Registers) {
         for &Instruction { op, result, args, site } in &self.code[first..] {
             let value = op.apply(args.map(|it| registers.get(it)), site, &registers.tables);
+            registers.has_dispute |= value == Value::DISPUTED;
             registers.set(result as usize, value);
         }
     }

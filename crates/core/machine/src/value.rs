@@ -12,6 +12,9 @@ pub struct Value {
 }
 
 impl Value {
+    /// The result of an operation that channel B has done in two ways, which differ. No site has this number.
+    pub(crate) const DISPUTED: Self = Self::undefined(u32::MAX - 1);
+
     pub const fn defined(bits: u64) -> Self {
         Self { bits, fault: 0 }
     }

@@ -64,6 +64,8 @@ pub struct Controller {
     running: Option<(Running, Routes)>,
     /// For each buffer, the last tick at which it has met a sign of two histories.
     forks: Box<[Option<Tick>]>,
+    /// It outlasts the engine, which a dispute may end.
+    has_dispute: bool,
     inviter: Inviter,
     /// The last era in which it has stood by and shown reports.
     reported_in: Option<[u8; 8]>,
@@ -196,6 +198,7 @@ impl Controller {
             inviter: Inviter::new(&image.routes, nonce),
             reported_in: None,
             forks,
+            has_dispute: false,
             summary,
         }
     }
@@ -239,6 +242,11 @@ impl Controller {
     /// The tick of its furthest sensor or stage, once its log is back.
     pub fn tick(&self) -> Option<u64> {
         self.running.as_ref()?.0.engine.furthest_tick()
+    }
+
+    /// Whether the processor has been found to compute wrongly. Nothing written since that trigger began may leave.
+    pub fn has_dispute(&self) -> bool {
+        self.has_dispute
     }
 
     /// A hash of one part of what it has loaded. It is the same in two channels that are in step.
@@ -310,6 +318,7 @@ impl Controller {
             );
             self.io.show(feed, port, Some((&mut running.engine, &mut self.log)), now);
             running.finish(&mut self.log, &mut routes.route_cells(&self.image.routes, port));
+            self.has_dispute |= running.engine.has_dispute();
             // An audit has passed since a fork that it meets again, so that is a node's fault.
             if let Some((buffer, tick)) = running.engine.take_fork()
                 && self.forks[buffer] < Some(tick)

@@ -50,7 +50,7 @@ fn tables() -> Tables {
 }
 
 fn both(op: Op, args: [Value; 3], tables: &Tables) -> [Value; 2] {
-    [op.apply_in::<Plain>(args, 0, tables), op.apply_in::<Complemented>(args, 0, tables)]
+    [op.apply_in::<Plain>(args, 1, tables), op.apply_in::<Complemented>(args, 1, tables)]
 }
 
 #[test]

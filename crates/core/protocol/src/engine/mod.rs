@@ -186,6 +186,11 @@ impl Engine {
         }
     }
 
+    /// As [`Registers::has_dispute`].
+    pub fn has_dispute(&self) -> bool {
+        self.registers.has_dispute()
+    }
+
     /// Asks the cache for what a trigger uses, one level of pointers at a time.
     #[inline]
     pub fn warm(&self) {

@@ -1,12 +1,13 @@
 //! Bad memory and bad processors, in virtual time. Every trigger also shows that two channels allocate nothing.
 
 use crate::hosts::Hosts;
+use comparator::Fault;
 use defects::{Defect, Flip, Slip, Unit};
-use planner::Options;
+use planner::{Options, Placement};
 use port::NodeId::{self, Controller, Standby};
 use railway::Kind;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use sim::{MILLISECOND, SECOND, Violation};
+use sim::{Cluster, MILLISECOND, SECOND, Setup, Violation};
 
 const CONTROLLERS: u32 = 6;
 
@@ -76,6 +77,29 @@ fn a_processor_that_always_gets_one_operation_wrong_saves_no_wrong_value() {
     let used = Unit::ALL.into_iter().filter(|it| ![Unit::Real, Unit::Shift].contains(it));
     noticed.dedup();
     assert_eq!(noticed, Vec::from_iter(used));
+}
+
+/// Two different wrong values both differ from the log, so the channels would agree to stop the stream.
+#[test]
+fn a_bad_processor_that_replays_a_log_stops_no_stream() {
+    let text = "node main() returns (n: int); let n = (0 -> pre n) + 2; tel";
+    let graph = flatten::flatten(&lustre::load_text("count.lus", text, None).unwrap()).unwrap();
+    let plan = planner::plan(&graph, &Placement::numbered(1, vec![0]), &Options::default());
+    let programs = plan.unwrap().programs;
+    for seed in 0..10 {
+        let setup = Setup::standard(seed, vec![vec![]; 5_000]);
+        let mut cluster = Cluster::with_standbys(programs.clone(), setup, true);
+        cluster.run_to(100, 10 * SECOND).unwrap();
+        cluster.start_with_two_channels(Standby(0));
+        cluster.run_for(SECOND + seed * 70 * MILLISECOND).unwrap();
+        cluster.hardware(Standby(0)).defect = Some(Defect { unit: Unit::Add, slip: Slip::Sets(0) });
+        cluster.kill(Controller(0));
+        cluster.run_for(SECOND).unwrap();
+        cluster.start_with_two_channels(Controller(0));
+        assert_eq!(cluster.run_on(100, 10 * SECOND), Ok(()), "seed {seed}");
+        assert_eq!(cluster.saved().outputs[0].stop, None, "seed {seed}");
+        assert_eq!(cluster.hardware(Standby(0)).found, [Fault::ChannelsDiffer], "seed {seed}");
+    }
 }
 
 #[test]

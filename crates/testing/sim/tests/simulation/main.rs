@@ -9,6 +9,7 @@ mod cuts;
 mod eras;
 mod feeders;
 mod field;
+mod formulas;
 mod gate;
 mod homing;
 mod hosts;
