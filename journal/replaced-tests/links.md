@@ -5,3 +5,8 @@
 | monitor's `the_waits_that_a_deposed_leader_left_behind_raise_nothing` | The same name | It required no alarm. A dead instance is now the alarm `redundancy_lost`, so it requires exactly that alarm and no other. |
 | provision's `a_wired_controller_stays_with_its_hosts_and_keeps_the_alarm_up` | The same name | The pair is on the same two hosts, and the living host must now be the home. |
 | provision's `only_a_silent_hosts_recorders_and_unwired_instances_move_and_they_stay_apart` | The same name | It allows a dead home and its standby to trade roles, and requires every home to be alive. |
+
+## Second reading
+
+All three keep their scenarios and are as strict. The first still fails on an alarm from the deposed leader's waits, and the second still names every pair. The third allows one more outcome, an exact
+trade of roles where the home is silent, and adds an assertion for every controller.

@@ -9,3 +9,15 @@ If the standby leads, the test now requires exactly one takeover, which ends at 
 
 A leader that resigns now runs on for 60 ms more, so `a_leader_that_resigns_runs_on_until_the_other_has_echoed_and_needs_no_time_out` expects the change three triggers later, under a new name.
 The detector's tests expect an earlier alert where patience has risen. Their time-outs are unchanged.
+
+## Second reading
+
+Every scenario is kept.
+
+| Test | Verdict |
+|---|---|
+| `nothing_moves_if_the_standby_is_no_better_off` | Its 30 s without a takeover began 200 ticks later than before. Those ticks now count too, so it is as strict. |
+| The resignation | As strict. It still names the one trigger at which the lead moves. |
+| `a_late_beat_lengthens_the_time_out_up_to_the_cap_until_it_is_forgotten` | As strict. It names both times. |
+| `leaders_that_do_not_last_get_ever_longer_and_keep_only_what_they_need` | It had dropped the alert's time for the time-out. It now names both. |
+| `the_readings_that_wait_in_a_log_keep_their_ages_through_a_takeover`, changed by `7cb597ab` | It is looser: a restarted reader may save three ticks with no age, where it was two. The old limit fails at seed 1, since the roll call takes a trigger, so it cannot return. There the next age is 654 ms, which is over the default limit, so no lamp would have shown that tick. The check that no age is understated is unchanged. |

@@ -335,10 +335,10 @@ mod tests {
     fn leaders_that_do_not_last_get_ever_longer_and_keep_only_what_they_need() {
         let mut detector = detector();
         (0..8).for_each(|_| detector.change_leader(true));
-        assert_eq!(limits_ms(&detector)[1], 28 * 128 + 20);
+        assert_eq!(limits_ms(&detector), [28 * 128 + 1, 28 * 128 + 20]);
         beat(&mut detector, 4, 300);
-        assert_eq!(limits_ms(&detector)[1], 108 * 4 + 20);
+        assert_eq!(limits_ms(&detector), [108 * 4 - 40 + 1, 108 * 4 + 20]);
         beat(&mut detector, 50, 20);
-        assert_eq!(limits_ms(&detector)[1], 108 + 20);
+        assert_eq!(limits_ms(&detector), [108 - 40 + 1, 108 + 20]);
     }
 }

@@ -126,7 +126,9 @@ fn nothing_moves_if_the_standby_is_no_better_off() {
                 !line.cluster.health(1).unwrap().summary.stands_by && line.epochs()[1] == away + 1
             );
         }
+        let settled = line.epochs();
         line.assert_goes_on();
+        assert_eq!(line.epochs(), settled, "seed {seed}");
         assert_eq!([0, 2].map(|it| line.epochs()[it]), [before[0], before[2]], "seed {seed}");
     }
 }
