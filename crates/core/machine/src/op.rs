@@ -119,7 +119,8 @@ impl Op {
         match self {
             Op::Select if a.is_defined() => {
                 let pick = |b, c| {
-                    A::compute(self, A::code(a.bits), A::code(b), || A::code(c), tables).map(A::code)
+                    A::compute(self, A::code(a.bits), A::code(b), || A::code(c), tables)
+                        .map(A::code)
                 };
                 let picked = pick(b.bits, c.bits).zip(pick(b.fault.into(), c.fault.into()));
                 picked.map_or(Value::DISPUTED, |(bits, fault)| Value { bits, fault: fault as u32 })

@@ -44,7 +44,13 @@ impl Registers {
     /// Enough for each of `routines`.
     pub fn new<'a>(routines: impl Iterator<Item = &'a Routine>, tables: Tables) -> Self {
         let count = routines.map(|it| it.first_result + it.code.len()).max().unwrap_or(0);
-        Self { bits: vec![0; count].into(), faults: vec![0; count].into(), faulty: false, has_dispute: false, tables }
+        Self {
+            bits: vec![0; count].into(),
+            faults: vec![0; count].into(),
+            faulty: false,
+            has_dispute: false,
+            tables,
+        }
     }
 
     /// Whether two ways to do an operation have ever differed. Nothing computed since then may be used.
