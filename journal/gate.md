@@ -53,7 +53,7 @@ On real processes, with both changes: `lockstep-bench run KIND --seconds 7`, 640
 | CPU for a controller-tick, us | 346, 344, 335 | 357, 373, 370 |
 | datagrams a second, in thousands | 50, 52, 52 | 58, 59, 57 |
 
-Ticks also come [less evenly](bugs/n-uneven-ticks.md).
+Ticks also came less evenly, until stages [kept a cadence](even-ticks.md).
 
 ## The missed target
 

@@ -1,21 +1,12 @@
-# Ticks come less evenly since the gate
+# Ticks came less evenly after the gate
 
-Open, rank 3. No value is wrong, and the rate is unchanged.
+Fixed, rank 3. No value was wrong, and the rate was unchanged.
 
-Before [the gate](../gate.md), every stage that neighbours read waited a trigger for its inputs' commit, and that wait absorbed some of the timers' jitter. Now a neighbour's row arrives a commit
-later within the same trigger's time. A stage misses its trigger more often, then makes two ticks at once, and such a gap can grow as it passes from hop to hop.
+Before [the gate](../gate.md), every stage that neighbours read waited a trigger for its inputs' commit, and that wait absorbed some of the timers' jitter. With the gate, a stage missed its trigger more often,
+then made two ticks at once, and such a gap grew as it passed from hop to hop. In 7 of 32 simulated seeds of `line`, a calm second had a gap of over 70 ms, against 1 before.
 
-Simulated, in ms:
+A stage that keeps missing triggers now [stays a tick later](../even-ticks.md). These tests of the simulator fail without that rule:
 
-| | Before | With the gate |
-|---|---|---|
-| Longest gap in the second of a host's start on `line`, median and worst of 32 seeds | 59, 81 | 63, 83 |
-| Seeds in which that gap is over 70 | 1 | 7 |
-| Longest gap after six controllers of `junctions` pause for 100 ms, median and worst of 24 seeds | 138, 155 | 139, 159 |
-
-In 12 seeds, the same second without the start had the same gap to within 1 ms. Two tests hold limits that their fixed seeds no longer meet:
-
-- `no_start_of_a_host_in_a_line_meets_a_gap_over_70_ms` finds 71 and 75 ms.
-- `a_short_stall_opens_no_longer_gap_beyond_junctions_or_along_a_same_tick_chain` finds 155 ms on `junctions` and at least 161 on `reconvergent`, against a limit of 150.
-
-A lamp falls when age and gap together pass its limit, and that sum has become about 45 ms smaller on real processes. So we kept the gate.
+- `in_calm_running_under_two_ticks_in_a_hundred_come_a_trigger_late`
+- `a_host_leaves_no_gap_over_200_ms_as_it_dies_70_as_it_starts_or_150_as_it_is_switched_back_to`
+- `a_short_stall_of_many_controllers_opens_no_longer_gap_anywhere`

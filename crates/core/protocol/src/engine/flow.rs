@@ -148,6 +148,10 @@ impl Flow {
         };
     }
 
+    pub fn is_paced(&self) -> bool {
+        !self.is_unpaced
+    }
+
     /// At a plan's first tick, no buffer has any lead.
     pub fn begin_at(&mut self, first: Tick) {
         self.due = first;
@@ -457,12 +461,10 @@ impl Engine {
         let (row, flow) = (self.rings[buffer].head(), &self.flows[buffer]);
         let is_on_time = |reader: &Reader| {
             let stage = reader.stage as usize;
-            let Source::Stage(code) = &self.sources[stage] else { return false };
-            let is_mirror = |(from, _): (usize, _)| matches!(self.sources[from], Source::Mirror(_));
             reader.window > reader.delay + 1
                 && row + 1 == self.next_row(reader) + Tick::from(reader.window)
                 && self.flows[stage].has_fired
-                && code.missing(self.rings[stage].head(), &self.rings).any(is_mirror)
+                && (self.rests(stage) || self.lacks_mirror_row(stage, self.rings[stage].head()))
         };
         matches!(&self.sources[buffer], Source::Sensor(it) if it.commits_are_prompt())
             && self.rings.len() - self.makers.len() <= FEW_MIRRORS

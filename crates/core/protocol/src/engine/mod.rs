@@ -6,6 +6,7 @@
 //! - A row is forgotten only when no reader, stream or committed remote snapshot can need it.
 
 mod base;
+mod cadence;
 mod commands;
 mod dates;
 mod digests;
@@ -184,6 +185,7 @@ impl Engine {
             moved: false,
             fork: None,
         }
+        .with_cadences()
     }
 
     /// As [`Registers::has_dispute`].
@@ -236,6 +238,7 @@ impl Engine {
         for maker in 0..self.makers.len() {
             let buffer = self.makers[maker];
             self.flows[buffer].earn(tokens, &self.pacing);
+            self.keep_cadence(buffer, tokens);
             if let Source::Sensor(sensor) = &mut self.sources[buffer] {
                 sensor.commit(log.committed());
             }
@@ -295,6 +298,7 @@ impl Engine {
             moved |= self.log_streams(buffer, log);
             let is_scanned = matches!(&self.sources[buffer], Source::Sensor(it) if it.is_scanned());
             if is_scanned
+                || self.rests(buffer)
                 || !self.may_make_row(buffer, log)
                 || self.is_too_early(buffer)
                 || !self.make_row(buffer, log)
@@ -344,6 +348,8 @@ impl Engine {
                 if !stage.fire(buffer, &mut self.rings, &mut self.registers, Stamp::at(self.now)) {
                     return false;
                 }
+                let is_new = !self.flows[buffer].was_made(head);
+                stage.cadence.iter_mut().filter(|_| is_new).for_each(|it| it.fire());
             }
             Source::Mirror(_) => unreachable!("the medium fills a mirror"),
         }

@@ -1,6 +1,7 @@
 //! One firing of one stage.
 
 use super::DATED_ROWS;
+use super::cadence::Cadence;
 use crate::age::{Stamp, Stamps};
 use crate::ring::{Label, Rings, Tick};
 use alloc::boxed::Box;
@@ -30,6 +31,7 @@ pub struct Stage {
     late_stamps: Option<u64>,
     /// The `same_tick` stamp of its last row, if it has state that carries that row's readings on.
     pub(super) previous: Option<Stamp>,
+    pub(super) cadence: Option<Cadence>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,7 @@ impl Stage {
             differs_from: None,
             late_stamps: None,
             needs: 0,
+            cadence: None,
             previous: (!program.updates.is_empty()).then_some(Stamp::UNKNOWN),
         }
     }

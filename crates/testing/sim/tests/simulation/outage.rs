@@ -258,18 +258,8 @@ fn triggers_that_are_slept_through_cost_no_tick_as_far_as_the_bank_holds_them() 
 }
 
 #[test]
-fn a_short_stall_of_many_controllers_opens_no_longer_gap_anywhere_on_a_line() {
-    assert_a_short_stall_opens_no_longer_gap(&[Kind::Line]);
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-uneven-ticks.md"]
-fn a_short_stall_opens_no_longer_gap_beyond_junctions_or_along_a_same_tick_chain() {
-    assert_a_short_stall_opens_no_longer_gap(&[Kind::Junctions, Kind::Reconvergent]);
-}
-
-fn assert_a_short_stall_opens_no_longer_gap(kinds: &[Kind]) {
-    for &kind in kinds {
+fn a_short_stall_of_many_controllers_opens_no_longer_gap_anywhere() {
+    for kind in [Kind::Line, Kind::Junctions, Kind::Reconvergent] {
         let (mut cluster, _) = crate::support::railway(kind, 96, &Options::default());
         cluster.run_for(6 * SECOND).unwrap();
         let from_ns = cluster.now_ns();

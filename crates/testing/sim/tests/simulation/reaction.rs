@@ -69,3 +69,18 @@ fn once_every_window_has_filled_a_signal_still_follows_its_sensor_by_one_trigger
     let late = lags.filter(|&lag| lag > 30 * MILLISECOND).count();
     assert!(late < 24 * 500 / 4, "{late}");
 }
+
+#[test]
+fn in_calm_running_under_two_ticks_in_a_hundred_come_a_trigger_late() {
+    for kind in [Kind::Line, Kind::Ring] {
+        let (mut cluster, graph) = crate::support::railway(kind, 24, &Options::default());
+        cluster.run_for(3 * SECOND).unwrap();
+        cluster.kill(NodeId::Controller(12));
+        cluster.start(NodeId::Controller(12));
+        cluster.run_to(800, SECOND).unwrap();
+        let signals = (0..24).map(|it| crate::support::stream(&graph, &format!("aspect_{it}")));
+        let pairs = signals.flat_map(|it| cluster.saved().made_ns(it as u32)[300..800].windows(2));
+        let late = pairs.filter(|it| it[1] - it[0] > 30 * MILLISECOND).count();
+        assert!(late < 24 * 500 / 50, "{kind}: {late}");
+    }
+}

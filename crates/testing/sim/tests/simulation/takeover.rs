@@ -15,60 +15,35 @@ fn epochs(hosts: &Hosts) -> Vec<u64> {
     health.map(|it| it.summary.latest.counter).collect()
 }
 
-/// Each host in turn dies, starts and is switched back to. Gives the gap at each start. The last is that of the
-/// very same second without the start, if a host `stays_down`.
-fn gaps_at_starts(mut hosts: Hosts, kind: Kind, stays_down: Option<u32>) -> Vec<u64> {
-    let mut gaps = Vec::new();
+/// Each host in turn dies, starts and is switched back to.
+fn assert_gaps_are_short(mut hosts: Hosts, kind: Kind) {
     for host in 0..hosts.count {
         let gap_ms = hosts.gap_after(|it| it.kill(host)).unwrap();
         assert!(gap_ms <= 200, "{gap_ms} ms as host {host} of {kind} dies");
         hosts.cluster.run_for(SECOND).unwrap();
         let hertz = hosts.cluster.slowest_hz(4 * SECOND).unwrap();
         assert!(hertz >= 48.5, "{hertz} Hz without host {host} of {kind}");
-        if stays_down == Some(host) {
-            gaps.push(hosts.gap_after(|_| ()).unwrap());
-            break;
-        }
-        gaps.push(hosts.gap_after(|it| it.start(host)).unwrap());
+        let gap_ms = hosts.gap_after(|it| it.start(host)).unwrap();
+        assert!(gap_ms <= 70, "{gap_ms} ms as host {host} of {kind} starts");
         // As for a death, less the time-out.
         let gap_ms = hosts.gap_after(|it| it.fail_back(host)).unwrap();
         assert!(gap_ms <= 150, "{gap_ms} ms as host {host} of {kind} gets its controllers back");
     }
     hosts.check().unwrap();
-    gaps
 }
 
 #[test]
-fn a_host_that_dies_leaves_no_gap_over_200_ms_and_a_shorter_one_as_it_is_switched_back_to() {
+fn a_host_leaves_no_gap_over_200_ms_as_it_dies_70_as_it_starts_or_150_as_it_is_switched_back_to() {
     for kind in [Kind::Line, Kind::Junctions, Kind::Ring] {
-        let gaps = gaps_at_starts(hosts(kind), kind, None);
-        let long = (0..).zip(&gaps).filter(|&(_, &ms)| ms > 70);
-        // The timers' jitter alone gives such a gap now and then. A start may move it by a refresh.
-        for (host, &ms) in long {
-            let without = gaps_at_starts(hosts(kind), kind, Some(host))[host as usize];
-            assert!(
-                ms <= (without + 2).min(84),
-                "{ms} ms as host {host} starts, {without} without"
-            );
-        }
-        let long = gaps.iter().filter(|&&ms| ms > 70).count();
-        assert!(kind == Kind::Line || long <= usize::from(kind == Kind::Ring), "{kind}: {gaps:?}");
+        assert_gaps_are_short(hosts(kind), kind);
     }
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/n-uneven-ticks.md"]
-fn no_start_of_a_host_in_a_line_meets_a_gap_over_70_ms() {
-    let gaps = gaps_at_starts(hosts(Kind::Line), Kind::Line, None);
-    assert!(gaps.iter().all(|&ms| ms <= 70), "{gaps:?}");
 }
 
 #[test]
 fn with_no_jitter_no_start_in_a_ring_leaves_a_gap_over_70_ms() {
     let conditions = Conditions { jitter_ms: 0.0, ..Conditions::default() };
     let hosts = Hosts::new(Kind::Ring, 60, 15, &Options { conditions, ..Options::default() }, 3);
-    let gaps = gaps_at_starts(hosts, Kind::Ring, None);
-    assert!(gaps.iter().all(|&ms| ms <= 70), "{gaps:?}");
+    assert_gaps_are_short(hosts, Kind::Ring);
 }
 
 #[test]
