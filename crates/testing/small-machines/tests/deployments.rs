@@ -44,12 +44,16 @@ fn three_sites(kind: Kind, hosts_at_each: usize, shadow_recipe: Option<Recipe>) 
         let host = |it| format!("[[host]]\nname = '{domain}{it}'\ndomain = '{domain}'\n");
         hosts.extend((0..hosts_at_each).map(host));
     }
+    lit(&railway, &hosts, Options { shadow_recipe, ..Options::default() }, Hardware::RENTED)
+}
+
+fn lit(railway: &Railway, hosts: &str, options: Options, hardware: Hardware) -> (Site, Field) {
     let trial = Trial {
         model: &railway.model(),
         placement: &railway.placement(),
-        hosts: &hosts,
-        options: Options { shadow_recipe, ..Options::default() },
-        hardware: Hardware::RENTED,
+        hosts,
+        options,
+        hardware,
         seed: 1,
     };
     let mut site = Site::new(&trial, trial.plan().unwrap()).unwrap();
@@ -127,6 +131,26 @@ fn a_sensor_with_rows_to_spare_does_not_slow_a_scan_whose_other_sensor_has_none(
     let span = field.run(&mut site, 10 * SECOND).unwrap();
     let figures = Figures::new(&field, &span);
     assert!(figures.hertz >= 49.7, "{figures}");
+    assert_right(&site);
+}
+
+#[test]
+fn sensors_that_only_neighbours_read_do_not_put_their_scan_two_ticks_ahead_of_its_signal() {
+    let railway = Railway::new(Kind::Telemetry, 16, 1).unwrap();
+    let hosts = (0..3).map(|it| format!("[[host]]\nname = 'h{it}'\ncores = 32\n"));
+    let hosts = format!("network_ms = 0\n{}", String::from_iter(hosts));
+    let (mut site, mut field) = lit(&railway, &hosts, Options::default(), Hardware::QUIET);
+    field.run(&mut site, 4 * SECOND).unwrap();
+    let (graph, saved) = (&site.planned.graph, site.cluster.saved());
+    let waits_ns = (0..16).flat_map(|section| {
+        let [track, aspect] = ["track", "aspect"].map(|stem| format!("{stem}_{section}"));
+        let track = graph.inputs.iter().position(|it| it.column.name == track).unwrap();
+        let aspect = graph.outputs.iter().position(|it| it.column.name == aspect).unwrap();
+        let times = saved.made_ns(aspect as u32).iter().zip(&saved.inputs[track].latched_ns);
+        times.rev().take(100).map(|(made, latched)| made - latched)
+    });
+    let long = waits_ns.filter(|&it| it > 30 * MILLISECOND).count();
+    assert!(long < 160, "{long} of 1,600 readings waited for two triggers");
     assert_right(&site);
 }
 

@@ -64,12 +64,20 @@ impl Engine {
                     self.sensor(buffer).0.waits_for = waits_for.or(Some(last));
                 }
             }
-            // An input that could wait must not keep the row from one that is due.
-            let is_due = scans.cohort.iter().any(|it| !self.is_too_early(it.buffer));
-            moved |= waits_for.is_none() && is_due && self.latch_cohort(&scans.cohort, log);
+            moved |= waits_for.is_none()
+                && self.is_due(&scans.cohort)
+                && self.latch_cohort(&scans.cohort, log);
         }
         self.scans = scans;
         moved
+    }
+
+    /// An input that could wait must not keep the row from one that is due. Only a local reader can tell which
+    /// an input is, so an input without one follows the others.
+    #[inline]
+    fn is_due(&self, cohort: &[Scanned]) -> bool {
+        let mut read = cohort.iter().filter(|it| !self.readers[it.buffer].is_empty()).peekable();
+        read.peek().is_none() || read.any(|it| !self.is_too_early(it.buffer))
     }
 
     /// A flag takes each tick with its input. It is false for any that a restore has left to it alone.
