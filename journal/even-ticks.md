@@ -59,3 +59,32 @@ inside every cycle between neighbours. Of two controllers whose triggers are 10 
 | the same, with stages that fire as early as possible | 50.05; 18, 55 | 48.63; 19, 62 | 164 |
 
 The first two rows had an earlier form of the rule. Late latching halves the median and takes 10 to 20 ms off the median age. But it does not reach the target either, and it costs rate and gaps, which come first.
+
+## Real processes, and a scan that ran two ticks ahead
+
+`lockstep-bench run KIND --seconds 10` ran 640 controllers on an idle 32-core machine, with each version three times in turn, on fresh seeds. Every run had 49.8 Hz or more, and every value was right. Times are in ms.
+
+| | Before | With the cadence alone |
+|---|---|---|
+| `telemetry`: longest gap | 95, 55, 51 | 54, 52, 50 |
+| reaction p99 through a stage that neighbours read | 86, 49, 46 | 70, 66, 59 |
+| reaction p99 over one hop | 68, 56, 56 | 60, 61, 60 |
+| age p99 | 156, 103, 101 | 123, 122, 117 |
+| `junctions`: longest gap | 65, 70, 70 | 60, 65, 60 |
+| reaction p99 through a stage that neighbours read | 63, 58, 64 | 70, 67, 69 |
+| age p99 | 128, 125, 123 | 131, 125, 126 |
+
+So reactions were slower, which the simulator had not shown. We see two causes.
+
+- In a run's first seconds, sensors have not drifted ahead yet. A stage that stays late gives them that lead at once. The simulated runs begin with stalls, which stand for hours of drift.
+- Those runs had feeders and no drivers. A driver's scan was latched as soon as any of its inputs was due, and an input that no local stage read always counted as due. Such an input now follows the others.
+
+These figures are from [the simulator with drivers](small-machine-simulator.md), for 60 controllers on four large hosts, after late starts. They are single runs.
+
+| | `telemetry`: age p99, ms | Readings that wait two triggers or more | `junctions`: age p99 | Readings |
+|---|---|---|---|---|
+| Before | 171 | 74% | 133 | 16% |
+| With the cadence | 131 | 90% | 120 | 3.5% |
+| And a scan that waits if any of its inputs can | 112 | 0.4% | 120 | 3.5% |
+
+The last rule had once held a mesh to 46.9 Hz, so we kept only its part about inputs without a local reader.
