@@ -134,6 +134,25 @@ fn each_station_changes_at_its_own_tick_and_every_reader_follows_through_overlap
 }
 
 #[test]
+fn a_change_that_dies_in_its_hold_leaves_each_station_moving_under_one_decision() {
+    let (site, run) = apart("y", "");
+    site.write("model.lus", &model(2, ""));
+    let doomed = site.spawn(&format!("{CHANGE} --yes"));
+    crate::support::await_hold(&run, &doomed);
+    drop(doomed);
+    site.order("run", Action::Restart, "x");
+    STATIONS.iter().for_each(|it| _ = await_more(&site, "run", it, 150));
+    // On a busy machine, it may have been decided before it was ended.
+    let past = deploy::Cluster::open(&site.path("run")).unwrap().past;
+    let ticks = match past.editions.len() > 1 {
+        true => STATIONS.map(|it| past.first_tick_of(it) as usize),
+        false => change(&site, 2),
+    };
+    run_on(&site, "run");
+    assert_values(&site, "run", &[ticks]);
+}
+
+#[test]
 fn the_floor_passes_a_change_whose_ticks_differ_and_all_that_is_kept_is_verified() {
     let (site, _run) = apart("x", "--keep 1s");
     let [_, last] = change(&site, 2);
