@@ -25,9 +25,9 @@ def trunk(reader: int, source: int) -> list[tuple[str, str, str, str]]:
     ends, telegram = f"{reader}_{source}", f"telegram_{source}"
     return [
         (f"sent_{source}", f"got_{ends}", f"has_stamp_{ends}", "-1"),
-        (f"{telegram}.authority", f"beyond_{ends}.authority", f"linked_{ends}", "0"),
+        (f"{telegram}.authority", f"beyond_{ends}.authority", f"has_authority_{ends}", "0"),
         (f"{telegram}.train", f"beyond_{ends}.train", f"has_train_{ends}", "true"),
-        (f"{telegram}.code", f"beyond_{ends}.code", f"has_code_{ends}", "0"),
+        (f"{telegram}.code", f"beyond_{ends}.code", f"linked_{ends}", "65521"),
     ]
 
 
@@ -65,7 +65,7 @@ class Record:
 
     def has_trains(self, section: int) -> bool:
         """The other sections' signals have no reason to be Red."""
-        return section % 4 == 2 and section in self.sections[self.area_of(section)][1:-1]
+        return section in self.sections[self.area_of(section)][:0:-4]
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self)))

@@ -11,6 +11,8 @@ use std::fmt::Write;
 use std::ops::Range;
 
 const HOSTS: [char; 3] = ['a', 'b', 'c'];
+/// No telegram has this code, so the code's link has no trains, and its flag is false only while that link is down.
+const NO_CODE: u32 = 65_521;
 /// Each has a byte of its hosts' loopback addresses.
 pub const MAX_AREAS: usize = 250;
 
@@ -38,8 +40,9 @@ pub fn divide(railway: &mut Railway, heard: &Links, areas: usize) {
                 let signal = format!("Signal(occupied_{listener}, ");
                 section.edit(&signal, &format!("{signal}{flag} and "));
                 links += &format!("{output},{input}\n");
-                railway.safe_values +=
-                    &format!("{input}.authority,0,{flag}\n{input}.train,true,\n{input}.code,0,\n");
+                railway.safe_values += &format!(
+                    "{input}.authority,0,\n{input}.train,true,\n{input}.code,{NO_CODE},{flag}\n"
+                );
             }
         }
         write_hosts(&mut hosts, (area + 1, areas), &sections[own]);
