@@ -6,8 +6,9 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::{Client, Endpoint};
 use recorder::agreement::{self, Agreed, Counts, Patience, Poll, UNFIT, WITNESSES, shared_start};
 use recorder::api::{self, Column, Phase, Progress, Read, Series, Status, Verdict};
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::{runtime::Runtime, time::timeout};
 use volumes::{Name, Sources, Volume};
@@ -16,6 +17,8 @@ use volumes::{Name, Sources, Volume};
 pub const PATIENCE: Duration = Duration::from_secs(5);
 /// How long enough statuses wait for the last recorder's.
 const STRAGGLERS: Duration = Duration::from_millis(100);
+/// After counts have waited for that in vain, they do without it for so long.
+const PRESUMED_SILENT: Duration = Duration::from_secs(1);
 /// How long a read waits before it also asks the next recorder.
 pub const HEDGE: Duration = Duration::from_millis(400);
 /// How long it waits for the word of a recorder that it can do without.
@@ -32,6 +35,8 @@ pub struct Recorders {
     endpoints: Vec<Endpoint>,
     /// By how much the time limits of a request are stretched.
     pub slowness: u32,
+    /// When counts last waited in vain for the third recorder.
+    missed: Cell<Option<Instant>>,
 }
 
 pub type Ledgers = Vec<(usize, u64, protocol::field::Ledger)>;
@@ -46,6 +51,7 @@ impl Recorders {
             seats,
             endpoints,
             slowness: 1,
+            missed: Cell::new(None),
         })
     }
 
@@ -105,8 +111,11 @@ impl Recorders {
             let (mut known, mut bases, mut prunes) = (Counts::default(), Vec::new(), Vec::new());
             let (mut best, mut failure) = (None, String::new());
             let mut progress = loop {
+                let has_two = bases.len() == WITNESSES && matches!(best, Some(Ok(_)));
+                let is_silent = self.missed.get().is_some_and(|it| it.elapsed() < PRESUMED_SILENT);
                 // The floor alone is taken from one recorder, if no second one answers.
                 let wait = match best {
+                    _ if has_two && is_silent && !is_strict => Duration::ZERO,
                     Some(Ok(_)) => STRAGGLERS,
                     _ => PATIENCE * self.slowness,
                 };
@@ -124,7 +133,12 @@ impl Recorders {
                         Err(error) => failure = error.to_string(),
                     },
                     Ok(None) => break best.unwrap_or(Err(failure))?,
-                    Err(_) => break best.unwrap_or(Err(net::Error::TimedOut.to_string()))?,
+                    Err(_) => {
+                        if has_two && !is_silent {
+                            self.missed.set(Some(Instant::now()));
+                        }
+                        break best.unwrap_or(Err(net::Error::TimedOut.to_string()))?;
+                    }
                 }
             };
             if !is_strict {
@@ -257,14 +271,23 @@ impl Recorders {
         };
         let (latest, limit) =
             (encode(controllers.map(|it| (it, None)).collect()), READ_LIMIT * self.slowness);
-        self.same_answer(api::LEDGERS, &latest, accept).or_else(|_| {
-            let logs = self.in_turn(HEDGE, async |client, recorder| {
-                let bytes = client.post(recorder, api::LEDGERS, latest.clone(), limit).await;
-                parse(bytes.map_err(|error| error.to_string())?)
-            })?;
-            let lengths = encode(logs.into_iter().map(|it| (it.0, Some(it.1))).collect());
-            self.same_answer(api::LEDGERS, &lengths, accept)
-        })
+        let ask = |&recorder| self.client.post(recorder, api::LEDGERS, latest.clone(), limit);
+        // The streams stand still meanwhile, and the third recorder may be dead.
+        let first_two = self.runtime.block_on(async {
+            let answers = FuturesUnordered::from_iter(self.endpoints.iter().map(ask));
+            answers.filter_map(async |it| it.ok()).map(accept).take(2).collect::<Vec<_>>().await
+        });
+        if let [Ok(first), Ok(second)] = &first_two[..]
+            && first == second
+        {
+            return Ok(first.clone());
+        }
+        let logs = self.in_turn(HEDGE, async |client, recorder| {
+            let bytes = client.post(recorder, api::LEDGERS, latest.clone(), limit).await;
+            parse(bytes.map_err(|error| error.to_string())?)
+        })?;
+        let lengths = encode(logs.into_iter().map(|it| (it.0, Some(it.1))).collect());
+        self.same_answer(api::LEDGERS, &lengths, accept)
     }
 
     /// The recorder that seals gets a peer's verdict by itself.
