@@ -66,3 +66,31 @@ With an age limit of 10 s, 16 moves of a link's ends to other hosts dropped no t
 
 Passing values on made links fall under loss, in 8 of 100 simulated seeds. A host that is seldom asked has few echoes, so it may date a value a second too early. That tick then replaced a young value with an expired value.
 Showing only ticks within the limit left 1 seed of 300, in which a value of 395 ms replaced a value of 162 ms. A linker now shows no tick that seems older than an earlier tick, and none of 400 seeds has a fall.
+
+## The trial of areas
+
+[`scripts/check-areas`](../scripts/check-areas) gives each host its own network and clocks, and judges links from the exports. It found two faults.
+
+| Fault | Cause | Cure |
+|---|---|---|
+| For 200 ms after the reader's linker restarted, valid links of one trunk showed ticks up to 14 apart. Each link by itself kept its promise. | The new linker could date some links before others. The others kept the old linker's readings. | A linker gives readings for a whole trunk or for none of it. Three storms of 240 s then had no violation in 259,313 values. |
+| After a cut had healed, both signals at a boundary flickered until the run ended. | The generated model took the authority's flag for the state of the boundary. A late train made that flag false, and so sent a train the other way. | The flag belongs to a link that has no trains, and the guide warns of such loops. The runtime does not refuse them. |
+
+These runs had 640 controllers in 16 areas, as 51 hosts on one idle machine with 32 cores of an AMD EPYC, with drivers and trains. Three areas were lost at once: one killed, one frozen and one cut off. Meanwhile a fourth was changed,
+stopped, started, backed up and restored, and a fifth lost two recorders' hosts with a repair between. `verify` passed in every area.
+
+| Length of the outage, s | 50 | 48 | 600 |
+|---|---|---|---|
+| Time for which the processors waited for their host, s | 42 | 0.9 | 6.9 |
+| Slowest lamp of an undisturbed area, Hz | 49.94 | 49.93 | 49.98 |
+| Longest gap at such a lamp, ms | 80 | 84 | 96 |
+| Falls of such lamps | 0 | 0 | 0 |
+| Ticks of fallen links between undisturbed areas | 0 | 0 | **116** |
+| Signals that were Red for that | 0 | 0 | **6** |
+| Links back after the kill, the freeze and the cut, ms | 505, 251, 212 | 406, 159, 164 | 458, 392, 562 |
+| Links back after `stop` and a start, ms | 423 | 318 | 336 |
+| Gap at the change, which dropped no lamp or link, ms | 207 | 197 | 196 |
+| Valid link values, and violations | 243,712, 0 | 229,926, 0 | 2,218,379, 0 |
+
+Signals of sections with trains are not checked for Red, which leaves out one side of each boundary. The needless falls are [an open bug](bugs/n-links-fall-between-sound-areas.md).
+`status` took 0.7 s during the outage, and `events` 3.3 s.

@@ -39,3 +39,25 @@ On one 32-core machine with a load of 70 to 170, so the times are upper bounds.
 So a repair's pause is that of any change. At that load it is over the default age limit.
 
 The first draft of the guide killed a host straight after `begin`, and 4 of 10 walks never repaired. A zone's first era needs all three recorders, so there was nothing to change yet.
+
+## A trial by faults
+
+Five hosts with networks of their own, two of them spares, went through 16 cases. The service was cut off from one host, two or all. In mid-repair it was killed, paused, cut off or doubled, or the spare or a second host died.
+The dead host came back with its disk, with an empty disk, from a freeze, from a cut and in mid-repair. In others a spare was dead, or none fitted. Each case ended with one more death, a comparison of a watch with the export, and `verify`. No value was lost or changed.
+
+| Found | Outcome |
+|---|---|
+| A wired controller's dead host stayed its home, so the new plan waited for it. In an area of six controllers the gap was 473 ms, and four lamps fell. | The living host becomes the home. An ordinary `change` with a dead home has no such remedy. |
+| With a dead host that refused no connection, one repair paused for 3,413 ms. | By reading, the change waited for the dead recorder when the other two gave different ledgers, and for 100 ms at each count. It waits for neither now. |
+| Each death raised a false alarm that the service was cut off, and called standing alarms over. Dead hosts were listed as spares. | Fixed. |
+| A second host was killed 4.5 s after the first, before the first had been written off. It did not serve again without the first. | This is the log's rule for two faults at once. With a longer wait between the deaths, it served and the repair went through. |
+
+In an area of 40 controllers, within [the trial of areas](links-and-areas.md#the-trial-of-areas), runs with and without those two waits were made in turn:
+
+| | With the waits | Without |
+|---|---|---|
+| Gap at the repair, ms | 470, 499, 427 | 470, 364, 340 |
+| Lamps that fell | 10, 40, 0 | 10, 0, 0 |
+| Ticks of fallen links | 11, 11, 7 | 10, 3, 2 |
+
+An ordinary change of such an area pauses for 200 ms, and the rest of the difference is unexplained. So each repair still put the neighbour's boundary signal to Red. Each death cost a gap of at most 161 ms, and no fall.

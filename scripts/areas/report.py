@@ -97,11 +97,14 @@ def report(record: Record) -> bool:
         trunks = list(pool.map(judge_trunk, repeat(record), boundaries))
         lamps = dict(zip(record.sections, measured, strict=True))
     back, needless = defaultdict[str, int](int), defaultdict[str, int](int)
+    unexplained = set[int]()
     for ends, (*_, down) in zip(boundaries, trunks, strict=True):
         near = [it for it in record.deeds if it.area in map(record.area_of, ends)]
         for time in down:
             causes = [it for it in near if covers(it, time)]
             cause = max(causes, key=lambda it: (it.parts, it.ended), default=None)
+            if not cause:
+                unexplained.add((time - record.began) // 1000)
             if cause and cause.parts:
                 back[cause.name] = max(back[cause.name], time - cause.ended)
             else:
@@ -126,6 +129,8 @@ def report(record: Record) -> bool:
         f" {sum(it.falls for it in calm)} falls, {needless['']} ticks of fallen links,"
         f" needlessly Red: {sorted(n for it in calm for n in it.needlessly_red)}"
     )
+    if unexplained:
+        print(f"their links fell in the seconds {sorted(unexplained)[:30]}")
     found = [line for it in trunks for line in it[0]]
     print(
         *found,
