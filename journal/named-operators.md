@@ -38,3 +38,15 @@ Between sites it adds one round trip, or three on a new connection. That was not
 - With a revoked bundle, `status` said that no host answers, and `switch` that a standby is down. Opening a bundle now fails with the hosts' own message.
 - The event of a `set` came from its client, so a client could leave it out. The feeder's supervisor now follows such a command up.
 - A revocation by the time of issue would have put dates into a decision, and one by name alone would have used the name up. Generations do neither. `revoke` always takes one more generation than it knows of, since another copy of the bundles may have issued it.
+
+## What a second tester found
+
+Each host ran in a network namespace of its own, and was cut off by taking its link from the bridge.
+
+| Finding | Cure |
+|---|---|
+| A keeper was cut off during a `revoke`. Another lost its disk, and the third was then cut off. The first two took the revoked bundle's command, since a round of questions counted as catching up even if nobody answered. | An empty or restored disk counts only after both other keepers have answered. Asking that at every start would have locked all desks out after a power cut that one keeper did not survive, so a file marks a whole set. |
+| `revoke` did not tell the new hosts of a change under way. They asked only every 4 s, and the change might retire all who knew. | It tells them too. |
+| A rename could bring an input under another desk's rights. | `change` refuses that, as it does for sensors and lamps. |
+| The right to `upgrade` could stop the railway, through `--stop`. | That needs `stop` too. |
+| `change` and `prune` had no name on record. | `--as BUNDLE`. A name in each step was not built, since a limited bundle's questions to the keepers would then lie inside the gap of a change. |

@@ -10,6 +10,7 @@ mod launch;
 mod links;
 mod migration;
 mod notice;
+mod operator;
 mod progress;
 mod reading;
 mod rehearsal;

@@ -84,6 +84,37 @@ pub fn check(
     Ok(())
 }
 
+/// An operator's rights go by names too. It refuses a rename that adds to them, and gives those that renames end.
+pub fn check_rights(
+    bundles: &std::path::Path,
+    cluster: &Cluster,
+    (carry, graph): (&Carry, &Graph),
+) -> Result<Vec<String>> {
+    let names = graph.inputs.iter().zip(carry.inputs()).filter_map(|(input, old)| {
+        old.map(|it| (&cluster.manifest.inputs[it].column.name, &input.column.name))
+    });
+    let (renames, mut losses) = (Vec::from_iter(names.filter(|(was, now)| was != now)), Vec::new());
+    if renames.is_empty() {
+        return Ok(losses);
+    }
+    for (grant, is_revoked) in provision::operators::Registry::open(bundles)?.list() {
+        let (name, Some(rights), false) = (grant.badge.name, grant.rights, is_revoked) else {
+            continue;
+        };
+        let may_set = |input| rights.inputs.iter().any(|it| trace::matches(it, input));
+        for &(was, now) in &renames {
+            match (may_set(was), may_set(now)) {
+                (false, true) => refuse!(
+                    "`{was}` is renamed to `{now}`, which would let {name} set it. Choose another name, or `revoke` {name} first and issue it again after the change"
+                ),
+                (true, false) => losses.push(format!("{name} may set {was}, but not {now}")),
+                _ => {}
+            }
+        }
+    }
+    Ok(losses)
+}
+
 /// The other end of a link is another area's, or has that output's last ticks, so it goes by the name alone.
 fn linked_outputs(field: &FieldSettings) -> HashSet<&String> {
     field.links.outgoing().map(|it| &it.output.signal).collect()

@@ -4,7 +4,7 @@
 //! authority, so a host needs no list of operators. It is worth nothing without the secret or the bundle's certificate.
 
 use crate::credentials::{digest, fresh_token};
-use crate::{Authority, Credentials, Error};
+use crate::{Authority, Credentials, Error, Network, revocations};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD as BASE64};
@@ -26,9 +26,9 @@ pub struct Rights {
 }
 
 impl Rights {
-    pub const COMMANDS: [&str; 11] = [
-        "restart", "switch", "clear", "upgrade", "stop", "kill", "hold", "pause", "resume", "cut",
-        "heal",
+    pub const COMMANDS: [&str; 13] = [
+        "restart", "switch", "clear", "upgrade", "stop", "change", "prune", "kill", "hold",
+        "pause", "resume", "cut", "heal",
     ];
 }
 
@@ -119,7 +119,8 @@ impl Operator {
         Some((Self { badge: Some(badge), rights, pass: Some(text.into()) }, pass.key))
     }
 
-    pub(crate) fn of_token(credentials: &Credentials, token: &str) -> Option<Self> {
+    /// None unless it is a named bundle's of the same deployment.
+    pub fn of_token(credentials: &Credentials, token: &str) -> Option<Self> {
         let (pass, secret) = token.rsplit_once('.')?;
         let (operator, key) = Self::of_pass(credentials, pass)?;
         (key == key_of(secret)).then_some(operator)
@@ -141,6 +142,14 @@ impl Operator {
     pub fn may_give(&self, command: &str, what: &str) -> Result<(), Denial> {
         let has = |rights: &Rights, command| rights.commands.contains(command);
         self.may(what, |it| has(it, command) || command == "switch" && has(it, "upgrade"))
+    }
+
+    /// The same for a command to a stopped host, which goes by the revocations on its disk.
+    pub fn may_give_offline(&self, host: &Network, command: &str) -> Result<(), Denial> {
+        match self.badge.as_ref().is_some_and(|it| revocations::has(host, it)) {
+            true => Err(self.deny(command, Ground::Revoked)),
+            false => self.may_give(command, command),
+        }
     }
 
     /// `matches` says whether a pattern names an input.

@@ -36,7 +36,7 @@ pub struct Revocation {
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
     pub revocations: Vec<Revocation>,
-    /// False until the host has asked its own keepers, since it may have started on an empty or old disk.
+    /// False while the host may lack one that it once stored, since it has started on an empty or old disk.
     pub has_caught_up: bool,
 }
 
@@ -103,6 +103,11 @@ pub async fn store(network: &Network, mut news: Vec<Revocation>) -> io::Result<(
         Ok(())
     };
     tokio::task::spawn_blocking(move || news.into_iter().try_for_each(write)).await?
+}
+
+/// A file whose presence says that the set has all that its host has ever stored.
+pub fn mark_of_whole_set(network: &Network) -> Option<PathBuf> {
+    Some(dir(network)?.join(".whole"))
 }
 
 /// Learns what one host knows, and says whether that host has caught up.

@@ -16,10 +16,11 @@ pub const DENIAL: &str = "/v1/plan/denial";
 const QUERIES: [&str; 5] = ["/v1/read", "/v1/follow", "/v1/rest", "/v1/judge", "/v1/plan/volume"];
 /// A host's routes for commands, each with the right that it needs and its words in a denial. Where the right depends
 /// on the body, the route itself asks for it. Any other `POST` to a host needs a bundle that may do anything.
-const COMMANDS: [(&str, Option<&str>, &str); 6] = [
+const COMMANDS: [(&str, Option<&str>, &str); 7] = [
     ("/v1/stop", Some("stop"), "stop"),
     ("/v1/clear", Some("clear"), "clear"),
     ("/v1/upgrade", Some("upgrade"), "upgrade"),
+    ("/v1/intent", Some("change"), "change"),
     ("/v1/order", None, "give an order to a node"),
     ("/turn", None, "set an input"),
     (SECOND_STEP, None, "set an input"),
@@ -87,7 +88,7 @@ impl Warden {
             None if REPORTS.contains(&path) => Ok(()),
             None => operator.may(&what, |_| path == DENIAL && operator.acts_for_others()),
         };
-        let unsure = "this host cannot tell whether the bundle has been revoked, since it does not reach two of its zone's hosts with recorders";
+        let unsure = "this host cannot tell whether the bundle has been revoked, since it does not reach two of its zone's hosts with recorders that have caught up";
         match allowed {
             Err(denial) => Some(denial.into_response()),
             Ok(()) if is_sure || !is_strict => None,

@@ -2,6 +2,7 @@ use crate::arguments::duration;
 use crate::exit::{BadInput, refuse};
 use crate::launch::LaunchArgs;
 use crate::migration::{MigrationArgs, identities};
+use crate::operator::OperatorArgs;
 use crate::takeover::{blame, tell};
 use crate::{notice, renames};
 use anyhow::Result;
@@ -51,6 +52,8 @@ pub struct Args {
     launch: LaunchArgs,
     #[command(flatten)]
     migration: MigrationArgs,
+    #[command(flatten)]
+    operator: OperatorArgs,
     /// Change nothing, and list each stream that would have differed if the change had been made this
     /// long ago, such as `10m`.
     #[arg(long, value_name = "DURATION", value_parser = duration, conflicts_with = "yes")]
@@ -137,6 +140,10 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     if let Some(deployment) = &deployment {
         listing.add_hosts(&cluster, deployment, &planned)?;
     }
+    if let (Course::Even(carry), Some(bundles)) = (&change.course, &args.bundles) {
+        let losses = renames::check_rights(bundles, &cluster, (carry, &planned.graph))?;
+        listing.add("rights that a rename ends", losses.iter().map(String::as_str).collect());
+    }
     listing.add_model(&cluster, &change, &planned);
     eprint!("{}", listing.text);
 
@@ -154,9 +161,10 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
             (&planned, launch.placement.controllers.is_some()),
             &run_options,
         ),
-    };
+    }?;
+    args.operator.announce_change(&cluster, next.manifest.run)?;
     let may_begin_again = may_begin_again && change.keeps_state;
-    match change.make((&planned, launch.placement.rows()?), next?, &tell) {
+    match change.make((&planned, launch.placement.rows()?), next, &tell) {
         // The stall is newer than the plan, which has to be made for it.
         Err(Abandoned(cause)) if may_begin_again && matches!(*cause, Stalled { .. }) => {
             tell("a stream has come to stand still, so the change begins again", 0, 0);

@@ -1,4 +1,5 @@
 use crate::exit::BadInput;
+use crate::operator::OperatorArgs;
 use anyhow::Context;
 use deploy::events::{Command, Fact, Logbook, Observation};
 use deploy::{Cluster, DirLock, HostBundle};
@@ -24,6 +25,8 @@ pub struct Args {
     /// The host's `--data`, if it was given one.
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    #[command(flatten)]
+    operator: OperatorArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -38,8 +41,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         crate::exit::refuse!("{} does not exist; name the host's data with --data", data.display());
     }
     let _lock = DirLock::take(&data).context("stop the run before pruning it")?;
-    let fact = Fact::Command(Command::plain(format!("prune before tick {}", args.before)));
-    let command = Observation::lone(bundle.host().name.clone(), fact);
+    let (host, network) = (&bundle.host().name, &bundle.network);
+    let operator = args.operator.credentials(network)?;
+    let operator = operator.and_then(|it| net::Operator::of_token(&network.credentials, &it.token));
+    if let Some(Err(denial)) = operator.as_ref().map(|it| it.may_give_offline(network, "prune")) {
+        let denied = Observation::lone(host.clone(), Fact::Denied(denial.clone()));
+        Logbook::within(&data).add_page(&[denied]).context(denial.clone())?;
+        anyhow::bail!(denial);
+    }
+    let operator = operator.map_or((!is_local).then(|| format!("host {host}")), |it| it.name());
+    let verb = format!("prune before tick {}", args.before);
+    let fact = Fact::Command(Command { operator, ..Command::plain(verb) });
+    let command = Observation::lone(host.clone(), fact);
     let mut recorders = Vec::from_iter(bundle.recorders());
     recorders.sort_by_key(|(node, _)| (node.zone, &node.name));
     for (_, recorder::Config { data_dir, .. }) in &recorders {

@@ -154,5 +154,6 @@ fn change(root: &Path, cluster: &Cluster, arrangement: &Arrangement) -> Result<u
     let mut run_options = RunOptions::of(settings, planned.options.conditions);
     plan_ages(&mut run_options, &planned)?;
     let next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
+    crate::operator::OperatorArgs::default().announce_change(cluster, next.manifest.run)?;
     change.make((&planned, &rows), next, &tell).map_err(blame)
 }

@@ -1,7 +1,7 @@
 //! Named operators' bundles, while hosts fail. The manual's test has the console.
 
 use crate::change::{OLD, assert_sums, site_with_new_model};
-use crate::hosts::Deployment;
+use crate::hosts::{CHANGE, Deployment};
 use crate::support::{PATIENCE, eventually, signal};
 use deploy::events::Command;
 use deploy::{Cluster, api};
@@ -164,7 +164,7 @@ fn a_bad_name_right_or_address_is_refused_and_leaves_no_bundle() {
         ("client", "that `bundle` wrote"),
         ("../up", "is no name"),
         ("yard --set stap", "no input `stap`"),
-        ("yard --may change", "possible values"),
+        ("yard --may revoke", "possible values"),
         ("yard --serve client.lockstep", "no DNS name"),
         ("yard --serve yard:7443", "no DNS name"),
     ] {
@@ -172,4 +172,116 @@ fn a_bad_name_right_or_address_is_refused_and_leaves_no_bundle() {
         assert!(!site.path("new").exists());
     }
     site.expect(2, "--serve", &format!("console --dir desk --listen {}.9", site.subnet()));
+}
+
+#[test]
+fn a_keeper_on_an_empty_or_old_disk_and_one_that_missed_a_revocation_take_no_command_together() {
+    let mut it = deployment(3);
+    for (name, is_wiped) in [("desk", true), ("yard", false)] {
+        issue(&it, name, "--may stop");
+        await_recorders(&it);
+        it.kill(1);
+        it.copy("data-h1", "old");
+        it.start(1);
+        await_recorders(&it);
+        it.kill(3);
+        it.ok(&format!("revoke {name} --bundles bundles"));
+        it.kill(2);
+        it.wipe(1);
+        if !is_wiped {
+            it.copy("old", "data-h1");
+        }
+        [1, 3].into_iter().for_each(|host| it.start(host));
+        for host in [1, 3, 1] {
+            assert_eq!(post(&it, name, host, api::STOP, ()), 503);
+        }
+        it.start(2);
+        (1..=3).for_each(|host| assert_stop_is_denied(&it, name, host));
+    }
+}
+
+#[test]
+fn a_revocation_during_a_change_holds_on_hosts_that_replace_all_the_old_ones() {
+    let mut it = deployment(3);
+    issue(&it, "desk", "--may change");
+    it.hosts.resize_with(6, || None);
+    let host = |n| format!("{{name = 'h{n}', address = '{}.{n}'}},", it.subnet());
+    let hosts = String::from_iter((4..=6).map(host));
+    it.write("hosts.toml", &format!("standby = true\nhost = [{hosts}]"));
+    let change = it.spawn(CHANGE);
+    eventually("it waits", || change.stderr().contains("waiting for host").then_some(()));
+    it.install(4);
+    eventually("h4 has asked", || it.path("data-h4/revoked/.whole").exists().then_some(()));
+    it.ok("revoke desk --bundles bundles");
+    assert!(it.path("data-h4/revoked/desk.0").exists());
+    (5..=6).for_each(|host| it.install(host));
+    change.expect(0, "hosts that are retired: 3");
+    await_refusal(&it, "has been revoked", &format!("{CHANGE} --as desk"));
+}
+
+/// On a busy machine the hosts may be unsure at first.
+fn await_refusal(it: &Deployment, cause: &str, command: &str) {
+    eventually(cause, || {
+        let output = it.output(command);
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains(cause).then_some(())
+    })
+}
+
+#[test]
+fn a_change_and_a_prune_need_their_rights_and_have_their_operators_name() {
+    let mut it = deployment(3);
+    issue(&it, "desk", "--may restart");
+    issue(&it, "works", "--may change,prune");
+    await_refusal(&it, "lacks that right", &format!("{CHANGE} --as desk"));
+    it.await_event("client", "denied", &["desk may not change"]);
+    assert_eq!(crate::change::changed_at(&it, "client"), None);
+    let tick = it.ok(&format!("{CHANGE} --as works"));
+    let event = it.await_event("client", "change", &[&format!("tick {},", tick.trim())]);
+    assert_eq!(event["operator"], "works");
+    it.await_more(10);
+    it.write("new.lus", &(std::fs::read_to_string(it.path("new.lus")).unwrap() + "\n-- edited\n"));
+    let tick = it.make_change();
+    it.await_event("client", "change", &[&format!("tick {tick},"), ", by client"]);
+
+    it.kill(1);
+    let prune = "prune --dir h1 --data data-h1 --before";
+    await_refusal(&it, "lacks that right", &format!("{prune} 9 --as desk"));
+    it.ok(&format!("{prune} 2 --as works"));
+    it.ok(&format!("{prune} 3"));
+    it.start(1);
+    it.await_event("client", "denied", &["desk may not prune"]);
+    it.await_event("client", "command", &["prune before tick 2, by works"]);
+    it.await_event("client", "command", &["prune before tick 3, by host h1"]);
+}
+
+#[test]
+fn a_rename_gives_no_bundle_another_input_and_lists_the_rights_that_it_ends() {
+    let it = deployment(3);
+    issue(&it, "desk", "--set o*");
+    issue(&it, "yard", "--set step");
+    for (from, to) in [("model.lus", "renamed.lus"), ("one-ring.csv", "new.csv")] {
+        it.write(to, &std::fs::read_to_string(it.path(from)).unwrap().replace("step", "offset"));
+    }
+    it.write("carry.csv", "signal,from\noffset,old step\n");
+    let change = CHANGE.replace("new.lus", "renamed.lus --carry carry.csv");
+    it.expect(2, "would let desk set it", &change);
+    it.ok("revoke desk --bundles bundles");
+    it.expect(0, "yard may set step, but not offset", &change);
+    it.expect(1, "lacks that right", "set --dir yard offset 4");
+}
+
+#[test]
+fn an_upgrade_with_a_stop_needs_the_right_to_stop() {
+    let it = deployment(3);
+    issue(&it, "desk", "--may upgrade");
+    let answer = |is_stop| {
+        let order = || {
+            let build = deploy::upgrade::Build { version: "other".into(), protocol: 0 };
+            deploy::upgrade::Restart { build, is_stop }
+        };
+        let answer = || post(&it, "desk", 1, deploy::upgrade::ROUTE, order());
+        eventually("the host is sure", || Some(answer()).filter(|&it| it != 503))
+    };
+    assert_eq!([true, false].map(answer), [403, 409]);
 }

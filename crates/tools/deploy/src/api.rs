@@ -32,6 +32,8 @@ pub const LOGBOOK: &str = "/v1/logbook.packed";
 pub const LOGBOOK_BYTES: u64 = 4 << 20;
 /// `POST` a [`Command`](crate::events::Command) that the host would not see otherwise: it writes that down.
 pub const COMMAND: &str = "/v1/command";
+/// `POST` the hash of the plan to which the caller is about to change: the host writes down who that is.
+pub const INTENT: &str = "/v1/intent";
 /// `POST` a `set` whose outcome its client does not know: the host finds that out, and writes it down.
 pub const DOUBT: &str = "/v1/doubt";
 /// `POST` an [`Order`]: answers, once it is carried out, with the nodes' [`NodeStatus`]es.

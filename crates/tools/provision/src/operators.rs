@@ -181,8 +181,14 @@ impl Area {
         let authority = bundles::authority(&dir, &cluster)?;
         let first = |name: &str| Badge { name: name.into(), generation: 0 };
         let token = Grant { badge: first(AUTHORITY), rights: None }.token(&[&authority])?;
-        let network =
+        let mut network =
             Network { credentials: authority.operator(&token)?, ..cluster.network.clone() };
+        // A change that is under way may leave none but its new hosts.
+        for (number, host, _) in crate::roster::issued(&cluster) {
+            if !network.directory.retired.contains(&number) {
+                network.directory.hosts.entry(number).or_insert(host);
+            }
+        }
         let standing =
             [Badge::CLIENT, Badge::READER].map(|it| (it.into(), standing_grant(first(it))));
         let (mut issued, file) = (Issued::from(standing), dir.join(names::OPERATORS));
@@ -193,7 +199,7 @@ impl Area {
     }
 
     fn hosts(&self) -> impl Iterator<Item = (u32, Client)> {
-        self.cluster.network.directory.hosts.keys().map(|&it| (it, self.client.clone()))
+        self.client.network().directory.hosts.keys().map(|&it| (it, self.client.clone()))
     }
 
     fn note(&self, grant: &Grant) -> Result<(), Error> {
@@ -254,8 +260,8 @@ impl Area {
             zone.iter().filter(|it| failed.contains(&it.endpoint.host)).count()
         };
         untold.are_too_many |= self.cluster.manifest.zones.iter().any(|it| lacking(it) > 1);
-        untold
-            .hosts
-            .extend(failed.iter().map(|it| self.cluster.network.directory.hosts[it].name.clone()));
+        // A new host that has yet to start will ask the keepers first.
+        let present = failed.iter().filter_map(|it| self.cluster.network.directory.hosts.get(it));
+        untold.hosts.extend(present.map(|it| it.name.clone()));
     }
 }

@@ -13,9 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use tokio::task::spawn_blocking;
 
 /// Between two rounds. A client keeps an idle connection for a little longer.
 const PAUSE: Duration = Duration::from_secs(4);
+/// The same for a keeper that has yet to catch up.
+const RETRY: Duration = Duration::from_millis(200);
 /// Of one operator, a host writes down so many denied commands a minute, and one denied read.
 const DENIALS_PER_MINUTE: u32 = 60;
 
@@ -58,16 +61,35 @@ async fn take(
 /// For a host that was down or cut off. One more host in each round brings what its whole zone has missed.
 pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
     let (client, directory) = (Client::new(&host.bundle.network)?, &host.bundle.network.directory);
+    let mark = revocations::mark_of_whole_set(&host.bundle.network).expect("a host has data");
+    let is_copy = host.driver.is_put_back() && !HAS_CAUGHT_UP.load(Relaxed);
+    if is_copy {
+        let _ = std::fs::remove_file(&mark);
+    }
+    let mut is_marked = !is_copy && mark.exists();
+    let mut others = BTreeSet::from_iter(directory.keepers.iter().copied());
+    let is_keeper = others.remove(&host.bundle.number());
+    // What a lost disk had is on only one other keeper for sure, and it may be either.
+    let mut unheard = if is_marked { BTreeSet::new() } else { others.clone() };
     loop {
-        if HAS_CAUGHT_UP.load(Relaxed) {
-            tokio::time::sleep(PAUSE).await;
-        }
-        let mut hosts = BTreeSet::from_iter(&directory.keepers);
+        let mut hosts = others.clone();
         hosts.extend(directory.hosts.keys().choose(&mut rand::rng()));
         hosts.remove(&host.bundle.number());
-        join_all(hosts.into_iter().map(|&it| revocations::ask(&client, it))).await;
-        HAS_CAUGHT_UP.store(true, Relaxed);
+        let ask = async |it| revocations::ask(&client, it).await.ok().map(|_| it);
+        let heard = join_all(hosts.into_iter().map(ask)).await;
+        unheard.retain(|&it| !heard.contains(&Some(it)));
+        if unheard.is_empty() {
+            HAS_CAUGHT_UP.store(true, Relaxed);
+            let mark = mark.clone();
+            is_marked = is_marked || spawn_blocking(move || leave_mark(&mark)).await?.is_ok();
+        }
+        tokio::time::sleep(if is_keeper && !unheard.is_empty() { RETRY } else { PAUSE }).await;
     }
+}
+
+fn leave_mark(path: &std::path::Path) -> std::io::Result<()> {
+    net::files::create_private_dir(path.parent().expect("it is in `revoked`"))?;
+    net::files::write_private(path, &[])
 }
 
 /// By operator, and by whether it is for reads: when the present minute began, and its count.

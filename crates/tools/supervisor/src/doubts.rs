@@ -26,6 +26,8 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
     let take = async move |Extension(operator), Json(mut doubt): Json<Doubt>| {
         crate::reports::may_report(&operator, &doubt.attempt.what)?;
         doubt.attempt.operator = operator.name();
+        // A line break would let it pass for two events.
+        doubt.attempt.what.retain(|it| !it.is_control());
         // A client that hangs up now cannot stop this halfway.
         let take = move || {
             taker.events.note(Fact::Notice(Notice::InDoubt(doubt.attempt.clone())));

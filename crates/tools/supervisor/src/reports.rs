@@ -29,7 +29,14 @@ pub fn routes(host: Arc<Host>) -> Router {
         reports.await_report(relayed).map(tokio::spawn);
         Json(())
     };
+    let intent =
+        async |State(reports): State<Arc<Reports>>, by: Extension<Operator>, Json(plan)| {
+            let (turn, operator) = (reports.host.bundle.turn() + 1, by.name());
+            reports.host.events.note(Fact::Intent { turn, plan, operator });
+            Json(())
+        };
     Router::new()
+        .route(api::INTENT, post(intent))
         .route(api::COMMAND, post(report))
         .route(RELAYED_PATH, post(relayed))
         .with_state(Arc::new(Reports { host, attempts: Mutex::default() }))

@@ -30,9 +30,15 @@ pub(crate) fn routes(host: Arc<Host>) -> Router {
         let builds = |installed| Json(Builds { running: Build::running().clone(), installed });
         probe().await.map(builds).map_err(refusal)
     };
-    let order = async move |State(host), Extension(operator), Json(order)| {
-        restart(&host, &operator, order).await.map(Json).map_err(refusal)
-    };
+    let order =
+        async move |State(host), operator: Extension<net::Operator>, Json(order): Json<Restart>| {
+            if order.is_stop {
+                operator.may_give("stop", "upgrade with a stop")?;
+            }
+            axum::response::Result::<_>::Ok(Json(
+                restart(&host, &operator, order).await.map_err(refusal)?,
+            ))
+        };
     Router::new().route(ROUTE, get(builds).post(order)).with_state(host)
 }
 

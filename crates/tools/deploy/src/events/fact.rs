@@ -141,6 +141,12 @@ pub enum Fact {
         settles: Vec<Id>,
     },
     Notice(Notice),
+    /// An operator is about to change to this plan, after so many others.
+    Intent {
+        turn: usize,
+        plan: u64,
+        operator: Option<String>,
+    },
 }
 
 impl Fact {

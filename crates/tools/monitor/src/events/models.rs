@@ -50,32 +50,40 @@ impl Models {
     /// A change that kept the edition is dated by the first host that followed it.
     pub(super) fn changes(&self, timeline: &Timeline) -> Vec<Event> {
         let mut followed = BTreeMap::<usize, Seen>::new();
+        let mut operators = BTreeMap::new();
         for &seen in &timeline.all {
-            if let Fact::Followed { turn } = *seen.fact {
-                followed.entry(turn).or_insert(seen);
+            match seen.fact {
+                Fact::Followed { turn } => _ = followed.entry(*turn).or_insert(seen),
+                // Any earlier attempt at the same plan was given up.
+                Fact::Intent { turn, plan, operator } => {
+                    _ = operators.insert((*turn, *plan), operator)
+                }
+                _ => {}
             }
         }
-        let change = |time_ms, tick, hash: &str| {
+        let change = |turn: Option<usize>, time_ms, tick, hash: &str| {
+            let operator = turn.and_then(|it| operators.get(&(it, self.plans[it].0)).copied());
             let text = format!("a new plan holds from tick {tick}, with {}", short(hash));
             Event {
                 tick: Some(tick),
                 model: Some(hash.into()),
                 ..Event::new("change", time_ms, text)
             }
+            .by(operator.unwrap_or(&None))
         };
         let editions = self.editions.iter().enumerate().filter(|it| it.1.0 > 0);
         let editions = editions.map(|(edition, &(time_ms, tick, ref hash))| {
-            let first =
-                self.plans.iter().position(|it| it.1 == edition).and_then(|it| followed.get(&it));
+            let turn = self.plans.iter().position(|it| it.1 == edition);
+            let first = turn.and_then(|it| followed.get(&it));
             let (event, distant) = (
-                change(time_ms, tick, hash),
+                change(turn, time_ms, tick, hash),
                 first.filter(|it| it.at.abs_diff(time_ms) > FOLLOWED_MS),
             );
             Event { order: distant.map_or(event.order, |it| it.order), ..event }
         });
         let replans = self.replans.iter().filter_map(|(turn, &tick)| {
             let (first, hash) = (followed.get(turn)?, &self.editions.get(self.plans[*turn].1)?.2);
-            Some(first.placed(change(first.observation.time_ms, tick, hash)))
+            Some(first.placed(change(Some(*turn), first.observation.time_ms, tick, hash)))
         });
         editions.chain(replans).collect()
     }
