@@ -41,3 +41,16 @@ A `line` of 12 controllers ran on four hosts in three domains, with a `lockstep 
 | `--stop` | 9 | 527 |
 
 A driver that outlives its host, or thaws, writes the safe value once in any takeover. The kill during a restart took two of a zone's three recorders away together, which no order of steps can prevent.
+
+## Edits that the protocol's test missed
+
+The first version was tried only on a sample of source. Then 21 edits were made to the real sources, one at a time, chosen where it looked weak. It missed 15.
+
+| Missed | Edits |
+|---|---|
+| The types that `change` sends for a cross-check, whose crates it did not read | 4 |
+| Constants that lay out a cell or a datagram, which no coding statement names | 6 |
+| A route's own types, such as `Json<bool>` | 3 |
+| A header's name, and the format of a pass | 2 |
+
+It also compared sets of digests without names, so two constants could swap their values. It now notices all of these. It still goes by lists of files and of words, so a new way to code bytes must be added there.

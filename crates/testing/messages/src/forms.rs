@@ -53,8 +53,12 @@ pub struct Forms {
 }
 
 impl Forms {
-    pub fn read(&mut self, source: &str) {
+    /// All constants of a layout count.
+    pub fn read(&mut self, source: &str, is_layout: bool) {
+        let first = self.others.len();
         self.add_items(source.parse().expect("the source is Rust"), "");
+        let counts = |it: &mut Form| is_layout && !it.0.contains(char::is_lowercase);
+        self.messages.extend(self.others.extract_if(first.., counts));
     }
 
     pub fn finish(mut self) -> Vec<Form> {
@@ -88,8 +92,11 @@ impl Forms {
                 ("fn" | "macro_rules", _) => self.add_function(owner, &name, all),
                 _ => {
                     let form = text(item[..at].iter().cloned().chain(rest), &|_| true);
-                    let marks = ["serialized ", "\"/v1/", "\"/peer/"];
-                    if marks.iter().any(|it| form.contains(it)) || name.ends_with("_PATH") {
+                    // Two constants may swap their values.
+                    let form = if kind == "const" { format!("{name} {form}") } else { form };
+                    let marks = ["serialized ", "\"/v1/", "\"/peer/", "= \"lockstep-"];
+                    let is_named = name.ends_with("_PATH") || name == "FORMAT";
+                    if is_named || marks.iter().any(|it| form.contains(it)) {
                         self.messages.push((name, form));
                     } else if kind != "struct" && name.starts_with(char::is_uppercase) {
                         self.others.push((name, form));
@@ -113,7 +120,22 @@ impl Forms {
             let form = text(function.into_iter().last(), &matters);
             self.messages.push((format!("{owner}{name}"), number_locals(&form, &whole)));
         }
+        let types = route_types(&whole);
+        self.messages.extend((!types.is_empty()).then(|| (format!("{owner}{name}"), types)));
     }
+}
+
+/// The types that a function's routes take and give, such as `Json<bool>`.
+fn route_types(function: &str) -> String {
+    let (mut types, mut depth, mut last) = (String::new(), 0, "");
+    for word in function.split(' ') {
+        if depth > 0 || word == "<" && ["Json", "Packed", "Path", "Query"].contains(&last) {
+            depth += i32::from(word == "<") - i32::from(word == ">");
+            types += &format!("{word} ");
+        }
+        last = word;
+    }
+    types
 }
 
 fn is_word(token: &TokenTree, word: &str) -> bool {

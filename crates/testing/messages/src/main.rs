@@ -15,16 +15,33 @@ const RECORD: &str = "testing/messages/protocol.txt";
 const NUMBER_FILE: &str = "core/port/src/lib.rs";
 const NUMBER_LINE: &str = "pub const PROTOCOL: u32 = ";
 /// All that one process writes for another to read, in cells, datagrams, requests or files.
-const SOURCES: [&str; 9] = [
+const SOURCES: [&str; 18] = [
     "core",
     "host",
     "model/trace/src/column.rs",
     "model/reference/src/checkpoint.rs",
+    "model/lustre/src/reading.rs",
+    "model/trace/src/placement.rs",
+    "plan/carry/src/migration.rs",
+    "plan/flatten/src/lib.rs",
+    "plan/planner",
+    "tools/provision/src/arrangement.rs",
+    "tools/provision/src/begin.rs",
+    "tools/provision/src/operators.rs",
+    "tools/provision/src/recipe.rs",
     "tools/client",
     "tools/control",
     "tools/deploy",
     "tools/service",
     "tools/supervisor",
+];
+/// Each constant of these says where something is in a cell or a datagram, or how much fits there.
+const LAYOUTS: [&str; 5] = [
+    NUMBER_FILE,
+    "core/protocol/src/field/cells.rs",
+    "host/cells/src/bank.rs",
+    "host/node/src/medium/frame.rs",
+    "host/node/src/medium/panel.rs",
 ];
 const UNREAD: [&str; 6] = ["tests", "examples", "model_check", "defects", "b", "modbus"];
 
@@ -40,6 +57,7 @@ fn lines(name: &str, forms: Forms) -> Lines {
 
 fn read_sources(crates: &Path) -> io::Result<Lines> {
     let mut by_crate = BTreeMap::<String, Forms>::new();
+    LAYOUTS.iter().try_for_each(|it| fs::metadata(crates.join(it)).map(drop))?;
     let mut paths = Vec::from(SOURCES.map(PathBuf::from));
     while let Some(path) = paths.pop() {
         let full = crates.join(&path);
@@ -50,7 +68,8 @@ fn read_sources(crates: &Path) -> io::Result<Lines> {
             }
         } else if path.extension().is_some_and(|it| it == "rs") {
             let name = path.iter().nth(1).unwrap_or_default().display().to_string();
-            by_crate.entry(name).or_default().read(&fs::read_to_string(full)?);
+            let is_layout = LAYOUTS.iter().any(|it| path == Path::new(it));
+            by_crate.entry(name).or_default().read(&fs::read_to_string(full)?, is_layout);
         }
     }
     Ok(by_crate.into_iter().flat_map(|(name, forms)| lines(&name, forms)).collect())
@@ -58,10 +77,11 @@ fn read_sources(crates: &Path) -> io::Result<Lines> {
 
 /// Only digests are compared, so an item may move.
 fn changes<'a>(before: &'a [String], now: &'a [String]) -> BTreeSet<&'a str> {
-    let [before, now] = [before, now]
-        .map(|lines| BTreeMap::from_iter(lines.iter().filter_map(|it| it.split_once(' '))));
-    let is_kept = |digest| before.contains_key(digest) && now.contains_key(digest);
-    before.iter().chain(&now).filter(|it| !is_kept(*it.0)).map(|it| *it.1).collect()
+    let [before, now] =
+        [before, now].map(|lines| Vec::from_iter(lines.iter().filter_map(|it| it.split_once(' '))));
+    let count = |lines: &[(&str, &str)], digest| lines.iter().filter(|it| it.0 == digest).count();
+    let is_kept = |digest| count(&before, digest) == count(&now, digest);
+    before.iter().chain(&now).filter(|it| !is_kept(it.0)).map(|it| it.1).collect()
 }
 
 fn number(crates: &Path) -> io::Result<u32> {

@@ -4,7 +4,15 @@ use super::*;
 fn no_message_has_changed_without_a_new_protocol_number() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let lines = read_sources(&crates).unwrap();
-    for known in ["quorum: Epoch", "quorum: Holding::take", "deploy: HELLO", "port: Put::put"] {
+    for known in [
+        "quorum: Epoch",
+        "quorum: Holding::take",
+        "deploy: HELLO",
+        "port: Put::put",
+        "provision: Recipe",
+        "planner: Options",
+        "protocol: INPUTS_PER_CELL",
+    ] {
         assert!(lines.iter().any(|it| it.ends_with(known)), "{known} is no longer found");
     }
     check(&crates).unwrap_or_else(|error| panic!("{error}"));
@@ -16,6 +24,10 @@ const SOURCE: &str = r#"
     type Pair = (u8, u16);
     #[derive(Deserialize)] enum Kind { Near, Far }
     const FLAG: u8 = 1 << SHIFT; const SHIFT: u8 = 3; const PAUSE: u64 = 20;
+    const HEADER: &str = "lockstep-plan"; const FORMAT: &str = "ls1.";
+    const NEAR: u8 = 5; const FAR: u8 = 6;
+    fn put_both(out: &mut Vec<u8>) { out.put(NEAR); out.put(FAR); }
+    async fn ask(Path(day): Path<i64>) -> Json<Vec<bool>> { Json(answer(day)) }
     const ROUTE: &str = "/v1/beat";
     impl Link {
         #[inline] fn show(&mut self, out: &mut Vec<u8>) {
@@ -33,7 +45,7 @@ fn changed_by(from: &str, to: &str) -> Vec<String> {
     assert!(SOURCE.contains(from));
     let [before, now] = [SOURCE, &SOURCE.replace(from, to)].map(|source| {
         let mut forms = Forms::default();
-        forms.read(source);
+        forms.read(source, false);
         lines("log", forms)
     });
     changes(&before, &now).into_iter().map(String::from).collect()
@@ -53,9 +65,15 @@ fn each_kind_of_edit_to_a_message_is_noticed() {
         ("if self.is_wide", "if !self.is_wide", "Link::show"),
         ("flags & 4", "flags & 8", "Link::take"),
         ("age, health()", "health(), age", "survey"),
+        ("lockstep-plan", "lockstep-run", "HEADER"),
+        ("ls1.", "ls2.", "FORMAT"),
+        ("Path<i64>", "Path<i8>", "ask"),
+        ("Vec<bool>", "Vec<i8>", "ask"),
     ] {
         assert_eq!(changed_by(from, to), [format!("log: {item}")], "{to}");
     }
+    let swapped = changed_by("5; const FAR: u8 = 6", "6; const FAR: u8 = 5");
+    assert_eq!(swapped, ["log: FAR", "log: NEAR"]);
 }
 
 #[test]
