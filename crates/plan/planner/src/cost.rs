@@ -145,6 +145,16 @@ pub struct Load {
     pub bottleneck: (Resource, f64),
 }
 
+/// What waits for a link's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Haste {
+    None,
+    /// They go to a core or come from one, so all of that core's lamps are as old as they are.
+    Core,
+    /// A cycle, so a delay may cost rate.
+    Cycle,
+}
+
 /// All that one controller shows another at a tick.
 pub(crate) struct Link {
     pub from: u32,
@@ -152,8 +162,7 @@ pub(crate) struct Link {
     /// Its cell but for the rows, and one tick's rows.
     pub framing_bytes: f64,
     pub row_bytes: f64,
-    /// Whether a cycle of rows passes it.
-    pub is_tight: bool,
+    pub haste: Haste,
     /// What the rows cost at this end.
     rows_us: f64,
 }
@@ -266,13 +275,6 @@ fn size(stages: &StageGraph, channel: &Channel, to: StageId) -> (u32, u32) {
     }
 }
 
-/// Whether a channel joins a core and a gatherer, so that a whole host's lamps wait for it.
-fn is_gathered(stages: &StageGraph, channel: &Channel, to: StageId) -> bool {
-    let from = stages.stage(channel.from);
-    let gathers = || from.inputs.iter().any(|it| stages.is_sensor(it.from));
-    from.is_concentrator && (stages.stage(to).is_concentrator || gathers())
-}
-
 /// Both ways between every two neighbours, in order.
 fn links(stages: &StageGraph) -> Vec<Link> {
     let rows =
@@ -282,25 +284,29 @@ fn links(stages: &StageGraph) -> Vec<Link> {
     let scc = is_networked.then(|| component_of(&components(count, rows()), count));
     let hops = stages.channels().filter(|&(channel, to)| stages.is_hop(channel.from, to));
     let mut rows = Vec::from_iter(hops.map(|(channel, to)| {
-        let is_tight = scc.as_ref().is_some_and(|it| it[channel.from as usize] == it[to as usize]);
-        let is_tight = is_tight || is_gathered(stages, channel, to);
-        (channel.from, stages.stage(to).controller, Reverse((size(stages, channel, to), is_tight)))
+        let has_shadow = stages.is_shadow(channel.from) || stages.is_shadow(to);
+        let haste = match &scc {
+            Some(scc) if scc[channel.from as usize] == scc[to as usize] => Haste::Cycle,
+            Some(_) if channel.role == Role::Data && has_shadow => Haste::Core,
+            _ => Haste::None,
+        };
+        (channel.from, stages.stage(to).controller, Reverse((size(stages, channel, to), haste)))
     }));
     rows.sort_unstable();
     rows.dedup_by_key(|row| (row.0, row.1));
     let mut links = Vec::with_capacity(2 * rows.len());
-    for (stage, to, Reverse(((values, bytes), is_tight))) in rows {
+    for (stage, to, Reverse(((values, bytes), haste))) in rows {
         let (from, row_bytes) = (stages.stage(stage).controller, f64::from(bytes));
         let rows_us = ROW_US + VALUE_US * f64::from(values);
         let framing_bytes =
             RUN_BYTES + if stages.is_sensor(stage) { INSTALMENT_BYTES } else { 0.0 };
-        links.push(Link { from, to, framing_bytes, row_bytes, is_tight, rows_us });
+        links.push(Link { from, to, framing_bytes, row_bytes, haste, rows_us });
         links.push(Link {
             from: to,
             to: from,
             framing_bytes: ACK_BYTES,
             row_bytes: 0.0,
-            is_tight: false,
+            haste: Haste::None,
             rows_us,
         });
     }
@@ -311,7 +317,7 @@ fn links(stages: &StageGraph) -> Vec<Link> {
             link.framing_bytes += next.framing_bytes;
             link.row_bytes += next.row_bytes;
             link.rows_us += next.rows_us;
-            link.is_tight |= next.is_tight;
+            link.haste = link.haste.max(next.haste);
         }
         is_same
     });

@@ -17,6 +17,8 @@ const STEPS_PER_FIRING: usize = 10;
 /// Fewer are not worth waking another thread for.
 const STEPS_PER_TASK: usize = 25_000;
 const TASKS_PER_LEVEL: usize = 6;
+/// Sensors fall back after each of these parts of the warm-up, but for the first and the last.
+const WARM_UP_ROUNDS: u32 = 6;
 /// Standard deviations from the mean to the 99th percentile.
 const P99: f64 = 2.33;
 
@@ -198,12 +200,13 @@ impl Network {
                     + back.network_ms
                     + ECHO_WAIT_SHARE * back.wait_ms
                     + DATING_MS;
+                let way_ms = way.mean_ms() + margin_ms(it.from, stage, way.network_ms);
                 Source {
                     stage: it.from,
                     ring: rings[it.from as usize],
                     is_delayed: it.delay > 0,
                     dating_ms: if stages.is_hop(it.from, stage) { echo_ms as f32 } else { 0.0 },
-                    way_ms: (way.mean_ms() + margin_ms(it.from, stage, way.network_ms)) as f32,
+                    way_ms: if stages.is_hop(it.from, stage) { way_ms as f32 } else { 0.0 },
                 }
             }));
             levels.resize_with(level + 1, Vec::new);
@@ -236,18 +239,23 @@ impl Network {
     }
 
     /// Lets the sensors skip the ticks for which their rows have waited.
-    fn fall_back(&self, queued: &History, ticks: f64, per_tick: f64, tallies: &mut [Vec<Tally>]) {
-        let queues = self.levels.iter().flatten().rev().flat_map(|firer| {
+    fn fall_back(&self, queued: &History, per_tick: f64, tallies: &mut [Vec<Tally>]) {
+        let firers = || self.levels.iter().flatten();
+        let queues = firers().rev().flat_map(|firer| {
             firer.sources.clone().map(|at| Queue {
                 from: self.sources[at].stage,
                 to: firer.stage,
-                rows: (queued.get(at) / ticks / trace::TICK_MS).floor().max(0.0),
+                rows: (queued.get(at) / trace::TICK_MS).floor().max(0.0),
             })
         });
-        let skips = self.surplus.skips(queues);
-        for (firer, tally) in self.levels.iter().flatten().zip(tallies.iter_mut().flatten()) {
-            if skips[firer.stage as usize] > 0.0 {
-                tally.earned_at = tally.number + per_tick * (1.0 + skips[firer.stage as usize]);
+        let mut triggers = vec![0.0; self.stages];
+        firers()
+            .zip(tallies.iter().flatten())
+            .for_each(|(it, tally)| triggers[it.stage as usize] = tally.number);
+        let timely = self.surplus.timely(queues, &triggers, per_tick);
+        for (firer, tally) in firers().zip(tallies.iter_mut().flatten()) {
+            if let Some(number) = timely[firer.stage as usize].filter(|&it| it > tally.number) {
+                tally.earned_at = number + per_tick;
             }
         }
     }
@@ -277,12 +285,13 @@ impl Network {
         let mut tallies: Vec<Vec<Tally>> =
             self.levels.iter().map(|level| level.iter().map(start).collect()).collect();
         let (warm_up, half) = (ticks as u32 / 5, ticks as u32 * 2 / 5);
-        // For each source, the sum of the times for which its rows waited in these ticks.
-        let (queued, watched) = (History::new(self.sources.len()), warm_up / 3..warm_up * 2 / 3);
+        // For each source, the shortest time for which a row has waited since the sensors last fell back.
+        let (queued, patience) = (History::new(self.sources.len()), warm_up / WARM_UP_ROUNDS);
         for tick in 0..warm_up + 2 * half {
-            let is_watched = self.surplus.applies() && watched.contains(&tick);
-            if self.surplus.applies() && tick == watched.end {
-                self.fall_back(&queued, watched.len() as f64, per_tick, &mut tallies);
+            let (round, is_first) = (tick / patience, tick.is_multiple_of(patience));
+            let is_watched = self.surplus.applies() && (1..WARM_UP_ROUNDS - 1).contains(&round);
+            if self.surplus.applies() && is_first && (2..WARM_UP_ROUNDS).contains(&round) {
+                self.fall_back(&queued, per_tick, &mut tallies);
             }
             let sign = tick.checked_sub(warm_up).map_or(0.0, |t| if t < half { -1.0 } else { 1.0 });
             let [moment, ..] = draws(seed << 32, tick.into());
@@ -303,12 +312,8 @@ impl Network {
                     let (stage, dating_ms) = (source.stage as usize, f64::from(source.dating_ms));
                     let slot = source.ring.slot(tick.wrapping_sub(source.is_delayed.into()));
                     if is_watched {
-                        queued.set(
-                            at,
-                            queued.get(at) + fired.time
-                                - times.get(slot)
-                                - f64::from(source.way_ms),
-                        );
+                        let ms = fired.time - times.get(slot) - f64::from(source.way_ms);
+                        queued.set(at, if is_first { ms } else { earlier(ms, queued.get(at)) });
                     }
                     if source.is_delayed {
                         eldest = earlier(eldest, births.get(slot) - dating_ms);

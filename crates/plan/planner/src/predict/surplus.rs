@@ -1,17 +1,20 @@
 //! How far each controller's sensors fall back, as they do at run time, once a run has shown how early their rows come.
 
 use crate::stages::{StageGraph, StageId};
+use rustc_hash::FxHashMap;
 
 /// What the rule needs to know of a stage graph. It is empty for one machine, where ages follow the reaction.
 #[derive(Default)]
 pub struct Surplus {
     stages: Vec<Consumer>,
-    controllers: usize,
+    scans: usize,
 }
 
 #[derive(Clone, Copy)]
 struct Consumer {
     controller: u32,
+    /// Numbers its controller's part of its region, whose sensors a driver latches together.
+    scan: usize,
     is_sensor: bool,
     is_shadow: bool,
     /// Whether another controller waits for what it makes.
@@ -20,7 +23,7 @@ struct Consumer {
     is_passage: bool,
 }
 
-/// The whole ticks for which rows usually wait between two stages.
+/// The whole ticks for which rows have always waited between two stages.
 pub struct Queue {
     pub from: StageId,
     pub to: StageId,
@@ -32,10 +35,12 @@ impl Surplus {
         if stages.hosts.hosts.len() == 1 {
             return Self::default();
         }
+        let (regions, mut scans) = (stages.regions().of_stage, FxHashMap::default());
         let consumer = |(id, is_awaited)| {
-            let stage = stages.stage(id);
+            let (stage, unused) = (stages.stage(id), scans.len());
             Consumer {
                 controller: stage.controller,
+                scan: *scans.entry((stage.controller, regions[id as usize])).or_insert(unused),
                 is_sensor: stages.is_sensor(id),
                 is_shadow: stages.is_shadow(id),
                 is_awaited,
@@ -43,36 +48,42 @@ impl Surplus {
             }
         };
         let consumers = stages.ids().zip(stages.feeds_a_hop()).map(consumer);
-        Self { stages: consumers.collect(), controllers: stages.controllers as usize }
+        Self { stages: consumers.collect(), scans: scans.len() }
     }
 
     pub fn applies(&self) -> bool {
         !self.stages.is_empty()
     }
 
-    /// The ticks that each stage skips. A passage's own queues must come before those that lead to it.
-    pub fn skips(&self, queues: impl Iterator<Item = Queue>) -> Vec<f64> {
+    /// Takes the trigger of each stage's last tick. For each sensor that falls back, it gives the one at which that tick
+    /// would have been just in time. A passage's own queues must come before those that lead to it.
+    pub fn timely(
+        &self,
+        queues: impl Iterator<Item = Queue>,
+        triggers: &[f64],
+        per_tick: f64,
+    ) -> Vec<Option<f64>> {
         let mut spare = vec![f64::INFINITY; self.stages.len()];
-        let mut of_controllers = vec![(f64::INFINITY, false); self.controllers];
+        let mut scans = vec![(f64::INFINITY, 0.0f64, false); self.scans];
         for Queue { from, to, rows } in queues {
             let (source, reader) = (self.stages[from as usize], self.stages[to as usize]);
             let rows = rows + if reader.is_passage { spare[to as usize] } else { 0.0 };
             if reader.is_awaited && rows.is_finite() {
                 spare[from as usize] = rows.min(spare[from as usize]);
                 if source.is_sensor {
-                    let (least, is_far) = &mut of_controllers[source.controller as usize];
-                    *least = rows.min(*least);
+                    let (needed, latest, is_far) = &mut scans[source.scan];
+                    *needed = needed.min(triggers[from as usize] + per_tick * rows);
+                    *latest = latest.max(triggers[from as usize]);
                     *is_far |= source.controller != reader.controller
                         || reader.is_shadow
                         || reader.is_passage;
                 }
             }
         }
-        let skips = |(stage, own): (&Consumer, f64)| match of_controllers[stage.controller as usize]
-        {
-            (rows, true) if stage.is_sensor && own.is_finite() => rows,
-            _ => 0.0,
+        let timely = |(stage, own): (&Consumer, f64)| {
+            let (needed, latest, is_far) = scans[stage.scan];
+            (is_far && stage.is_sensor && own.is_finite()).then_some(needed.max(latest))
         };
-        self.stages.iter().zip(spare).map(skips).collect()
+        self.stages.iter().zip(spare).map(timely).collect()
     }
 }

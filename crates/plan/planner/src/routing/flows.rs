@@ -2,13 +2,14 @@
 
 use super::hops::ordered;
 use crate::Conditions;
-use crate::cost::{self, Link};
+use crate::cost::{self, Haste, Link};
 use crate::stages::StageGraph;
 use rustc_hash::{FxHashMap, FxHashSet};
 use trace::TICK_MS;
 
-/// The share of a host's budget that its prompt cells may take.
-const PROMPT_SHARE: f64 = 0.75;
+/// The share of a host's budget that prompt cells of at least this haste may take. A core's may pass the budget,
+/// since relays would save it few datagrams (journal/direct-cores.md).
+const PROMPT_SHARES: [(Haste, f64); 2] = [(Haste::Cycle, 0.75), (Haste::Core, 1.3)];
 /// How often in a tick a recorder shows what it has stored.
 const RECORDER_STEPS: f64 = 4.0;
 /// The cells of a controller with more will probably wait for periods, and show so many rows more.
@@ -27,7 +28,7 @@ pub struct Flow {
     pub writes: [f64; 2],
     /// Those of them that wait for no period.
     pub prompt_writes: [f64; 2],
-    /// Whether a cycle of stages passes here, so that a delay may cost rate.
+    /// Whether a cycle or a core waits for it.
     pub is_tight: bool,
     /// Whether prompt cells pass here, or will once a standby leads.
     pub must_be_direct: bool,
@@ -43,23 +44,28 @@ impl Flow {
     }
 }
 
-/// Controllers, the writer first, whose cells go straight and at once, because a cycle waits for them.
+/// Controllers, the writer first, whose cells go straight and at once, because a cycle or a core waits for them.
 pub type Prompt = FxHashSet<(u32, u32)>;
 
-/// A host with too many links on cycles for that has none.
+/// A host with too many links of some haste has none of those.
 fn prompt(stages: &StageGraph, links: &[Link], conditions: &Conditions) -> Prompt {
     let host = |controller: u32| stages.hosts.of_controller[controller as usize] as usize;
-    let tight = || links.iter().filter(|it| it.is_tight && host(it.from) != host(it.to));
-    let mut datagrams = vec![0.0; stages.hosts.hosts.len()];
-    for (writer, to) in FxHashSet::from_iter(tight().map(|it| (it.from, host(it.to)))) {
-        [host(writer), to].iter().for_each(|&it| datagrams[it] += 1e3 / conditions.trigger_ms());
+    let mut prompt = Prompt::default();
+    for (haste, share) in PROMPT_SHARES {
+        let hasty = || links.iter().filter(|it| it.haste >= haste && host(it.from) != host(it.to));
+        let mut datagrams = vec![0.0; stages.hosts.hosts.len()];
+        for (writer, to) in FxHashSet::from_iter(hasty().map(|it| (it.from, host(it.to)))) {
+            [host(writer), to]
+                .iter()
+                .for_each(|&it| datagrams[it] += 1e3 / conditions.trigger_ms());
+        }
+        let has_room =
+            |it| datagrams[host(it)] <= share * stages.hosts.hosts[host(it)].datagram_budget();
+        prompt.extend(
+            hasty().map(|it| (it.from, it.to)).filter(|it| has_room(it.0) && has_room(it.1)),
+        );
     }
-    let has_room =
-        |host: usize| datagrams[host] <= PROMPT_SHARE * stages.hosts.hosts[host].datagram_budget();
-    tight()
-        .map(|it| (it.from, it.to))
-        .filter(|it| has_room(host(it.0)) && has_room(host(it.1)))
-        .collect()
+    prompt
 }
 
 /// In order of their ends.
@@ -92,7 +98,7 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
             let packed = if is_busy(it.from) || is_busy(it.to) { ROWS_WHILE_PACKED } else { 0.0 };
             it.framing_bytes + (shown(from, to) + packed) * it.row_bytes
         };
-        let is_tight = links.iter().any(|link| link.is_tight);
+        let is_tight = links.iter().any(|link| link.haste > Haste::None);
         add(from, to, links.iter().map(bytes).sum(), triggers, &|flow, side| {
             if links.iter().any(|link| prompt.contains(&(link.from, link.to))) {
                 flow.prompt_writes[side] += triggers;

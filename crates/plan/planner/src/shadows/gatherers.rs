@@ -1,30 +1,43 @@
-//! Lets a large core exchange one cell each way with a whole host, in place of one with each controller.
+//! Lets a large core exchange one cell each way with a host or a few, in place of one with each controller.
 //!
-//! One controller of that host is its *gatherer*. It has three [concentrators](super::concentrators): for the
-//! host's sensors, for the core's answers, and for the rows that tethers compare. It has a home in the core's SCC,
+//! One of those controllers is their *gatherer*. It has three [concentrators](super::concentrators): for their
+//! sensors, for the core's answers, and for the rows that tethers compare. It has a home in the core's SCC,
 //! so no stream comes to depend on a further controller (journal/gatherers.md).
 
 use super::concentrators;
 use super::layout::Layout;
 use crate::stages::{Channel, Role, StageGraph, StageId};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A gatherer adds a hop each way. A core with fewer members on other hosts can afford a cell for each.
 const MANY_MEMBERS: usize = 32;
-/// On one host.
+/// For one gatherer.
 const FEWEST_MEMBERS: usize = 3;
 /// A controller that reads more of a core's stages is a hub, whose rows would make its whole host's older.
 const MOST_ROWS: usize = 32;
 
+/// The share of its host's datagrams that a core may spend on gatherers, at one each way in a tick.
+const GATHERERS_SHARE: f64 = 0.45;
+/// Beyond that share, up to this many hosts of one domain have one gatherer. Their members reach it in one hop, as they
+/// would reach their own host's.
+const MOST_HOSTS: usize = 3;
+
 /// A core's controller and SCC, and another host.
 type Pair = (u32, usize, u32);
+/// Homes that a core copies, each with its shadow.
+type Tethers = Vec<(StageId, StageId)>;
 
-/// The homes on one host that one core copies, each with its shadow.
-pub struct Gatherers(BTreeMap<Pair, (u32, Vec<(StageId, StageId)>)>);
+pub struct Gatherers {
+    /// Each one's controller and what it gathers, by the pair with its host.
+    all: BTreeMap<Pair, (u32, Tethers)>,
+    /// For each pair that a gatherer serves, the key in `all`.
+    served: BTreeMap<Pair, Pair>,
+}
 
 impl Gatherers {
     pub fn new(stages: &StageGraph, layout: &Layout) -> Self {
-        let mut tethers = BTreeMap::<Pair, Vec<_>>::new();
+        let mut tethers = BTreeMap::<Pair, Tethers>::new();
         for (tether, shadow) in stages.channels().filter(|it| it.0.role == Role::Tether) {
             let pair = pair(stages, layout, shadow, tether.from);
             if pair.2 != stages.hosts.of_controller[pair.0 as usize]
@@ -33,21 +46,53 @@ impl Gatherers {
                 tethers.entry(pair).or_default().push((tether.from, shadow));
             }
         }
-        let members = |tethers: &[(StageId, StageId)]| {
-            BTreeSet::from_iter(tethers.iter().map(|it| layout.home_of(it.0)))
+        let host_of = |controller: u32| stages.hosts.of_controller[controller as usize];
+        let domain = |pair: &Pair| stages.hosts.hosts[pair.2 as usize].domain;
+        let members = |pairs: &[Pair]| {
+            BTreeSet::from_iter(
+                pairs.iter().flat_map(|it| &tethers[it]).map(|it| layout.home_of(it.0)),
+            )
         };
-        tethers.retain(|_, it| members(it).len() >= FEWEST_MEMBERS);
-        let mut sizes = BTreeMap::<u32, usize>::new();
-        tethers
-            .iter()
-            .for_each(|(pair, it)| *sizes.entry(pair.0).or_default() += members(it).len());
-        tethers.retain(|pair, _| sizes[&pair.0] > MANY_MEMBERS);
-        let with_gatherer = |(pair, tethers): (Pair, Vec<_>)| {
-            let plain = |it: &u32| (sizes.contains_key(it), layout.ranks[*it as usize]);
-            let gatherer = members(&tethers).into_iter().min_by_key(plain).expect("it has members");
-            (pair, (gatherer, tethers))
-        };
-        Self(tethers.into_iter().map(with_gatherer).collect())
+        let mut pairs = Vec::from_iter(tethers.keys().copied());
+        pairs.sort_by_key(|it| (it.0, it.1, domain(it)));
+        let cores = pairs.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+        let cores = Vec::from_iter(cores.filter(|it| members(it).len() > MANY_MEMBERS));
+
+        // A core or a hub keeps its host busier than any number of gatherers would.
+        let mut burdens = vec![(false, 0); stages.hosts.hosts.len()];
+        let hubs = (0..stages.controllers).filter(|&it| layout.ranks[it as usize] > MOST_ROWS);
+        hubs.chain(cores.iter().map(|it| it[0].0))
+            .for_each(|it| burdens[host_of(it) as usize].0 = true);
+        let (mut all, mut served) = (BTreeMap::new(), BTreeMap::new());
+        for pairs in &cores {
+            let budget = stages.hosts.hosts[host_of(pairs[0].0) as usize].datagram_budget();
+            let affordable = GATHERERS_SHARE * budget / (2.0 * trace::TICK_HZ);
+            let size = ((pairs.len() as f64 / affordable).ceil() as usize).clamp(1, MOST_HOSTS);
+            let groups =
+                pairs.chunk_by(|a, b| domain(a) == domain(b)).flat_map(|it| it.chunks(size));
+            for group in groups.filter(|it| members(it).len() >= FEWEST_MEMBERS) {
+                let burden = |&it: &u32| {
+                    let is_core = cores.iter().any(|pairs| pairs[0].0 == it);
+                    let beside = tethers[&(group[0].0, group[0].1, host_of(it))].len();
+                    (
+                        is_core,
+                        layout.ranks[it as usize],
+                        burdens[host_of(it) as usize],
+                        Reverse(beside),
+                    )
+                };
+                let gatherer =
+                    members(group).into_iter().min_by_key(burden).expect("it has members");
+                burdens[host_of(gatherer) as usize].1 += 1;
+                let own = (group[0].0, group[0].1, host_of(gatherer));
+                all.insert(
+                    own,
+                    (gatherer, group.iter().flat_map(|it| &tethers[it]).copied().collect()),
+                );
+                served.extend(group.iter().map(|&it| (it, own)));
+            }
+        }
+        Self { all, served }
     }
 
     pub fn gather_sensors(&self, stages: &mut StageGraph, layout: &Layout) {
@@ -56,7 +101,7 @@ impl Gatherers {
             (stages.is_sensor(from) && is_copy).then(|| pair(stages, layout, to, from))
         });
         for (pair, reads) in reads {
-            let (gatherer, tethers) = &self.0[&pair];
+            let (gatherer, tethers) = &self.all[&pair];
             let members = reads.values().flatten().copied().collect();
             let concentrator = stages.add_concentrator(tethers[0].0, *gatherer, &members);
             let readers = reads.into_keys().collect();
@@ -82,7 +127,7 @@ impl Gatherers {
             let members =
                 BTreeSet::from_iter(by_controller.values().flat_map(|it| &it[0]).copied());
             if by_controller.len() >= FEWEST_MEMBERS {
-                let (gatherer, tethers) = &self.0[&pair];
+                let (gatherer, tethers) = &self.all[&pair];
                 let [near, far] = [pair.0, *gatherer]
                     .map(|it| stages.add_concentrator(tethers[0].0, it, &members));
                 concentrators::rewire(stages, &members, &[far].into(), near);
@@ -95,7 +140,7 @@ impl Gatherers {
 
     /// Afterwards every home feeds a hop.
     pub fn gather_tethers(&self, stages: &mut StageGraph) {
-        for (gatherer, tethers) in self.0.values() {
+        for (gatherer, tethers) in self.all.values() {
             let homes = tethers.iter().map(|it| it.0).collect();
             let from = stages.add_concentrator(tethers[0].0, *gatherer, &homes);
             let (values, bytes) = concentrators::size(stages, &homes);
@@ -115,10 +160,11 @@ impl Gatherers {
         pair_of: impl Fn(StageId, StageId) -> Option<Pair>,
     ) -> BTreeMap<Pair, BTreeMap<StageId, Vec<StageId>>> {
         let mut reads = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
-        for to in stages.ids().filter(|_| !self.0.is_empty()) {
+        for to in stages.ids().filter(|_| !self.all.is_empty()) {
             for race in stages.races(to) {
                 if let &[Channel { from, role: Role::Data, .. }] = race
-                    && let Some(pair) = pair_of(from, to).filter(|it| self.0.contains_key(it))
+                    && let Some(pair) =
+                        pair_of(from, to).and_then(|it| self.served.get(&it).copied())
                 {
                     reads.entry(pair).or_default().entry(to).or_default().push(from);
                 }

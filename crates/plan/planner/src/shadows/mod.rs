@@ -82,6 +82,10 @@ pub const RECIPES: [&[Recipe]; 3] = [
         Recipe::star(110, Recipe::BESIDE_EVERY_CORE),
         Recipe::star(200, Recipe::BESIDE_EVERY_CORE),
         Recipe::star(270, Recipe::BESIDE_EVERY_CORE),
+        Recipe::star(380, Recipe::BESIDE_EVERY_CORE),
+        Recipe::star(520, Recipe::BESIDE_EVERY_CORE),
+        Recipe::star(750, Recipe::BESIDE_EVERY_CORE),
+        Recipe::star(1_100, Recipe::BESIDE_EVERY_CORE),
     ],
     &[
         Recipe::new(100, 0, 8),

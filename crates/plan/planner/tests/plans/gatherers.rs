@@ -14,9 +14,18 @@ use std::collections::BTreeSet;
 const WHOLE: Recipe =
     Recipe { core: u32::MAX, with_halo: 0, replicas: 1, at_bridges: 1, of_hubs: 0 };
 
-fn plan((graph, placement): &(Graph, Placement), each: u32, shadow_recipe: Option<Recipe>) -> Plan {
+fn plan(model: &(Graph, Placement), each: u32, shadow_recipe: Option<Recipe>) -> Plan {
+    plan_in(u32::MAX, model, each, shadow_recipe)
+}
+
+fn plan_in(
+    domains: u32,
+    (graph, placement): &(Graph, Placement),
+    each: u32,
+    shadow_recipe: Option<Recipe>,
+) -> Plan {
     let count = placement.controllers.len() as u32;
-    let host = |domain| Host { domain, cores: 1.0, ..Host::ample("") };
+    let host = |number| Host { domain: number % domains, cores: 1.0, ..Host::ample("") };
     let hosts = Hosts {
         hosts: (0..count.div_ceil(each)).map(host).collect(),
         of_controller: (0..count).map(|it| it / each).collect(),
@@ -54,7 +63,7 @@ fn no_stream_of_any_railway_waits_for_a_further_controller_because_of_gatherers_
         let plain = planner::plan(&model.0, &model.1, &Options::textbook()).unwrap();
         let plain = upstream(&plain.stages);
         for recipe in [WHOLE, recipes[recipes.len() - 1 - seed as usize]] {
-            let ours = upstream(&plan(&model, 7, Some(recipe)).stages);
+            let ours = upstream(&plan_in(3, &model, 3, Some(recipe)).stages);
             assert!(
                 ours.iter().zip(&plain).all(|(ours, plain)| ours.1.is_subset(&plain.1)),
                 "{kind}: {recipe:?}"
@@ -73,6 +82,17 @@ fn a_large_core_exchanges_cells_with_one_controller_of_each_other_host() {
     let remote = peers.into_iter().filter(|it| it / 10 != core / 10).count();
     // Its own section has up to four neighbours.
     assert!((11..=15).contains(&remote), "{remote}");
+}
+
+#[test]
+fn a_core_for_forty_small_hosts_shares_its_gatherers_and_needs_no_relay() {
+    let stages = plan_in(3, &railway(Kind::Stations, 160, 1), 4, Some(WHOLE)).stages;
+    let ways = stages.pairs().filter(|&(from, _)| stages.is_shadow(from));
+    let network_ms =
+        ways.map(|(from, to)| stages.delay(from, to, &Conditions::default()).network_ms);
+    assert_eq!(network_ms.fold(0.0, f64::max), 5.0);
+    let busiest = stages.routing.traffic.iter().map(|it| it.datagrams()).fold(0.0, f64::max);
+    assert!(busiest < 3_000.0, "{busiest}");
 }
 
 #[test]
