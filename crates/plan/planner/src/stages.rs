@@ -58,7 +58,7 @@ pub struct Slice {
     pub shown: (u32, u32),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Stage {
     pub controller: u32,
     /// Its body and that body's home stage.
@@ -77,7 +77,7 @@ pub struct Stage {
 }
 
 /// At tick `k` the reader needs row `k - delay` of `from`, which may run `window` rows past that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Channel {
     pub from: StageId,
     pub role: Role,
@@ -89,7 +89,7 @@ pub struct Channel {
     pub bytes: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Data,

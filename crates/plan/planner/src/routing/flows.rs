@@ -7,9 +7,10 @@ use crate::stages::StageGraph;
 use rustc_hash::{FxHashMap, FxHashSet};
 use trace::TICK_MS;
 
-/// The share of a host's budget that prompt cells of at least this haste may take. A core's may pass the budget,
-/// since relays would save it few datagrams (journal/direct-cores.md).
-const PROMPT_SHARES: [(Haste, f64); 2] = [(Haste::Cycle, 0.75), (Haste::Core, 1.3)];
+/// The share of a host's budget that its prompt cells may take.
+const PROMPT_SHARE: f64 = 0.75;
+/// A medium is one thread, so a larger host gives a core no more than this in a second.
+const MOST_FOR_A_CORE: f64 = 8_000.0;
 /// How often in a tick a recorder shows what it has stored.
 const RECORDER_STEPS: f64 = 4.0;
 /// The cells of a controller with more will probably wait for periods, and show so many rows more.
@@ -51,7 +52,7 @@ pub type Prompt = FxHashSet<(u32, u32)>;
 fn prompt(stages: &StageGraph, links: &[Link], conditions: &Conditions) -> Prompt {
     let host = |controller: u32| stages.hosts.of_controller[controller as usize] as usize;
     let mut prompt = Prompt::default();
-    for (haste, share) in PROMPT_SHARES {
+    for haste in [Haste::Cycle, Haste::Core] {
         let hasty = || links.iter().filter(|it| it.haste >= haste && host(it.from) != host(it.to));
         let mut datagrams = vec![0.0; stages.hosts.hosts.len()];
         for (writer, to) in FxHashSet::from_iter(hasty().map(|it| (it.from, host(it.to)))) {
@@ -59,8 +60,11 @@ fn prompt(stages: &StageGraph, links: &[Link], conditions: &Conditions) -> Promp
                 .iter()
                 .for_each(|&it| datagrams[it] += 1e3 / conditions.trigger_ms());
         }
-        let has_room =
-            |it| datagrams[host(it)] <= share * stages.hosts.hosts[host(it)].datagram_budget();
+        let most = if haste == Haste::Core { MOST_FOR_A_CORE } else { f64::INFINITY };
+        let has_room = |it| {
+            datagrams[host(it)]
+                <= most.min(PROMPT_SHARE * stages.hosts.hosts[host(it)].datagram_budget())
+        };
         prompt.extend(
             hasty().map(|it| (it.from, it.to)).filter(|it| has_room(it.0) && has_room(it.1)),
         );

@@ -7,6 +7,8 @@ use crate::cost::Load;
 use crate::stages::StageGraph;
 use crate::{Options, predict, windows};
 use rayon::prelude::*;
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use std::hash::BuildHasher;
 use trace::TICK_HZ;
 
 /// Losing this share of the rate is as bad as using the model's own CPU time once more. A trial is
@@ -79,8 +81,9 @@ pub fn choose(layout: &Layout, options: &Options) -> Vec<Choice> {
     let has_hubs = layout.ranks.iter().any(|&rank| rank > 0);
     let plain_us = cpu_us(layout.homes, layout, options);
     let trials = Trials { layout, options, has_path: &has_path, plain_us };
-    let mut best =
-        trials.candidate(&none).and_then(|it| trials.run(it, None)).expect("nothing is better yet");
+    let plain = layout.copy(&none);
+    let mut seen = FxHashSet::from_iter([FxBuildHasher.hash_one(&plain.stages)]);
+    let mut best = trials.run(trials.candidate(&none, plain), None).expect("nothing is better yet");
 
     let has_small_hosts = layout.homes.hosts.hosts.iter().any(|it| it.lateness_ms() > 0.5);
     let mut tried = 0;
@@ -126,7 +129,7 @@ pub fn choose(layout: &Layout, options: &Options) -> Vec<Choice> {
             );
         }
         choices.retain(|choices| choices.iter().zip(&best).any(|(new, best)| *new != best.choice));
-        trials.improve(&mut best, &choices);
+        trials.improve(&mut best, &choices, &mut seen);
         tried += choices.len() * layout.homes.channels().count();
         if tried > TRIED_CHANNELS {
             break;
@@ -136,8 +139,20 @@ pub fn choose(layout: &Layout, options: &Options) -> Vec<Choice> {
 }
 
 impl Trials<'_> {
-    fn improve(&self, best: &mut [Outcome], choices: &[Vec<Choice>]) {
-        let candidates: Vec<_> = choices.par_iter().filter_map(|it| self.candidate(it)).collect();
+    /// Many recipes give a small model the same shadows. `seen` has the hashes of those that have been tried.
+    fn improve(&self, best: &mut [Outcome], choices: &[Vec<Choice>], seen: &mut FxHashSet<u64>) {
+        let lay_out = |choices| {
+            let stages = self.layout.copy(choices);
+            let is_small_enough = stages.channels().count() <= MOST_CHANNELS * self.few_channels();
+            is_small_enough.then(|| (FxBuildHasher.hash_one(&stages.stages), choices, stages))
+        };
+        let mut layouts: Vec<_> =
+            choices.par_iter().map(Vec::as_slice).filter_map(lay_out).collect();
+        layouts.retain(|it| seen.insert(it.0));
+        let candidates: Vec<_> = layouts
+            .into_par_iter()
+            .map(|(_, choices, stages)| self.candidate(choices, stages))
+            .collect();
         let few = self.few_channels();
         let (small, large): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|it| it.channels <= few);
@@ -157,11 +172,8 @@ impl Trials<'_> {
         FEW_CHANNELS.max(2 * self.layout.homes.channels().count())
     }
 
-    /// None if it is too large to try.
-    fn candidate(&self, choices: &[Choice]) -> Option<Candidate> {
-        let mut stages = self.layout.copy(choices);
-        let channels = Some(stages.channels().count())
-            .filter(|&it| it <= MOST_CHANNELS * self.few_channels())?;
+    fn candidate(&self, choices: &[Choice], mut stages: StageGraph) -> Candidate {
+        let channels = stages.channels().count();
         stages.route(&self.options.conditions);
         let cpu = cpu_us(&stages, self.layout, self.options).into_iter().zip(&self.plain_us);
         let hosts = stages.routing.traffic.iter().zip(&stages.hosts.hosts);
@@ -175,7 +187,7 @@ impl Trials<'_> {
             cpu: us / plain_us + overload(excess),
         };
         let outcomes = choices.iter().zip(cpu).map(outcome).collect();
-        Some(Candidate { channels, stages, outcomes })
+        Candidate { channels, stages, outcomes }
     }
 
     /// None if it cannot beat `best` in any region, whatever a simulation would show.
