@@ -54,6 +54,8 @@ const LOGGED_ROW_TIMES: f64 = 1.25;
 const LOGGED_STAGE_BYTES: f64 = 22.0;
 /// A host begins to stall at this many times its budget of datagrams.
 const STALLING_BUDGETS: f64 = 2.2;
+/// A controller with more readers shows a row only at the trigger that has seen its commit.
+pub(crate) const MOST_GATED_READERS: usize = 32;
 const LOG_COPIES: f64 = 3.0;
 /// Beyond this load a queue is as long as it gets, since a cell holds only its latest value.
 const FULL_LOAD: f64 = 0.95;
@@ -163,6 +165,8 @@ pub(crate) struct Link {
     pub framing_bytes: f64,
     pub row_bytes: f64,
     pub haste: Haste,
+    /// Whether rows are shown before their commit, so that a proof follows them.
+    pub is_gated: bool,
     /// What the rows cost at this end.
     rows_us: f64,
 }
@@ -300,13 +304,15 @@ fn links(stages: &StageGraph) -> Vec<Link> {
         let rows_us = ROW_US + VALUE_US * f64::from(values);
         let framing_bytes =
             RUN_BYTES + if stages.is_sensor(stage) { INSTALMENT_BYTES } else { 0.0 };
-        links.push(Link { from, to, framing_bytes, row_bytes, haste, rows_us });
+        let is_gated = stages.is_sensor(stage) || stages.follows_own_sensors(stage);
+        links.push(Link { from, to, framing_bytes, row_bytes, haste, is_gated, rows_us });
         links.push(Link {
             from: to,
             to: from,
             framing_bytes: ACK_BYTES,
             row_bytes: 0.0,
             haste: Haste::None,
+            is_gated: false,
             rows_us,
         });
     }
@@ -317,6 +323,7 @@ fn links(stages: &StageGraph) -> Vec<Link> {
             link.framing_bytes += next.framing_bytes;
             link.row_bytes += next.row_bytes;
             link.rows_us += next.rows_us;
+            link.is_gated |= next.is_gated;
             link.haste = link.haste.max(next.haste);
         }
         is_same

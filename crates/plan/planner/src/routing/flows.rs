@@ -11,6 +11,8 @@ use trace::TICK_MS;
 const PROMPT_SHARE: f64 = 0.75;
 /// A medium is one thread, so a larger host gives a core no more than this in a second.
 const MOST_FOR_A_CORE: f64 = 8_000.0;
+/// A proof leaves a commit later than its rows, and so in another datagram.
+const WRITES_WITH_A_PROOF: f64 = 2.0;
 /// How often in a tick a recorder shows what it has stored.
 const RECORDER_STEPS: f64 = 4.0;
 /// The cells of a controller with more will probably wait for periods, and show so many rows more.
@@ -103,7 +105,10 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
             it.framing_bytes + (shown(from, to) + packed) * it.row_bytes
         };
         let is_tight = links.iter().any(|link| link.haste > Haste::None);
-        add(from, to, links.iter().map(bytes).sum(), triggers, &|flow, side| {
+        let has_proofs = links.iter().any(|link| link.is_gated)
+            && demands[links[0].from as usize].neighbours <= cost::MOST_GATED_READERS as u64;
+        let writes = if has_proofs { WRITES_WITH_A_PROOF * triggers } else { triggers };
+        add(from, to, links.iter().map(bytes).sum(), writes, &|flow, side| {
             if links.iter().any(|link| prompt.contains(&(link.from, link.to))) {
                 flow.prompt_writes[side] += triggers;
             }
@@ -149,7 +154,9 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
 pub fn writes_by_segment(stages: &StageGraph, conditions: &Conditions) -> Vec<f64> {
     let triggers = f64::from(conditions.triggers_per_tick);
     let segments = stages.topology.segments.iter();
-    let mut writes = Vec::from_iter(segments.map(|it| triggers * it.controllers.len() as f64));
+    let mut writes = Vec::from_iter(
+        segments.map(|it| WRITES_WITH_A_PROOF * triggers * it.controllers.len() as f64),
+    );
     stages
         .topology
         .seats

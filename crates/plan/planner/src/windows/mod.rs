@@ -7,6 +7,7 @@
 pub mod offsets;
 mod throttles;
 
+use crate::cost::MOST_GATED_READERS;
 use crate::cycles::{TimedArc, critical_cycles};
 use crate::routing::Delay;
 use crate::stages::{Channel, Role, StageGraph, StageId};
@@ -19,8 +20,6 @@ use trace::TICK_MS;
 const TICK_US: i64 = (TICK_MS * 1000.0) as i64;
 /// What the log adds to a sensor's two trips through the medium, nearly always.
 const USUAL_RECORDER_MS: f64 = 4.0;
-/// A controller with more readers shows a row only at the trigger that has seen its commit.
-const MOST_GATED_READERS: usize = 32;
 /// The share of a stall that a window covers if its rows can grow old in it (journal/just-in-time.md).
 const AGEING_STALL_SHARE: f64 = 0.6;
 /// How much more a row of lead matters between a sensor and its own controller's output.

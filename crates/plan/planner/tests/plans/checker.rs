@@ -5,6 +5,7 @@ use machine::program::{Program, Read, Source, Stage};
 use machine::{Op, Value};
 use planner::{Options, PlanError, Recipe, check, plan};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedMutRandom};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 
 const TICKS: usize = 24;
@@ -51,8 +52,8 @@ fn damage(programs: &mut [Program], rng: &mut StdRng) -> Option<()> {
 
 #[test]
 fn no_damage_that_changes_a_stream_gets_through() {
-    let mut refused = 0;
-    for seed in 0..500 {
+    let count = |seed| {
+        let mut refused = 0;
         let (graph, placement) = tangle(seed);
         let sound = plan(&graph, &placement, &Options::default()).unwrap().programs;
         let expected = run_graph(&graph, TICKS);
@@ -65,7 +66,9 @@ fn no_damage_that_changes_a_stream_gets_through() {
                 Err(_) => refused += 1,
             }
         }
-    }
+        refused
+    };
+    let refused: usize = (0..500).into_par_iter().map(count).sum();
     assert!(refused > 5_000, "only {refused} damaged plans were refused");
 }
 

@@ -8,6 +8,7 @@ use planner::report::Subject;
 use planner::stages::Role;
 use planner::{Conditions, Hosts, Options, Placement, Plan, plan, plan_for, predict};
 use railway::Kind;
+use rayon::prelude::*;
 
 fn hertz(plan: &Plan, options: &Options) -> f64 {
     predict::rates(&plan.stages, options, predict::THOROUGH / 10).hertz
@@ -81,8 +82,8 @@ fn a_shadow_leaves_out_what_stays_at_home() {
 
 #[test]
 fn cores_on_paths_compute_the_model_and_sit_only_upstream_of_their_homes() {
-    let mut shadows = 0;
-    for seed in 0..600 {
+    let count = |seed| {
+        let mut shadows = 0;
         let (graph, placement) = tangle(seed);
         let plan =
             plan(&graph, &placement, &Options { reaction_ms: 1, ..Options::default() }).unwrap();
@@ -99,7 +100,9 @@ fn cores_on_paths_compute_the_model_and_sit_only_upstream_of_their_homes() {
             assert!(upstream.iter().any(|&it| plain.stage(it).controller == host), "{seed}");
             shadows += 1;
         }
-    }
+        shadows
+    };
+    let shadows: usize = (0..600).into_par_iter().map(count).sum();
     assert!(shadows > 100, "{shadows}");
 }
 

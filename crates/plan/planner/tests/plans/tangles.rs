@@ -6,6 +6,7 @@ use planner::cycles::{TimedArc, critical_cycles};
 use planner::report::Subject;
 use planner::{Options, Placement, RECIPES, plan};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rayon::prelude::*;
 use std::collections::HashSet;
 
 const SEEDS: u64 = 3_000;
@@ -13,7 +14,7 @@ pub const TICKS: usize = 24;
 
 #[test]
 fn programs_compute_what_the_graph_does() {
-    for seed in 0..SEEDS {
+    (0..SEEDS).into_par_iter().for_each(|seed| {
         let (graph, placement) = tangle(seed);
         // Choosing shadows takes simulations, so fewer plans have them.
         let standard = Options { shadows: seed % 5 == 0, ..Options::default() };
@@ -28,7 +29,7 @@ fn programs_compute_what_the_graph_does() {
                 "{seed}"
             );
         }
-    }
+    });
 }
 
 #[test]
