@@ -62,3 +62,5 @@ These are single runs of 4 s on loaded machines, with seed 41177. With standbys,
 
 Many recipes give a small model the same shadows, and each was simulated again. Each set of shadows is now tried once, which changes no plan. With that, and with seeds side by side in three tests, no test of `plans` that chooses shadows for random graphs
 takes 10 s, where they took 21, 29 and 42. The two gains were not measured apart.
+
+`bundle` of a country of 5,000 controllers with seed 99 took 23 s, 28 s of CPU and 2.03 GB. A refusal for its ages took 16 s and 1.4 GB. These are single runs of an optimised debug build, on a machine with a load of 50.
