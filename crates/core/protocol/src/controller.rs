@@ -41,12 +41,15 @@ use crate::snapshots::{self, Snapshots};
 use alloc::boxed::Box;
 use alloc::vec;
 use core::time::Duration;
+use machine::program::Source;
 use port::Port;
 use port::cache::warm;
 use quorum::{Claim, Event, Instance, Note, Timing, Unheard, Writer, WriterPhase};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_REFILLS: usize = 64;
+/// With so many instructions, a replay in two channels on a slow machine takes about a trigger.
+const SLOW_REPLAY: usize = 10_000;
 
 #[derive(Clone, Debug)]
 pub struct Controller {
@@ -179,6 +182,13 @@ impl Controller {
         let mut log =
             Appender::new(Writer::new(&image.log.writer, nonce, committed), Dial::new(nonce));
         (log.substitutes, log.dates_inputs) = (substitutes, image.instance().is_some());
+        let instructions = image.program.buffers.iter().map(|it| match &it.source {
+            Source::Stage(stage) => stage.code.len() + stage.reads.len(),
+            _ => 0,
+        });
+        if instructions.sum::<usize>() >= SLOW_REPLAY {
+            log.writer.allow_for_slow_replays();
+        }
         let summary = Summary { is_paired: image.instance().is_some(), ..Summary::default() };
         let io = ProcessIo::new(image, nonce);
         let forks = vec![None; image.program.buffers.len()].into();

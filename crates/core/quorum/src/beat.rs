@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 const UNECHOED: u8 = 7;
 /// For how many triggers a writer asks to be replaced. That outlasts an election on the slowest disks.
 const RESIGNING: u8 = 150;
+/// A new leader replays once its neighbours' rows have come, which is within so many triggers.
+const REPLAYING: u8 = 15;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Beat {
@@ -25,6 +27,8 @@ pub(crate) enum Beat {
     Waiting(u8),
     /// In place of either, while the writer asks to be replaced.
     Resign(u8),
+    /// In place of either, while the writer's next trigger may be a long replay.
+    Replaying(u8),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -33,6 +37,9 @@ pub(crate) struct Beats {
     counts: [u8; SEATS],
     /// Triggers for which it still asks to be replaced.
     resigning: u8,
+    pub replays_slowly: bool,
+    /// Triggers for which it still says so.
+    replaying: u8,
     /// The nonce of each recorder's last alert. It stays when the alert ends, which saves a write.
     alerts: [u8; SEATS],
 }
@@ -41,6 +48,7 @@ impl Beats {
     /// For a new epoch, given each recorder's last echo.
     pub fn begin(&mut self, echoes: [u8; SEATS]) {
         (self.counts, self.resigning) = (echoes, 0);
+        self.replaying = if self.replays_slowly { REPLAYING } else { 0 };
     }
 
     /// The request lapses if no standby takes it up.
@@ -62,7 +70,8 @@ impl Beats {
     /// Each recorder's beat for this trigger.
     #[inline]
     pub fn next(&mut self, echoes: [u8; SEATS], votes: [Option<Vote>; SEATS]) -> [Beat; SEATS] {
-        let resigns = self.resigning > 0;
+        let (resigns, replays) = (self.resigning > 0, self.replaying > 0);
+        self.replaying -= u8::from(replays);
         self.resigning -= u8::from(resigns);
         let is_echoed = [0, 1, 2].map(|it| self.counts[it].wrapping_sub(echoes[it]) < UNECHOED);
         let is_heard =
@@ -72,6 +81,7 @@ impl Beats {
             *count = count.wrapping_add(beats.into());
             match (resigns, beats) {
                 (true, _) => Beat::Resign(*count),
+                _ if replays => Beat::Replaying(*count),
                 (false, true) => Beat::Count(*count),
                 (false, false) => Beat::Waiting(*count),
             }

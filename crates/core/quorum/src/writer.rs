@@ -208,6 +208,11 @@ impl Writer {
         self.beats.resign();
     }
 
+    /// For a controller whose replay may outlast the usual time-out. The recorders then give each of its starts longer.
+    pub fn allow_for_slow_replays(&mut self) {
+        self.beats.replays_slowly = true;
+    }
+
     /// Whether it asks to be replaced, or did so when it last led.
     pub fn has_resigned(&self) -> bool {
         self.beats.has_resigned()

@@ -33,6 +33,8 @@ const TIMES_THE_EXCESS: u32 = 4;
 const MEMORY: Duration = Duration::from_secs(10);
 /// A leader has lasted once it has beaten for this long.
 const TRIAL: Duration = Duration::from_secs(1);
+/// Two snapshot intervals of ticks that each take a whole trigger.
+const LONGEST_REPLAY: Duration = Duration::from_millis(800);
 const MAX_BACK_OFF: u32 = 1 << 10;
 /// So many new boots of a leader, none of which has lasted, are a crash loop.
 const CRASH_LOOP: u8 = 2;
@@ -65,6 +67,8 @@ pub(super) enum Expecting {
     Answer,
     /// A round trip and its replay, or else there is reason to wait as long as for those.
     Start,
+    /// A large controller's replay, which is one long trigger.
+    Replay,
 }
 
 /// In which of the last 64 seconds a recorder has heard a late beat, from any writer.
@@ -239,6 +243,7 @@ impl Detector {
             Expecting::Beat => (self.learnt(), early),
             Expecting::Answer => (self.gap + self.cap().max(2 * self.step()), early),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
+            Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),
         };
         match (silence + head_start).saturating_sub(patience * self.back_off) {
             Duration::ZERO => Verdict::Alive,

@@ -165,7 +165,11 @@ impl Election {
             (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(),
             _ => self.detector.hear_other(),
         }
-        if let Beat::Count(count) | Beat::Waiting(count) | Beat::Resign(count) = beat {
+        if let Beat::Count(count)
+        | Beat::Waiting(count)
+        | Beat::Resign(count)
+        | Beat::Replaying(count) = beat
+        {
             self.count = count;
         }
         true
@@ -256,9 +260,10 @@ impl Election {
                 return Verdict::Overdue;
             }
             Beat::Resign(_) => return Verdict::Gone,
+            Beat::Replaying(_) if !self.detector.is_crash_looping() => Expecting::Replay,
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
-            Beat::None => Expecting::Start,
+            Beat::None | Beat::Replaying(_) => Expecting::Start,
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,
         };

@@ -389,3 +389,18 @@ fn a_last_entry_that_reached_one_recorder_is_settled_by_the_election() {
         assert!(leads(&zone, STANDBY), "it needs a commit of its own");
     }
 }
+
+#[test]
+fn a_new_leader_whose_replay_takes_400_ms_keeps_the_lead() {
+    for beats in 1..6 {
+        let mut zone = running();
+        zone.controllers[STANDBY].as_mut().unwrap().writer.allow_for_slow_replays();
+        let home = zone.controllers[HOME].take();
+        zone.run_until(10, |zone| leads(zone, STANDBY));
+        zone.controllers[HOME] = home;
+        zone.run(beats);
+        pause(&mut zone, STANDBY, 20);
+        zone.run(20);
+        assert_eq!(events(&zone, STANDBY), [Event::Started]);
+    }
+}
