@@ -375,8 +375,15 @@ fn a_host_that_computes_wrongly_twice_is_named_and_leads_only_where_it_must_unti
     drop(east);
     let _east = railway.boot("east");
     eventually("east is still faulty", || railway.alarms("faulty_host").pop());
-    site.expect(1, "is on a faulty host", &format!("switch --dir b/client {other}"));
-    let sound = site.pid("b/client", other).unwrap();
+    // On a loaded machine, east rightly leads for a moment whenever the sound instance is late.
+    let refusal = eventually("a switch is refused", || {
+        Some(site.output(&format!("switch --dir b/client {other}")))
+            .filter(|it| String::from_utf8_lossy(&it.stderr).contains("is on a faulty host"))
+    });
+    assert_eq!(refusal.status.code(), Some(1));
+    let sound = eventually("the sound instance leads", || {
+        site.node("b/client", other).filter(|it| it["host"] != "east")?["pid"].as_u64()
+    }) as u32;
     signal(sound, Signal::STOP);
     railway.await_leader(other, |host| host == "east");
     site.await_more("b/client", 100);
