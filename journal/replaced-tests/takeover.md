@@ -21,3 +21,12 @@ Every scenario is kept.
 | `a_late_beat_lengthens_the_time_out_up_to_the_cap_until_it_is_forgotten` | As strict. It names both times. |
 | `leaders_that_do_not_last_get_ever_longer_and_keep_only_what_they_need` | It had dropped the alert's time for the time-out. It now names both. |
 | `the_readings_that_wait_in_a_log_keep_their_ages_through_a_takeover`, changed by `7cb597ab` | It is looser: a restarted reader may save three ticks with no age, where it was two. The old limit fails at seed 1, since the roll call takes a trigger, so it cannot return. There the next age is 654 ms, which is over the default limit, so no lamp would have shown that tick. The check that no age is understated is unchanged. |
+
+## `a_host_that_computes_wrongly_twice_is_named_and_leads_only_where_it_must_until_it_is_cleared`
+
+With five copies on one core, 1 of 20 runs gave up waiting for a lead to move. The test took the sound instance to be the leader, but a faulty host rightly leads for a moment if the sound one is late.
+It would then pause the faulty instance and wait for that one to lead. We found this cause by reading. It now picks the process by its host, and repeats the `switch` until that is refused.
+
+## `homing::a_home_that_was_switched_away_stays_away`
+
+A resignation no longer keeps a home away, since the supervisor's mark does. `a_home_stays_away_for_as_long_as_an_operator_keeps_it_so` has the same 60 s, and a process test checks that `switch` sets the mark.

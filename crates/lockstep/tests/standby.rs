@@ -183,3 +183,30 @@ fn the_demo_outlives_a_segment_and_reports_the_gap() {
     let report = Sandbox::new().ok("demo --standby --controllers 12 --ticks 600 --no-console");
     assert!(report.contains("longest gap:"), "{report}");
 }
+
+#[test]
+fn a_switch_keeps_a_home_away_through_its_restart_until_it_is_switched_home() {
+    let site = sandbox();
+    let _run = site.start(&format!("{STANDBY} --random-inputs"));
+    await_state(&site, "run", "healthy");
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let home = || {
+        let pairs = net::runtime().unwrap().block_on(cluster.pairs(&[0])).ok()?;
+        pairs[&0].of(deploy::Instance::Home).map(|it| (it.is_kept_away, it.stands_by, it.triggers))
+    };
+    eventually("it is kept away", || {
+        site.output("switch --dir run c0");
+        home().filter(|&(is_kept_away, stands_by, _)| is_kept_away && stands_by)
+    });
+    // Either name may be the home's by now.
+    for action in [Action::Hold, Action::Restart] {
+        ["c0+standby", "c0"].into_iter().for_each(|name| site.order("run", action, name));
+    }
+    await_state(&site, "run", "healthy");
+    let (.., triggers) = eventually("the home reports", home);
+    assert!(eventually("its new boot reports", || home().filter(|it| it.2 != triggers)).0);
+    eventually("it may come home", || {
+        site.output("switch --dir run --home");
+        home().filter(|&(is_kept_away, ..)| !is_kept_away)
+    });
+}

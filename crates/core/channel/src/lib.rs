@@ -124,6 +124,12 @@ impl Channel {
         self.controller.bar(barred);
     }
 
+    /// As [`Controller::keep_away`].
+    #[inline(never)]
+    pub fn keep_away(&mut self, is_kept_away: bool) {
+        self.controller.keep_away(is_kept_away);
+    }
+
     /// As [`Controller::mark_faulty`].
     #[inline(never)]
     pub fn mark_faulty(&mut self, is_faulty: bool) {

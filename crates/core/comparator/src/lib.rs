@@ -95,6 +95,12 @@ impl Comparator {
         self.b.hold(end, &barred);
     }
 
+    /// As [`Controller::keep_away`].
+    pub fn keep_away(&mut self, is_kept_away: bool) {
+        self.a.keep_away(is_kept_away);
+        self.b.keep_away(is_kept_away);
+    }
+
     /// As [`Controller::mark_faulty`].
     pub fn mark_faulty(&mut self, is_faulty: bool) {
         self.a.mark_faulty(is_faulty);

@@ -287,6 +287,11 @@ impl Controller {
         self.punctuality.is_faulty = is_faulty;
     }
 
+    /// While an operator keeps a home away, it does not [ask for the lead](crate::homing).
+    pub fn keep_away(&mut self, is_kept_away: bool) {
+        self.summary.is_kept_away = is_kept_away;
+    }
+
     /// Has an instance that leads ask for the other to be elected. It runs on until that is.
     pub fn resign(&mut self) {
         self.log.writer.resign();
@@ -417,7 +422,7 @@ impl Controller {
         self.punctuality.observe(count);
         self.homing.observe(stands_by, || {
             let lacks_no_more = others.is_some_and(|it| note.lacks <= it.lacks);
-            is_home && lacks_no_more && self.punctuality.is_sound() && !writer.has_resigned()
+            is_home && lacks_no_more && self.punctuality.is_sound() && !self.summary.is_kept_away
         });
         let timing = match self.homing.has_turn(self.image.controller) && unheard.count() == Some(0)
         {

@@ -48,6 +48,8 @@ pub struct Summary {
     pub latest: Epoch,
     /// Whether it waits for the other instance to fail.
     pub stands_by: bool,
+    /// Whether it is a home that `switch` keeps from asking for the lead.
+    pub is_kept_away: bool,
     /// Whether there is another instance.
     pub is_paired: bool,
     /// When this boot last took the lead from the other instance, on its own clock.

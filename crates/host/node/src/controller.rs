@@ -3,8 +3,9 @@
 
 use crate::Error;
 use crate::clock::{Clock, Timer, now_ns, since_boot};
-use crate::fault::{self, Fault, FaultyMark, LastTick};
+use crate::fault::{self, Fault, LastTick};
 use crate::hold::{self, Hold};
+use crate::mark::Mark;
 use cells::NodeSide;
 use cells::code::{self, Rotation};
 pub use comparator::Job;
@@ -55,7 +56,8 @@ pub struct Process {
     ports: [NodeSide; 2],
     timer: Timer,
     hold: Hold,
-    mark: FaultyMark,
+    faulty: Mark,
+    away: Mark,
     last_tick: LastTick,
     machine: ThisMachine,
     code: Rotation,
@@ -81,9 +83,9 @@ impl Process {
         let [a, b] = starts()?;
         let channels = loaded.begin([&a, &b]).ok_or(Error::Undecodable)?;
         let (hold, machine) = (Hold::beside(&port), ThisMachine { shared_code });
-        let (mark, last_tick) =
-            (FaultyMark::among(&port.with_file_name("")), LastTick::beside(&port));
-        Ok(Self { channels, ports, timer, hold, mark, last_tick, machine, code })
+        let (faulty, away) = (Mark::faulty(&port.with_file_name("")), Mark::away(&port));
+        let last_tick = LastTick::beside(&port);
+        Ok(Self { channels, ports, timer, hold, faulty, away, last_tick, machine, code })
     }
 
     /// Fires at every trigger until the process is ended, or finds a fault.
@@ -99,7 +101,8 @@ impl Process {
             ports: [port, field_port],
             timer,
             hold,
-            mark,
+            faulty,
+            away,
             last_tick,
             machine,
             code,
@@ -115,7 +118,8 @@ impl Process {
                 channels.hold(hold.restraint(is_signalled));
             }
             if is_signalled {
-                channels.mark_faulty(mark.is_set());
+                channels.mark_faulty(faulty.is_set());
+                channels.keep_away(away.is_set());
             }
             port.begin_batch();
             let outcome = channels.trigger([port, field_port], timer.count(), machine);

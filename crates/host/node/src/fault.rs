@@ -4,8 +4,7 @@ pub use comparator::Fault;
 
 use crate::Error;
 use cells::code::{self, Rotation};
-use std::fs::{self, File};
-use std::io;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -49,24 +48,5 @@ impl LastTick {
 
     pub fn read(&self) -> Option<u64> {
         fs::read(&self.0).ok()?.try_into().ok().map(u64::from_le_bytes)
-    }
-}
-
-/// A file beside the ports, which is not empty while the host counts as faulty. A controller looks at it when it
-/// looks at its [hold](crate::hold).
-pub struct FaultyMark(PathBuf);
-
-impl FaultyMark {
-    pub fn among(ports: &Path) -> Self {
-        Self(ports.join("faulty"))
-    }
-
-    /// In place, since a supervisor takes a deleted file for the loss of its ports.
-    pub fn write(&self, is_faulty: bool) -> io::Result<()> {
-        File::options().create(true).append(true).open(&self.0)?.set_len(is_faulty.into())
-    }
-
-    pub(crate) fn is_set(&self) -> bool {
-        self.0.metadata().is_ok_and(|it| it.len() > 0)
     }
 }

@@ -7,6 +7,7 @@ pub mod feeder;
 pub mod hold;
 pub mod idle;
 pub mod linker;
+pub mod mark;
 pub mod medium;
 pub mod stderr;
 

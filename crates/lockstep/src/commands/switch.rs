@@ -55,7 +55,13 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(!cluster.is_stopped(), "the run has stopped; `lockstep run` resumes it");
     net::runtime()?.block_on(async {
-        let mut goals = goals(&args, &cluster).await?;
+        let (wanted, mut goals) = choose(&args, &cluster).await?;
+        if args.away {
+            // A lead may be on its way home just now.
+            mark_homes(&cluster, &wanted).await?;
+            tokio::time::sleep(2 * REPORT).await;
+            goals = choose(&args, &cluster).await?.1;
+        }
         let unfit = unfit_successors(&cluster, &goals).await?;
         let trouble = unfit.first_key_value().map(|(&controller, trouble)| {
             let name = &cluster.manifest.nodes[controller as usize].name;
@@ -67,6 +73,9 @@ pub fn run(args: Args) -> Result<()> {
             bail!("{trouble}, so nothing was handed over");
         }
         goals.retain(|controller, _| !unfit.contains_key(controller));
+        if !args.away {
+            mark_homes(&cluster, &wanted).await?;
+        }
         hand_over(&cluster, &goals).await?;
         let home = goals.values().filter(|&&it| it == Instance::Home).count();
         let away = counted(goals.len() - home, "controller");
@@ -82,7 +91,8 @@ fn node(cluster: &Cluster, controller: u32, instance: Instance) -> &Node {
     &cluster.manifest.nodes[instances[instance as usize]]
 }
 
-async fn goals(args: &Args, cluster: &Cluster) -> Result<Goals> {
+/// All the goals, and those that are not reached yet.
+async fn choose(args: &Args, cluster: &Cluster) -> Result<(Goals, Goals)> {
     let manifest = &cluster.manifest;
     let names =
         || manifest.nodes.iter().filter(|it| it.role == Role::Controller).map(|it| &*it.name);
@@ -117,12 +127,13 @@ async fn goals(args: &Args, cluster: &Cluster) -> Result<Goals> {
 
     let named_goal = |it| if args.home { Instance::Home } else { leader(it).other() };
     let mut goals = Goals::from_iter(named.iter().map(|&it| (it, named_goal(it))));
+    let mut wanted = Goals::new();
     for &host in &chosen {
         let on_host = |it, instance| node(cluster, it, instance).host == host;
         let led = Vec::from_iter(hosted.iter().copied().filter(|&it| on_host(it, leader(it))));
+        let homes = hosted.iter().filter(|&&it| on_host(it, Instance::Home));
         if args.home || led.is_empty() && !args.away {
-            let own = hosted.iter().filter(|&&it| on_host(it, Instance::Home));
-            goals.extend(own.map(|&it| (it, Instance::Home)));
+            goals.extend(homes.map(|&it| (it, Instance::Home)));
             continue;
         }
         let mut own = manifest
@@ -137,11 +148,38 @@ async fn goals(args: &Args, cluster: &Cluster) -> Result<Goals> {
             let name = &manifest.nodes[stuck as usize].name;
             refuse!("both instances of {name} are on the hosts to be left");
         }
+        let homes = homes.filter(|&&it| !is_chosen(it, Instance::Standby));
+        wanted.extend(homes.map(|&it| (it, Instance::Standby)));
         goals.extend(led.into_iter().map(|it| (it, leader(it).other())));
     }
+    wanted.extend(&goals);
     // An instance that does not answer may have died since it was last known to lead.
     goals.retain(|&it, &mut goal| leader(it) != goal || pairs[&it].of(goal).is_none());
-    Ok(goals)
+    Ok((wanted, goals))
+}
+
+/// Tells each home whether it may take the lead back by itself.
+async fn mark_homes(cluster: &Cluster, goals: &Goals) -> Result<()> {
+    let mut orders = BTreeMap::<(u32, bool), Vec<String>>::new();
+    for (&controller, &goal) in goals {
+        let home = node(cluster, controller, Instance::Home);
+        orders.entry((home.host, goal == Instance::Standby)).or_default().push(home.name.clone());
+    }
+    let client = &cluster.client()?;
+    let send = async |((host, is_away), nodes): ((u32, bool), Vec<String>)| {
+        let order = Order { action: Action::KeepAway(is_away), nodes, alias: None };
+        let answer: Result<Vec<api::NodeStatus>, _> =
+            client.post_json(api::supervisor(host), api::ORDER, &order, api::ORDER_LIMIT).await;
+        // A dead host must not hold up the handover of its controllers.
+        if is_away && let Err(error) = answer {
+            eprintln!(
+                "warning: the home of {} may take the lead back by itself, since it was not told: {error}",
+                order.nodes[0]
+            );
+        }
+    };
+    futures_util::future::join_all(orders.into_iter().map(send)).await;
+    Ok(())
 }
 
 /// A leader that resigns in favour of an instance that cannot follow leaves a gap. One that lacks

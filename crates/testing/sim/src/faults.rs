@@ -157,6 +157,12 @@ impl Cluster {
         }
     }
 
+    pub fn keep_away(&mut self, home: NodeId, is_kept_away: bool) {
+        if let Some(Boot { machine: Machine::Controller(controller), .. }) = self.boot(home) {
+            controller.keep_away(is_kept_away);
+        }
+    }
+
     /// A living instance's end of its log.
     pub fn writer(&self, instance: NodeId) -> Option<&quorum::Writer> {
         match &self.boots[self.newest[&instance]].as_ref()?.machine {

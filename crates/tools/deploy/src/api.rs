@@ -205,6 +205,8 @@ pub enum Action {
     Heal,
     /// A controller that leads asks for its other instance to be elected.
     Resign,
+    /// Whether a home is kept from asking for the lead. It lasts until the host restarts, or the plan changes.
+    KeepAway(bool),
 }
 
 /// The hosts that are replacements, by number.

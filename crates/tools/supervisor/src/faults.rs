@@ -12,7 +12,7 @@ use deploy::faults::{Difference, Fault, FaultRecord, Found};
 use deploy::share::Job;
 use deploy::{HostBundle, api};
 use futures_util::future::join_all;
-use node::fault::FaultyMark;
+use node::mark::Mark;
 use port::NodeId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -49,7 +49,7 @@ impl Faults {
 
     /// Tells the controllers whose ports are in this directory, once they look.
     pub fn mark(&self, ports: &std::path::Path) -> std::io::Result<()> {
-        FaultyMark::among(ports).write(self.record().why_faulty().is_some())
+        Mark::faulty(ports).write(self.record().why_faulty().is_some())
     }
 
     /// Notes a difference, and says whether the other instance has had it too.

@@ -214,6 +214,13 @@ impl Processes {
         let _ = self.all[index].pid.map(|pid| kill_process(pid, signal));
     }
 
+    /// Tells a controller and its later boots whether `switch` keeps it away.
+    pub fn keep_away(&self, index: usize, is_away: bool) -> std::io::Result<()> {
+        node::mark::Mark::away(&self.all[index].file).write(is_away)?;
+        self.signal(index, node::hold::LOOK);
+        Ok(())
+    }
+
     /// Keeps the recorders down, so that nothing more is saved.
     pub fn end_recorders(&mut self) {
         self.is_superseded = true;

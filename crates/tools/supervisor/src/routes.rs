@@ -154,7 +154,11 @@ async fn carry_out(
                 host.events.note(Fact::mishap(name.clone(), Mishap::Resigned));
                 host.processes().signal(index, node::controller::RESIGN)
             }
-            Action::Resign => {
+            Action::KeepAway(is_away) if host.processes().status(index).role.fires() => {
+                let marked = host.processes().keep_away(index, is_away);
+                marked.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
+            }
+            Action::Resign | Action::KeepAway(_) => {
                 return Err((StatusCode::BAD_REQUEST, format!("{name} is no controller")));
             }
         }
@@ -187,7 +191,7 @@ fn verb(action: Action) -> Option<&'static str> {
         Action::Resume => "resume",
         Action::Cut { .. } => "cut",
         Action::Heal => "heal",
-        Action::Resign => return None,
+        Action::Resign | Action::KeepAway(_) => return None,
     })
 }
 
@@ -198,6 +202,6 @@ fn is_done(action: Action, before: &NodeStatus, now: &NodeStatus) -> bool {
         Action::Kill | Action::Hold => gone,
         Action::Pause => gone || now.paused,
         Action::Resume => gone || !now.paused,
-        Action::Cut { .. } | Action::Heal | Action::Resign => true,
+        Action::Cut { .. } | Action::Heal | Action::Resign | Action::KeepAway(_) => true,
     }
 }

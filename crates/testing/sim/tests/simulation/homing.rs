@@ -44,8 +44,12 @@ fn a_restarted_host_gets_its_leads_back_in_turns_with_no_gap_over_100_ms() {
 }
 
 #[test]
-fn a_home_that_was_switched_away_stays_away() {
-    assert!(!is_home_after(&mut away(|it| it.cluster.resign(Controller(1))), 60));
+fn a_home_stays_away_for_as_long_as_an_operator_keeps_it_so() {
+    let mut hosts = away(stall);
+    hosts.cluster.keep_away(Controller(1), true);
+    assert!(!is_home_after(&mut hosts, 60));
+    hosts.cluster.keep_away(Controller(1), false);
+    assert!(is_home_after(&mut hosts, 5));
 }
 
 #[test]
