@@ -3,7 +3,7 @@
 ## Problem
 
 At 640 controllers with standbys and drivers, a change stopped every stream for about 670 ms, and all 640 lamps fell each time. The aim was 200 ms, with no fall and no substitute in 100 changes.
-**That aim is missed.** The gap is now about 330 ms, and lamps still fall at some changes.
+**That aim is missed.** The gap is now about 345 ms, and lamps still fall at some changes.
 
 All figures are from `lockstep-bench run junctions --changes N`, in release builds, with 16 hosts on one otherwise idle machine of 32 cores (AMD EPYC). The railway alone uses half of those cores.
 
@@ -19,6 +19,11 @@ The first two rows were run alternately. The last two were run later on other ma
 | C: leaders let go before recorders, no copies of starts, the longest time-out for a new plan's leaders | 9 | 342, 310 to 388 | 2 | 0, 0, 0 |
 
 Both falls of step C were in one run, in which the machine's processors waited 18 s in all for their host, against 1 to 2 s in the other runs. Its other six changes took 310 to 346 ms.
+
+Three later runs of three changes, without trace points and with other work merged, gave a median of 348 ms and a range of 286 to 463. Lamps fell at two changes, 489 and 36 of them. The runs had 6, 0 and 10 substitutes, whose
+cause we have not found, and up to 69 takeovers at a change. Their processors waited 10, 1 and 5 s for their host.
+
+No run of 100 changes has been made. The test `changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms` has no result either: three changes did not end within the 58 s that we gave each of its three runs.
 
 ## Where the time goes
 

@@ -226,7 +226,7 @@ mod tests {
     }
 
     #[test]
-    fn regions_that_are_four_seconds_apart_get_their_own_ticks() {
-        assert_eq!(gather(vec![300..303, 100..102, 110..111]), [100..111, 300..303]);
+    fn regions_that_are_five_seconds_apart_get_their_own_ticks() {
+        assert_eq!(gather(vec![361..364, 100..102, 110..111]), [100..111, 361..364]);
     }
 }
