@@ -54,6 +54,7 @@ const LEAST_ENDING: usize = gate::COUNTS_BYTES + port::annex::room(Arrival::BYTE
 const MEMO_BYTES: usize = 32;
 pub const ACK_BYTES: usize = 4 * MAX_VARINT;
 
+#[inline]
 pub fn reserved_bytes(width: usize) -> usize {
     MAX_VARINT + 1 + RESERVED_ROWS * longest_row(width) + trailer_bytes(width)
 }

@@ -228,10 +228,13 @@ impl Rings {
     /// The first row that needs more than `committed` entries of the log, or is not there yet.
     #[inline(always)]
     pub fn committed_end(&self, ring: usize, committed: u64) -> Tick {
-        let Ring { tail, head, recalled, .. } = self.rings[ring];
-        let waiting =
-            (tail..head).rev().take_while(|&tick| self.label(ring, tick).needs > committed);
-        waiting.last().unwrap_or(head + Tick::from(recalled))
+        let ring = &self.rings[ring];
+        let needs = |back| self.labels[ring.labels.place(ring.line_before(back))].needs;
+        let (kept, mut waiting) = ((ring.head - ring.tail) as u32, 0);
+        while waiting < kept && needs(waiting + 1) > committed {
+            waiting += 1;
+        }
+        ring.head + if waiting == 0 { ring.recalled() } else { -Tick::from(waiting) }
     }
 
     #[inline(always)]

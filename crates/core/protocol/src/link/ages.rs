@@ -11,7 +11,7 @@
 //! Rows do not wait for the roll call that a new reader's clock needs. Their stamps follow them, in the next few cells.
 
 use super::{ExportAt, Links};
-use crate::age::{Arrival, Code, Dial, HORIZON_MS, Peer, Stamp, Stamps};
+use crate::age::{Arrival, Code, Dial, Echo, HORIZON_MS, Peer, Slips, Stamp, Stamps};
 use crate::entry::LogAges;
 use crate::ring::{Rings, Tick};
 use alloc::boxed::Box;
@@ -60,6 +60,20 @@ struct Outgoing {
     /// The clock that the cell shows, and the sum of the acknowledgements that it came with.
     clock: Code,
     got: Tick,
+}
+
+/// From this controller's stamps to one reader's clock.
+struct Translation<'a> {
+    dial: Dial,
+    slips: &'a Slips,
+    echo: Echo,
+}
+
+impl Translation<'_> {
+    #[inline(always)]
+    fn code(&self, stamp: Stamp) -> Option<Code> {
+        Some(self.echo.translate(self.dial.code(stamp.earlier_by(self.slips.since(stamp)))?))
+    }
 }
 
 impl LinkAges {
@@ -212,21 +226,18 @@ impl LinkAges {
         out.at += 1;
         let reader = &self.readers[self.outgoing[link].reader as usize];
         if let Some(echo) = reader.echo.filter(|_| !self.has_thawed) {
-            let translate = |stamp: Stamp| {
-                let slip = reader.lead.slips.since(stamp);
-                Some(echo.translate(self.dial.code(stamp.earlier_by(slip))?))
-            };
+            let way = Translation { dial: self.dial, slips: &reader.lead.slips, echo };
             for tick in rows.rev() {
                 if out.at + LONGEST_ROW > end {
                     break;
                 }
                 count += 1;
                 let Stamps { same_tick, oldest } = rings.stamps(buffer, tick);
-                let Some(code) = translate(same_tick) else {
+                let Some(code) = way.code(same_tick) else {
                     out.put(NO_STAMPS);
                     continue;
                 };
-                let gap = translate(oldest).map(|it| code - it).filter(|&gap| gap < HORIZON_MS);
+                let gap = way.code(oldest).map(|it| code - it).filter(|&gap| gap < HORIZON_MS);
                 out.put(gap.map_or(NO_OLDEST, |gap| NO_GAP + gap as u32));
                 out.put(code - core::mem::replace(last, code));
             }
