@@ -21,10 +21,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 /// How long an output may wait to be noticed. A scan is noticed at once.
 const POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
-/// The same on a [small machine](crate::is_small_machine), whose medium brings news no more often.
-const SMALL_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
-/// The same with no stream to follow. A scan may count as older by this much.
-const IDLE_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 4_000_000 };
+/// The same with no stream to follow, or on a [small machine](crate::is_small_machine), where each look takes time from
+/// the controllers. A scan may count as older by this much.
+const SLOW_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 4_000_000 };
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -66,11 +65,7 @@ fn exchange(
 ) -> Result<(), Error> {
     let mut inbox = program.scans.map(Inbox::new);
     let mut parsers = Default::default();
-    let period = match is_deaf {
-        true => IDLE_POLL,
-        false if crate::is_small_machine() => SMALL_POLL,
-        false => POLL,
-    };
+    let period = if is_deaf || crate::is_small_machine() { SLOW_POLL } else { POLL };
     while !stop.load(Ordering::Relaxed) {
         if let Some(inbox) = &mut inbox {
             let is_open = inbox.receive()?;
