@@ -167,11 +167,17 @@ impl Lamp {
         }
     }
 
-    /// Takes a value from any instance of the controller, and returns whether it is new and good.
-    pub fn accept(&mut self, saved: Saved, now: Duration) -> bool {
+    /// Whether [`Self::accept`] would pass over this value.
+    #[inline]
+    pub fn has_had(&self, saved: Saved) -> bool {
         // A tick that is made anew, from later readings, shows that the run has been put back.
         let has_gone_back = self.saved_by.is_some() && saved.born > self.saved_by;
-        if saved.tick < self.next_tick && !has_gone_back {
+        saved.tick < self.next_tick && !has_gone_back
+    }
+
+    /// Takes a value from any instance of the controller, and returns whether it is new and good.
+    pub fn accept(&mut self, saved: Saved, now: Duration) -> bool {
+        if self.has_had(saved) {
             return false;
         }
         (self.next_tick, self.saved_by) = (saved.tick + 1, None);

@@ -10,7 +10,6 @@ use crate::catalogue::Signal;
 use crate::driver::Names;
 use crate::lamps::{News, fallback};
 use crate::{Error, Output, Stream, Tenure};
-use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
@@ -21,7 +20,10 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct Followed {
     streams: Vec<usize>,
-    pub ports: BTreeSet<usize>,
+    /// In rising order.
+    pub ports: Vec<usize>,
+    /// Whether none of them has a bell to ring.
+    pub has_rung: bool,
     has_no_lamps: bool,
     /// How many of the streams have been found fit for a handover.
     checked: usize,
@@ -212,7 +214,7 @@ impl Channel {
             listener.fell = None;
         } else if let (true, Some(&(port, place))) = (was_lit, places.first()) {
             let unrung = &mut self.links[port].unrung;
-            unrung.falls += 1;
+            (unrung.falls, self.followed.has_rung) = (unrung.falls + 1, false);
             unrung.latest.push((place, *listener.fell.insert(SIDE.now())));
         }
     }
@@ -344,8 +346,11 @@ impl Channel {
             sample_outputs(shape(host.port(port)), cells, now, |place, saved| {
                 let number = streams.carried[port][place];
                 let entry = &mut streams.entries[number];
+                let Some(Listener { tie, ref lamp, .. }) = entry.state else { return };
+                if tie.is_none() && lamp.has_had(saved) {
+                    return;
+                }
                 let saved = Saved { bits: entry.to_driver(saved.bits), ..saved };
-                let Some(Listener { tie, .. }) = entry.state else { return };
                 let is_constant = host.port(port).steps[place].is_none();
                 let mut take = |(number, saved): (usize, Saved)| {
                     let (Listener { lamp, told, .. }, _) = parts(&mut streams.entries[number]);
@@ -423,12 +428,14 @@ impl Channel {
     }
 
     fn join(&mut self, number: usize) -> Result<(), Error> {
-        self.followed.steady_until = Duration::ZERO;
+        (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let Entry { signal, places, state, .. } = &self.streams.entries[number];
         // One that serves both instances hands nothing over.
         let wiring = state.as_ref().expect(GIVEN_OUT).wiring.filter(|_| places.len() == 1);
         for &(port, place) in places {
-            self.followed.ports.insert(port);
+            if let Err(at) = self.followed.ports.binary_search(&port) {
+                self.followed.ports.insert(at, port);
+            }
             self.links[port].listen(&self.host, port)?;
             if !self.followed.has_no_lamps {
                 self.links[port].serve(&self.host, port, place, signal.safe.is_some(), wiring)?;

@@ -140,9 +140,13 @@ impl Link {
         self.pulse.as_ref().map_or(unseated, |pulse| pulse.view(self.role, place))
     }
 
+    pub fn has_rung(&self) -> bool {
+        self.is_listened_to && self.unrung.latest.is_empty()
+    }
+
     /// It stays unheard if another driver is ringing just now, so call it again until it is.
     pub fn listen(&mut self, host: &Opened, number: usize) -> Result<(), Error> {
-        if !self.is_listened_to || !self.unrung.latest.is_empty() {
+        if !self.has_rung() {
             let unrung = self.unrung.clone();
             self.open(host, number)?;
             if self.share(host, number, |cells| unrung.ring(cells))? {

@@ -207,7 +207,12 @@ impl Channel {
                 self.attach(kept, Some(&last))?;
             }
         }
-        self.followed.ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))
+        let Followed { ports, has_rung, .. } = &mut self.followed;
+        if !*has_rung {
+            ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))?;
+            *has_rung = ports.iter().all(|&port| self.links[port].has_rung());
+        }
+        Ok(())
     }
 
     /// The new catalogue, unless it is damaged, half written or not this directory's. The host mends that.
@@ -235,7 +240,7 @@ impl Channel {
     /// error the driver supplies nothing. If the host has not started again, so many ports are `kept`.
     fn attach(&mut self, kept: Option<usize>, last: Option<&Opened>) -> Result<(), Error> {
         let Catalogue { run, is_first_plan, staged, .. } = *self.host.catalogue();
-        self.followed.steady_until = Duration::ZERO;
+        (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let is_same_run = last.is_some_and(|it| it.catalogue().run == run);
         let last_staged = last.and_then(|it| it.catalogue().staged);
         let mut owned = Vec::new();
