@@ -378,7 +378,7 @@ impl Channel {
         if now >= *steady_until || !ties.is_empty() {
             *steady_until = now + LONGEST_REST;
             sampled.extend(&*streams);
-            return ports.iter().copied().collect();
+            return ports.clone();
         }
         let carried = stirred.iter().flat_map(|&port| &self.streams.carried[port]);
         sampled.extend(carried.filter(|&&it| self.streams.entries[it].state.is_some()));
