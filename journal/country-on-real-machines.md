@@ -24,3 +24,8 @@ with the real delays between eight sites and 0.1% loss? What happens when a data
 - That interlocking went to its standby and back within 170 ms, again and again, and each time the whole country stalled.
 - The planned age leaves only 50 ms of the limit, so any hiccup drops lamps.
 - The rate stayed low while leads were away from home, even after the cut had healed.
+
+## Second question
+
+An interlocking's controller now does less at each trigger, small machines have a longer time-out, leads go home by themselves, and commits are smaller. Does the quarter now hold the rate with no fall,
+and what do its recorders write? One machine could not run it at the full rate.
