@@ -29,3 +29,19 @@ with the real delays between eight sites and 0.1% loss? What happens when a data
 
 An interlocking's controller now does less at each trigger, small machines have a longer time-out, leads go home by themselves, and commits are smaller. Does the quarter now hold the rate with no fall,
 and what do its recorders write? One machine could not run it at the full rate.
+
+It did not, but this rental cannot tell why. Seed 8812 ran for 67 calm seconds, with `status` and `events` in a loop. Every value equalled the reference.
+
+| | |
+|---|---|
+| Hz (`plan`: 49.9) | 39.2 |
+| Age p50, ms (`plan`'s greatest: 412) | 400 |
+| Calm falls, and leads moved | 46,469 and 323 |
+| Reaction through a centre, p50 and p99 in ms | 182 and 342 |
+| Busiest recorder at that rate, GB a day | 169 |
+| `status` and `events`, median and worst in s | 0.5 and 1.4; 0.8 and 3.7 |
+| A data centre cut off: saved gap in ms, then Hz | 3,359, then 32 |
+| Worst bare timer, fsync and silence of a network, ms | 127, 375 and 405 |
+
+Hypervisors took over 60% of two data centre machines, and over half of two one-core machines. Most of the leads that moved were field controllers'. We did not run the earlier build on the same machines,
+so a loss in our own code is not ruled out. That comparison should come first next time. The whole country has not run.
