@@ -7,8 +7,8 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-/// Long enough to outlast a client's probe, or a holder that has just been killed.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// Long enough to outlast a client's probe, or a holder that has just been killed, on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct DirLock {
     _dir: File,
@@ -46,5 +46,22 @@ impl DirLock {
     pub fn is_held(path: &Path) -> bool {
         File::open(path)
             .is_ok_and(|dir| matches!(dir.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_that_is_held_up_for_most_of_a_second_refuses_no_start() {
+        let dir = tempfile::tempdir().unwrap();
+        let probe = File::open(dir.path()).unwrap();
+        probe.lock_shared().unwrap();
+        std::thread::spawn(move || {
+            sleep(Duration::from_millis(700));
+            drop(probe);
+        });
+        DirLock::take(dir.path()).unwrap();
     }
 }
