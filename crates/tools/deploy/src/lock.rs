@@ -7,7 +7,9 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-/// Long enough to outlast a client's probe, or a holder that has just been killed, on a busy machine.
+/// How long a client that only asks [`DirLock::is_held`] may be held up in that.
+const PROBE_PATIENCE: Duration = Duration::from_secs(30);
+/// Long enough to outlast a holder that has just been killed.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct DirLock {
@@ -31,10 +33,11 @@ impl DirLock {
         };
         net::files::create_private_dir(path).map_err(unfit)?;
         let (dir, began) = (File::open(path).at(path)?, Instant::now());
+        let is_probed = || began.elapsed() < PROBE_PATIENCE && !Self::is_held(path);
         loop {
             match dir.try_lock() {
                 Ok(()) => return Ok(Self { _dir: dir }),
-                Err(TryLockError::WouldBlock) if began.elapsed() < patience => {
+                Err(TryLockError::WouldBlock) if began.elapsed() < patience || is_probed() => {
                     sleep(Duration::from_millis(5))
                 }
                 Err(TryLockError::WouldBlock) => return Err(Error::InUse(path.into())),
@@ -54,14 +57,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_probe_that_is_held_up_for_most_of_a_second_refuses_no_start() {
+    fn a_probe_that_is_held_up_past_the_patience_refuses_no_start() {
         let dir = tempfile::tempdir().unwrap();
         let probe = File::open(dir.path()).unwrap();
         probe.lock_shared().unwrap();
         std::thread::spawn(move || {
-            sleep(Duration::from_millis(700));
+            sleep(Duration::from_millis(100));
             drop(probe);
         });
-        DirLock::take(dir.path()).unwrap();
+        DirLock::take_within(dir.path(), Duration::ZERO).unwrap();
     }
 }
