@@ -102,7 +102,7 @@ fn a_stores_directory_is_synced_before_its_checkpoint_is_read() {
 
 /// Has strace fail one of each recorder's calls on its journal, at every start, while a client
 /// watches. Each failure must end the recorder with its cause, and cost nothing but time.
-fn survives_failing(call: &str, errno: &str, cause: &str) {
+fn survives_failing(call: &str, nth: u32, errno: &str, cause: &str) {
     if !can_trace() {
         return;
     }
@@ -114,7 +114,7 @@ fn survives_failing(call: &str, errno: &str, cause: &str) {
     for seat in ["a", "b", "c"] {
         traced.arg("-P").arg(site.path(&format!("run/recorders/rec-0{seat}/store/journal-0")));
     }
-    traced.args([format!("--trace={call}"), format!("--inject={call}:error={errno}:when=50")]);
+    traced.args([format!("--trace={call}"), format!("--inject={call}:error={errno}:when={nth}")]);
     traced.arg(env!("CARGO_BIN_EXE_lockstep")).args(RUN.split(' ')).arg("--random-inputs");
     let run = Background::spawn(traced);
     eventually("the run has resumed", || site.pid("run", "c0"));
@@ -142,12 +142,13 @@ fn survives_failing(call: &str, errno: &str, cause: &str) {
 
 #[test]
 fn a_failed_fsync_of_the_journal_ends_the_recorder_and_loses_nothing() {
-    survives_failing("fdatasync", "EIO", "Input/output error");
+    survives_failing("fdatasync", 50, "EIO", "Input/output error");
 }
 
 #[test]
 fn a_full_disk_under_the_journal_ends_the_recorder_and_loses_nothing() {
-    survives_failing("pwrite64", "ENOSPC", "is full");
+    // A growing journal writes each page twice, so this too is 50 commits.
+    survives_failing("pwrite64", 100, "ENOSPC", "is full");
 }
 
 /// When each tick of `step` was stored.
