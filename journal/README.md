@@ -43,6 +43,9 @@ outdated, with the test that keeps its scenario.
 | [concentrators](concentrators.md) | How do a junction's many neighbours reach it without relays? |
 | [just-in-time](just-in-time.md) | How can windows be wide without making values old? |
 | [gatherers](gatherers.md) | How are the lamps at a junction kept off slow routes? |
+| [direct-cores](direct-cores.md) | Which routes does a large core's traffic take? |
+| [even-ticks](even-ticks.md) | Why does a stage stay a tick late, and what does that cost in reaction? |
+| [ages-at-three-sites](ages-at-three-sites.md) | What makes up a lamp's age, and which levers gained nothing? |
 | [country](country.md) | What is a country's roofline, and how is a centre with 500 field controllers planned? |
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |
 | [prediction](prediction.md) | How does `plan` predict a rate, and how well? |
@@ -139,6 +142,9 @@ outdated, with the test that keeps its scenario.
 | [rolling-upgrades](rolling-upgrades.md) | How does a running railway move to another binary? |
 | [repair](repair.md) | How is lost redundancy rebuilt with nobody on duty? |
 | [changing-a-running-plan](changing-a-running-plan.md) | How is a model changed while it runs? |
+| [gap-at-a-change](gap-at-a-change.md) | Where does the pause at a change go? |
+| [own-ticks](own-ticks.md) | How do unlinked regions change at different ticks? |
+| [named-operators](named-operators.md) | How are a desk's rights checked and revoked? |
 | [changes-as-eras](changes-as-eras.md) | Who decides a change, and how does a host that missed it find out? |
 | [dead-pairs](dead-pairs.md) | How does a change go round a dead pair, and retire a host? |
 | [carried-state](carried-state.md) | Which old memory is a new one, and when must the user say? |

@@ -326,3 +326,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [New: controllers were held for a change that had been given up](n-late-steps-hold-the-railway.md)
 - [New: a prune on a full disk used up the room that it had made](n-prune-spends-its-room.md)
 - [Ticks come less evenly since the gate](n-uneven-ticks.md)
+- [A standby that was frozen before its start understated ages](n-frozen-standby-understates-ages.md)
+- [New: links between sound areas fall for a few ticks](n-links-fall-between-sound-areas.md)
+- [New: a bad processor could make both channels agree on a wrong result](n-wrong-in-both-channels.md)
+- [N14: a change slowed a station for another station's outage](n14-change-slows-other-stations.md)
