@@ -221,7 +221,7 @@ fn a_run_with_logged_trains_and_sets_goes_on_through_a_restart_a_set_and_a_chang
 fn a_resumed_runs_leader_hears_its_standbys_driver() {
     let site = unpack(LATEST);
     let _run = site.spawn("run field.lus --controllers 2 --dir run-field");
-    eventually("the run has resumed", || site.pid("run-field", "c0"));
+    eventually("the run has resumed", || site.status_of("run-field")?["nodes"][0]["pid"].as_u64());
     site.await_more("run-field", 20);
     let open =
         |instance| field::Driver::open_instance(&site.path("run-field"), Some(instance)).unwrap();
