@@ -116,3 +116,7 @@ That raised a fourth question. On a full machine, real-time priority leaves the 
 
 The guess was half right. Real-time priority does lengthen a full machine's fsyncs, but a quorum hides one slow disk. The silences come under every priority. It stays, since it gains 16 Hz on such machines.
 A rate is set by the slowest machine, and so differs more between two rentals than between two builds. Only runs on the same machines can be compared.
+
+## Fifth question
+
+Cores now send their rows straight, ticks are more even, and drivers look less often. None of that has run on real machines. In turn with the release, on the same machines, what do `line`, `junctions` and `stations` gain or lose?
