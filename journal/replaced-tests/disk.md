@@ -10,3 +10,8 @@
 - The wait for health was looser than its row says. `healthy` also means that no alarm is up, and a busy host hid any alarm, such as `history_damaged`. The wait now requires that none is up.
   What remains cannot be strict on a shared machine: `status` names a busy host in place of a slow link or disk.
 - `with_volumes` only prepares the three recorders' volumes that its tests need. They are as strict.
+- The condition that `b402a227` added to the wait was read by itself, and only tightens it. The wait is still looser than one for `healthy`.
+
+## `a_resumed_runs_leader_hears_its_standbys_driver`
+
+It now waits for a node of the resumed run before it counts 20 ticks and opens its drivers. A second reading finds the scenario kept and the test as strict, since the same disagreement must still be reported.

@@ -30,3 +30,11 @@ It would then pause the faulty instance and wait for that one to lead. We found 
 ## `homing::a_home_that_was_switched_away_stays_away`
 
 A resignation no longer keeps a home away, since the supervisor's mark does. `a_home_stays_away_for_as_long_as_an_operator_keeps_it_so` has the same 60 s, and a process test checks that `switch` sets the mark.
+
+## Second reading of these two, and of `b402a227`
+
+- The test of a faulty host keeps its scenario, and picking the process by its host is right. The refusal is looser. The first `switch` had to be refused, and now any number may succeed first, whichever instance leads.
+  So a `switch` that hands the lead to the faulty host just after its restart would pass, and no other test looks for this refusal. To be as strict, it must fail on a `switch` that moves the lead to that host.
+- The test of a home that stays away keeps its 60 s, and now also requires the home's return within 5 s. The home loses its lead by a stall, where it resigned.
+  `a_switch_keeps_a_home_away_through_its_restart_until_it_is_switched_home` has the real `switch`, and the two together are as strict.
+- `b402a227` only adds assertions to the detector's test and to `nothing_moves_if_the_standby_is_no_better_off`. Both keep their scenarios and seeds, and are as strict.
