@@ -98,9 +98,12 @@ outdated, with the test that keeps its scenario.
 | [stale-invitations](stale-invitations.md) | Why did lamps fall every ten seconds, after some calm minutes? |
 | [time-outs](time-outs.md) | How long may a leader be silent, on machines that stall? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
+| [going-home](going-home.md) | When does a lead return to its home? |
 | [two-channels](two-channels.md) | How does a controller that computes wrongly fall silent, and what does that cost? |
 | [two-channels-tested](two-channels-tested.md) | What did testing the two channels find outside them? |
 | [cost-of-two-channels](cost-of-two-channels.md) | What was tried to make two channels cheaper? |
+| [cost-of-a-centre](cost-of-a-centre.md) | Where does a central interlocking's time go? |
+| [wake-ups](wake-ups.md) | What does a small host pay for waking its processes? |
 | [wrong-in-both-channels](wrong-in-both-channels.md) | How could one bad instruction fool both channels? |
 
 ## The log and its storage

@@ -120,3 +120,18 @@ A rate is set by the slowest machine, and so differs more between two rentals th
 ## Fifth question
 
 Cores now send their rows straight, ticks are more even, and drivers look less often. None of that has run on real machines. In turn with the release, on the same machines, what do `line`, `junctions` and `stations` gain or lose?
+
+Seed 60733 ran for 20 s, three times each, in turn. The new build is `9413a48b` at the default limit. The release needs a limit of 900 ms, so the falls do not compare. Every value equalled the reference.
+
+| Kind | Build | Hz | Age p99, ms | `plan`'s age | Calm falls | Leads moved | us a controller-tick |
+|---|---|---|---|---|---|---|---|
+| `line` | release | 48.9, 49.8, 49.35 | 472, 352, 483 | 669 | 0, 0, 0 | 27, 0, 13 | 341 |
+| `line` | new | 48.45, 49.6, 49.45 | 358, 249, 220 | 212 | 6, 0, 0 | 28, 12, 12 | 530 |
+| `junctions` | release | 44.15, 43.4, 44.55 | 691, 718, 705 | 729 | 3, 0, 1 | 7, 5, 1 | 399 |
+| `junctions` | new | 49.05, 49.45, 49.1 | 417, 381, 420 | 333 | 0, 0, 10 | 4, 1, 9 | 555 |
+| `stations` | new | 49.25, 49.45, 49.4 | 451, 392, 408 | 371 | 16, 0, 0 | 3, 0, 9 | 548 |
+
+The worst machine's steal was 14 to 46%. The bare probes are not independent of the build: the longest silence was 65 to 93 ms under the release, and 103 to 178 under the new build, with one of 1,021.
+The longest fsync was 21 to 94 ms against 51 to 174. So our own load or priority causes part of the stalls, and CPU is still the lever.
+
+Cutting off a site from `line` left a saved gap of 331 ms and a lamp gap of 375, with 18 falls and 110 blinks. With clients that export, verify and back up, 17 lamps fell in 25 s.
