@@ -81,3 +81,8 @@ None of these has been tried.
 4. **Fixed layouts for the log's frames, notes and epochs** in place of serde. Channel B alone spends 1,600 instructions a trigger on writing epochs.
 5. **Less code to hash**, for at most 5% of a controller. Channel A's section has 1,000 kB and channel B's 630 kB, so some 370 kB is probably code that only other processes run. XXH3 is also built for SSE2 only.
 6. **Standbys and drivers**, which were not profiled.
+
+## In turn with the release
+
+`scripts/bench line 640` took 141, 139 and 125 us a controller-tick at `46435af0`, against 75, 75 and 79 at `18f93c1f`, over about 3 s each on an idle virtual machine with 32 cores. Controllers took 76 to 87 of that, against 38 to 41.
+With 5,000 controllers of `junctions`, neither build got every stream moving within 30 s, in three runs each.

@@ -149,6 +149,10 @@ fn a_change_is_decided_whichever_recorder_is_down_or_paused() {
 #[test]
 fn switch_home_does_not_take_a_silent_home_for_the_leader() {
     let it = Deployment::new(3, true);
+    // After a busy start, the host that is to fall silent may lead for another home.
+    eventually("every home leads", || {
+        it.output("switch --dir client --home").status.success().then_some(())
+    });
     signal(it.hosts[0].as_ref().unwrap().pid(), Signal::STOP);
     it.expect(1, "could not go home: the home of", "switch --dir client --home");
 }

@@ -63,7 +63,9 @@ fn a_devices_limits_are_named_when_met_and_kept_once_mapped() {
         map += &format!("b[{n}],discrete,{n},3\ny[{n}],coil,{n},2\n");
     }
     let unlimited = gateway(&site, address, &map);
-    await_told(&unlimited, "unit 2: it refuses coil 0 to 4: exception 1 to function 15");
+    // The lamps' values may arrive apart, and are then written in several requests.
+    await_told(&unlimited, "unit 2: it refuses coil 0 to ");
+    await_told(&unlimited, " to 4: exception 1 to function 15");
     await_told(&unlimited, "set `max_registers`");
     drop(unlimited);
 
