@@ -3,11 +3,10 @@
 
 use crate::chain::{Digest, Prefix};
 use crate::entry::Entry;
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, Starts};
 use crate::era::audit::Opening;
 use crate::era::report::{Evidence, Inquiry, Report};
 use crate::lineage::{Ending, Lineage};
-use crate::recorder::Pledge;
 use crate::standing::Standing;
 use crate::store::LogMeta;
 use alloc::boxed::Box;
@@ -147,6 +146,16 @@ pub(crate) enum Answer {
     },
     /// To any question, once the plan has ended.
     Ended(Ending),
+}
+
+/// A peer's word on a log, once it has promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Pledge {
+    pub log: usize,
+    pub era: Epoch,
+    pub starts: Starts,
+    pub meta: LogMeta,
+    pub end: Prefix,
 }
 
 /// What a peer that is open adds to a survey.

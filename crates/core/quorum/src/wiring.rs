@@ -1,6 +1,7 @@
 //! Which cells of a port carry a log. Sizes are payloads: a cell also needs room for its seal.
 
-use crate::{Instance, SEATS};
+use crate::SEATS;
+use crate::epoch::Instance;
 use alloc::vec::Vec;
 use core::ops::Range;
 use core::time::Duration;

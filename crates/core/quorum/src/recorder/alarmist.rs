@@ -4,7 +4,7 @@
 //! the recorder then has a new start or a later era. So an alarm that keeps coming is probably false. The first is always heeded,
 //! since the one recorder that raises it may be the only one that was not put back.
 
-use super::Ledger;
+use super::ledger::Ledger;
 use crate::epoch::Starts;
 use crate::message::Address;
 use core::time::Duration;

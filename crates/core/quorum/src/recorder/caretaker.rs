@@ -6,14 +6,12 @@
 
 use super::Recorder;
 use super::replica::Offer;
-use crate::chain::Prefix;
-use crate::epoch::{Epoch, Rank, Starts, Vote, quorums};
-use crate::message::{Answer, Question};
+use crate::epoch::{Epoch, Rank, Vote, quorums};
+use crate::message::{Answer, Pledge, Question};
 use crate::store::LogMeta;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::time::Duration;
-use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Caretaker {
@@ -27,16 +25,6 @@ struct Orphan {
     promised: Epoch,
     /// Since when that has been the promise. None if it is this recorder's own.
     since: Option<Duration>,
-}
-
-/// A peer's word on a log, once it has promised.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Pledge {
-    log: usize,
-    era: Epoch,
-    starts: Starts,
-    meta: LogMeta,
-    end: Prefix,
 }
 
 impl Recorder {

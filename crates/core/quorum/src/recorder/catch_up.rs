@@ -3,8 +3,9 @@
 //! Each peer has at most one request to answer, and its reply is bounded, so a long copy takes
 //! bounded memory here and a bounded share of each of the peer's steps.
 
+use super::ledger::Ledger;
 use super::replica::{Offer, Replica};
-use super::{Ledger, Tuning};
+use super::tuning::Tuning;
 use crate::chain::Prefix;
 use crate::entry::{Break, Entry};
 use crate::epoch::{Epoch, Rank};

@@ -4,9 +4,11 @@
 //! its peers are open, waits if somebody else is seeing to it, and otherwise opens an era itself.
 
 use super::alarmist::{Alarmist, LaterStarts};
+use super::ledger::Ledger;
 use super::opener::{Opener, Outcome, Scope};
+use super::phase::RecorderPhase;
+use super::tuning::Tuning;
 use super::turns::Place;
-use super::{Ledger, RecorderPhase, Tuning};
 use crate::SEATS;
 use crate::epoch::{Epoch, Instance};
 use crate::era::audit::Memo;

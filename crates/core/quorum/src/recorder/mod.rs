@@ -23,7 +23,6 @@ mod tuning;
 mod turns;
 mod write_off;
 
-pub(crate) use caretaker::Pledge;
 pub use detector::longest_time_out;
 pub use phase::RecorderPhase;
 pub use tuning::Tuning;

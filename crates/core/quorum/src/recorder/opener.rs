@@ -8,7 +8,7 @@
 //!
 //! For an [ending](super::ending), the era spans all zones, and "accept" takes the place of the rest.
 
-use super::Tuning;
+use super::tuning::Tuning;
 use crate::SEATS;
 use crate::epoch::Epoch;
 use crate::era::audit::{Memo, Motion, Objection, Opening, audit};

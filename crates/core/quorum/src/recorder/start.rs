@@ -7,7 +7,9 @@
 //! If one peer stays silent, the other is enough where the two are sure to have all (rules 19, 20 and 22).
 
 use super::catch_up::CatchUp;
-use super::{Ledger, RecorderPhase, Tuning};
+use super::ledger::Ledger;
+use super::phase::RecorderPhase;
+use super::tuning::Tuning;
 use crate::SEATS;
 use crate::chain::Prefix;
 use crate::epoch::{Epoch, Rank};

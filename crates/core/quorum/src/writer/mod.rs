@@ -4,14 +4,19 @@
 //! the read-back with them; adopt the best log and offer it; see it committed. The third is not
 //! needed if all of that log was settled. A standby waits at the first until the recorders elect it.
 
+mod adoption;
+mod clocks;
+mod restarts;
+mod standby;
+
 use crate::SEATS;
 use crate::beat::{Beat, Beats};
 use crate::chain::{Digest, Prefix};
 use crate::claim::Claim;
 use crate::entry::{Entry, MAX_ENTRY, MAX_FRAMED};
 use crate::entry_cells::EntryCells;
-use crate::epoch::{Epoch, EraTag, Rank, Vote, mark, quorums};
-use crate::frames::{Call, Control, Demand, FrameEncoder, Run, Status, decode};
+use crate::epoch::{Epoch, EraTag, Rank, Vote, mark};
+use crate::frames::{Control, Demand, FrameEncoder, Status, decode};
 use crate::note::Note;
 use crate::proof::Tip;
 use crate::suspects::Suspects;
@@ -132,120 +137,10 @@ impl Writer {
         self.epoch
     }
 
-    /// The highest epoch that it knows a recorder to have promised.
-    pub fn latest(&self) -> Epoch {
-        self.statuses.iter().flatten().map(Status::promised).max().unwrap_or_default()
-    }
-
-    /// Whether that is the other instance's.
-    pub fn stands_by(&self) -> bool {
-        let leader = self.latest().instance();
-        self.phase == WriterPhase::Electing && self.wiring.instance.is_some_and(|it| it != leader)
-    }
-
-    /// Whether it stands by, and no recorder has warned that it may be elected soon.
-    pub fn is_idle(&self) -> bool {
-        self.stands_by() && !self.statuses.iter().flatten().any(|status| status.alert().is_some())
-    }
-
-    /// The era in which two recorders have warned of that.
-    pub fn alerted_in(&self) -> Option<EraTag> {
-        let mut alerts = self.statuses.iter().flatten().filter_map(Status::alert);
-        alerts.nth(1).filter(|_| self.stands_by()).map(|(_, era)| era)
-    }
-
-    /// The era of the leader for which it stands by.
-    pub fn stands_by_in(&self) -> Option<EraTag> {
-        let latest = self.statuses.iter().flatten().max_by_key(|status| status.promised());
-        match latest.filter(|_| self.stands_by())?.call {
-            Call::None | Call::Answer(_) => None,
-            Call::Rest(era) | Call::Alert(_, era) => Some(era),
-        }
-    }
-
-    /// Each recorder's clock, as its latest status has it, and what the medium has noted of that status's arrival.
-    #[inline]
-    pub fn clocks(&self) -> [Option<(i64, Option<[u8; 8]>)>; SEATS] {
-        core::array::from_fn(|seat| {
-            Some((self.statuses[seat].as_ref()?.clock?, self.annexes[seat]))
-        })
-    }
-
-    /// Before each [`sample`](Self::sample), with the low bits of any clock of its own.
-    pub fn set_clock(&mut self, clock: u32) {
-        self.clock = Some(clock);
-    }
-
-    /// For each of those [clocks](Self::clocks), a reading of its own that came earlier.
-    pub fn earlier_readings(&self) -> [Option<u32>; SEATS] {
-        self.statuses.map(|status| match status.filter(|it| it.promised() == self.epoch)? {
-            Status { promise: None, .. } => self.asked_at,
-            Status { call: Call::Answer(clock), .. } => Some(clock),
-            _ => None,
-        })
-    }
-
     /// For how many entries of this epoch each of those statuses is a receipt.
     #[inline]
     pub fn receipt_lengths(&self) -> [u64; SEATS] {
         self.votes(true).map(|vote| vote.map_or(0, |it| it.rank.length))
-    }
-
-    /// Whether each recorder's latest status answers this writer's epoch, or alerts it.
-    pub fn have_called(&self) -> [bool; SEATS] {
-        let calls = |it: Status| it.promised() == self.epoch || it.alert().is_some();
-        self.statuses.map(|status| status.is_some_and(calls))
-    }
-
-    /// Whether the other instance was the last to write the log that this one has adopted.
-    pub fn has_taken_over(&self) -> bool {
-        let last = self.adopted.rank.epoch;
-        last != Epoch::default() && self.wiring.instance.is_some_and(|it| it != last.instance())
-    }
-
-    /// Asks the recorders to elect the other instance. It runs on until they have.
-    pub fn resign(&mut self) {
-        self.beats.resign();
-    }
-
-    /// For a controller whose replay may outlast the usual time-out. The recorders then give each of its starts longer.
-    pub fn allow_for_slow_replays(&mut self) {
-        self.beats.replays_slowly = true;
-    }
-
-    /// Whether it asks to be replaced, or did so when it last led.
-    pub fn has_resigned(&self) -> bool {
-        self.beats.has_resigned()
-    }
-
-    /// For the recorders and the other instance, from the next [`show`](Self::show) on.
-    pub fn set_note(&mut self, note: Note) {
-        self.note = note;
-    }
-
-    /// The other instance's last note on which two recorders have agreed.
-    #[inline]
-    pub fn other_note(&self) -> Option<Note> {
-        self.other_note
-    }
-
-    /// Each recorder's word on that, of any age. In a cut between the two instances, only one may hear both.
-    #[inline]
-    pub fn other_notes(&self) -> impl Iterator<Item = Note> {
-        self.statuses.iter().flatten().map(|status| status.note)
-    }
-
-    /// The other instance's [heartbeat](crate::Lamps::heartbeat), as each recorder last passed it on.
-    #[inline]
-    pub fn other_heartbeats(&self) -> [u8; SEATS] {
-        self.statuses.each_ref().map(|it| it.as_ref().map_or(0, |it| it.note.lamps.heartbeat))
-    }
-
-    #[inline]
-    fn agreed_note(&self) -> Option<Note> {
-        let [a, b, c] =
-            self.statuses.each_ref().map(|it| it.as_ref().map(|it| it.note.without_heartbeat()));
-        if a.is_some() && (a == b || a == c) { a } else { b.filter(|_| b == c) }
     }
 
     /// Stops writing, and asks for an audit that replays the logs. The controller must forget its
@@ -445,69 +340,8 @@ impl Writer {
         }
     }
 
-    /// The last beat that each recorder has echoed. Without a standby there are none.
-    #[inline]
-    pub fn echoes(&self) -> [u8; SEATS] {
-        self.statuses.each_ref().map(|status| status.map_or(0, |status| status.echo))
-    }
-
     fn enter(&mut self, phase: WriterPhase) {
         (self.phase, self.waited) = (phase, 0);
-    }
-
-    /// Whether a recorder has a receipt in this epoch for entries that this boot has not offered.
-    /// Then it is an image of its own earlier memory (rule 16).
-    #[inline]
-    fn is_rolled_back(&self) -> bool {
-        let is_foreign = |it| self.is_foreign_receipt(it);
-        !self.doubts && self.statuses.iter().flatten().any(is_foreign) && !without!(WriterImage)
-    }
-
-    #[inline]
-    fn is_foreign_receipt(&self, status: &Status) -> bool {
-        let has_offered = matches!(self.phase, WriterPhase::Committing | WriterPhase::Running);
-        let is_receipt = status.promise.is_none() && status.rank.epoch == self.epoch;
-        is_receipt && (!has_offered || self.lacks(status.tip(), without!(ReceiptDigest)))
-    }
-
-    /// Rule 26. A writer that waits for ever keeps no time, and so shuns nobody.
-    #[inline]
-    fn shun(&mut self) {
-        if self.patience.is_some() && !self.doubts {
-            let is_moving = self.waited == 0 || self.tail.settled == self.len();
-            self.suspects.pass(self.phase == WriterPhase::Running && is_moving || self.stands_by());
-        }
-        if let Some(seat) = self.suspects.shunned() {
-            self.statuses[seat] = None;
-        }
-    }
-
-    /// Strikes the recorder whose word alone ends this epoch, or whose log could not be read.
-    fn blame_restart(&mut self, is_outdated: bool) {
-        let ends_epoch = |&seat: &usize| {
-            self.statuses[seat]
-                .is_some_and(|it| it.promised() > self.epoch || self.is_foreign_receipt(&it))
-        };
-        let mut seats = (0..SEATS).filter(ends_epoch);
-        match (seats.next(), seats.next()) {
-            (Some(seat), None) if self.patience.is_some() => self.suspects.strike(seat),
-            _ if !is_outdated && self.phase == WriterPhase::Reading => self.blame_promiser(0),
-            _ => {}
-        }
-    }
-
-    /// Strikes the recorder whose log it has adopted (0), or the other that has promised (1).
-    fn blame_promiser(&mut self, which: usize) {
-        self.adopted.seats.into_iter().for_each(|seats| self.suspects.strike(seats[which]));
-    }
-
-    /// Whether two recorders are in another era than the log that it has adopted. One alone may have been left
-    /// behind (rule 12).
-    #[inline]
-    fn has_lost_era(&self) -> bool {
-        let promises = self.statuses.iter().flatten().filter_map(|it| it.promise.as_ref());
-        let mut others = promises.filter(|it| it.epoch == self.epoch && it.era != self.adopted.era);
-        self.phase != WriterPhase::Electing && others.nth(1).is_some()
     }
 
     /// Whether its log is seen not to begin with `prefix`.
@@ -517,26 +351,6 @@ impl Writer {
             || self.tail.digest(prefix.length).is_some_and(|it| it != prefix.digest && !by_length)
     }
 
-    /// The only recorder that holds the adopted log may have stopped. The other two can elect a
-    /// new epoch without it.
-    #[inline]
-    fn out_of_patience(&mut self) -> bool {
-        let Some(patience) = self.patience.filter(|_| self.phase != WriterPhase::Electing) else {
-            return false;
-        };
-        self.waited = self.waited.saturating_add(1);
-        if self.phase == WriterPhase::Running {
-            // If all three lack what it has dropped, an election can prove that it is lost.
-            let lacks = |seat| self.needed_by(seat) < Some(self.tail.first());
-            return self.waited >= patience && (0..SEATS).all(lacks);
-        }
-        let spent = self.waited >= patience;
-        if spent {
-            self.patience = Some(patience.saturating_mul(2));
-        }
-        spent
-    }
-
     /// The recorders' promises or receipts for this epoch.
     #[inline]
     fn votes(&self, receipts: bool) -> [Option<Vote>; SEATS] {
@@ -544,83 +358,6 @@ impl Writer {
             let status = status.filter(|status| status.promised() == self.epoch)?;
             (status.promise.is_none() == receipts).then(|| status.vote())
         })
-    }
-
-    /// Rule 4.
-    fn adopt(&mut self) {
-        let era = |seat: usize| self.statuses[seat]?.promise.map(|promise| promise.era);
-        let is_one_era = |&[(a, _), (b, _)]: &[(usize, Rank); 2]| era(a) == era(b);
-        let order = |(_, rank): (usize, Rank)| (without!(BestByEpoch).then_some(rank.length), rank);
-        let pairs =
-            quorums(self.votes(false)).filter(is_one_era).flat_map(|[a, b]| [[a, b], [b, a]]);
-        let pairs = pairs.take(if without!(TwoPromises) { 1 } else { usize::MAX });
-        let best = pairs.max_by_key(|pair| pair.map(order));
-        let Some([Some(Status { rank, digest, promise: Some(promise), .. }), Some(other)]) =
-            best.map(|pair| pair.map(|(seat, _)| self.statuses[seat]))
-        else {
-            return;
-        };
-        if !self.known.is_reached_by(rank) && !without!(WriterClaim) {
-            return self.doubt();
-        }
-        invariant!(rank.epoch <= self.epoch, "no promiser holds the log of a later epoch");
-        let is_fork_seen = other.rank.epoch == rank.epoch && other.rank <= rank;
-        let includes = (is_fork_seen && !without!(AdoptsNoFork)).then(|| other.tip());
-        let settled = promise.settled.min(rank.length);
-        let seats = self.patience.and(best).map(|pair| pair.map(|(seat, _)| seat));
-        self.adopted = Adopted { rank, digest, era: promise.era, settled, includes, seats };
-        self.replay_from = promise.replay_from.min(rank.length);
-        // If there is anything to read, the first run has the digest to begin with.
-        let before = Prefix { length: promise.read_from().min(rank.length), digest };
-        self.tail.reset(rank.epoch, before, settled);
-        self.enter(WriterPhase::Reading);
-    }
-
-    /// Any recorder whose log has the adopted epoch may supply the entries.
-    fn read_back(&mut self, port: &mut impl Port) {
-        let Adopted { rank, digest, settled, includes, .. } = self.adopted;
-        for cell in self.wiring.links.iter().flat_map(|link| link.read_back.clone()) {
-            let missing = (rank.length - self.tail.end()) as usize;
-            if missing == 0 {
-                break;
-            }
-            let Some((run, mut entries)) = port.sample(cell).and_then(Run::decode_in_place) else {
-                continue;
-            };
-            let mut before = run.before;
-            let known = self.tail.end().checked_sub(before.length);
-            let Some(known) = known.filter(|_| run.epoch == rank.epoch) else { continue };
-            for entry in entries.by_ref().take(known as usize) {
-                before = Prefix { length: before.length + 1, digest: entry.digest };
-            }
-            if self.tail.first() == self.tail.end() && before.length == self.tail.end() {
-                self.tail.reset(rank.epoch, before, settled);
-            }
-            for entry in
-                self.tail.tip().continued_by(before, entries).into_iter().flatten().take(missing)
-            {
-                self.tail.push(entry);
-                self.waited = 0;
-            }
-        }
-        if self.len() < rank.length {
-            return;
-        }
-        let known = self.known.prefix().filter(|_| !without!(WriterClaim));
-        let expected = [Some(Prefix { length: rank.length, digest }), includes, known];
-        let is_lacking = |it: &Option<Prefix>| it.is_some_and(|it| self.lacks(it, without!(Chain)));
-        if let Some(which) = expected.iter().position(is_lacking) {
-            self.blame_promiser(which % 2);
-            return self.doubt();
-        }
-        // The digest covers where the last entry's replay begins, and not the recorder's word on that.
-        let replay_from = self.tail.entries().last().map_or(self.replay_from, |it| it.replay_from);
-        if replay_from != self.replay_from && !without!(Coherence) {
-            return;
-        }
-        (self.tail.epoch, self.asked_at) = (self.epoch, self.clock);
-        self.beats.begin(self.echoes());
-        self.enter(WriterPhase::Committing);
     }
 
     #[inline]

@@ -1,0 +1,82 @@
+//! When a writer must give up its epoch, and which recorder it blames for that.
+
+use super::{Writer, WriterPhase};
+use crate::SEATS;
+use crate::frames::Status;
+
+impl Writer {
+    /// Whether a recorder has a receipt in this epoch for entries that this boot has not offered.
+    /// Then it is an image of its own earlier memory (rule 16).
+    #[inline]
+    pub(super) fn is_rolled_back(&self) -> bool {
+        let is_foreign = |it| self.is_foreign_receipt(it);
+        !self.doubts && self.statuses.iter().flatten().any(is_foreign) && !without!(WriterImage)
+    }
+
+    #[inline]
+    fn is_foreign_receipt(&self, status: &Status) -> bool {
+        let has_offered = matches!(self.phase, WriterPhase::Committing | WriterPhase::Running);
+        let is_receipt = status.promise.is_none() && status.rank.epoch == self.epoch;
+        is_receipt && (!has_offered || self.lacks(status.tip(), without!(ReceiptDigest)))
+    }
+
+    /// Rule 26. A writer that waits for ever keeps no time, and so shuns nobody.
+    #[inline]
+    pub(super) fn shun(&mut self) {
+        if self.patience.is_some() && !self.doubts {
+            let is_moving = self.waited == 0 || self.tail.settled == self.len();
+            self.suspects.pass(self.phase == WriterPhase::Running && is_moving || self.stands_by());
+        }
+        if let Some(seat) = self.suspects.shunned() {
+            self.statuses[seat] = None;
+        }
+    }
+
+    /// Strikes the recorder whose word alone ends this epoch, or whose log could not be read.
+    pub(super) fn blame_restart(&mut self, is_outdated: bool) {
+        let ends_epoch = |&seat: &usize| {
+            self.statuses[seat]
+                .is_some_and(|it| it.promised() > self.epoch || self.is_foreign_receipt(&it))
+        };
+        let mut seats = (0..SEATS).filter(ends_epoch);
+        match (seats.next(), seats.next()) {
+            (Some(seat), None) if self.patience.is_some() => self.suspects.strike(seat),
+            _ if !is_outdated && self.phase == WriterPhase::Reading => self.blame_promiser(0),
+            _ => {}
+        }
+    }
+
+    /// Strikes the recorder whose log it has adopted (0), or the other that has promised (1).
+    pub(super) fn blame_promiser(&mut self, which: usize) {
+        self.adopted.seats.into_iter().for_each(|seats| self.suspects.strike(seats[which]));
+    }
+
+    /// Whether two recorders are in another era than the log that it has adopted. One alone may have been left
+    /// behind (rule 12).
+    #[inline]
+    pub(super) fn has_lost_era(&self) -> bool {
+        let promises = self.statuses.iter().flatten().filter_map(|it| it.promise.as_ref());
+        let mut others = promises.filter(|it| it.epoch == self.epoch && it.era != self.adopted.era);
+        self.phase != WriterPhase::Electing && others.nth(1).is_some()
+    }
+
+    /// The only recorder that holds the adopted log may have stopped. The other two can elect a
+    /// new epoch without it.
+    #[inline]
+    pub(super) fn out_of_patience(&mut self) -> bool {
+        let Some(patience) = self.patience.filter(|_| self.phase != WriterPhase::Electing) else {
+            return false;
+        };
+        self.waited = self.waited.saturating_add(1);
+        if self.phase == WriterPhase::Running {
+            // If all three lack what it has dropped, an election can prove that it is lost.
+            let lacks = |seat| self.needed_by(seat) < Some(self.tail.first());
+            return self.waited >= patience && (0..SEATS).all(lacks);
+        }
+        let spent = self.waited >= patience;
+        if spent {
+            self.patience = Some(patience.saturating_mul(2));
+        }
+        spent
+    }
+}
