@@ -45,12 +45,12 @@ showed that it lost saved ticks: two true hosts believed one from an undone chan
 stores aside and counted as whole. It was taken back. That case is `hosts_that_believe_one_from_an_undone_change_keep_their_data_even_if_one_is_a_copy`.
 
 The ended plan's lineage could show that the two stores are from before the change, and close that hole. It cannot close this one. Let the third host die, let the two save more, and put them back. All three
-disks are then as after a power cut at the moment of that death. If the first case goes on, so does this, and makes saved ticks anew (`a_third_that_died_before_the_other_two_never_makes_their_ticks_anew`). With the old fix put in again, both tests fail.
+disks are then as after a power cut at the moment of that death. If the first case goes on, so does this, and makes saved ticks anew (`a_recorders_host_that_died_before_the_other_two_never_makes_their_ticks_anew`). With the old fix put in again, both tests fail.
 Within one plan the log runs that risk, since it cannot tell an old disk from a true one. Here it knows that two disks have lost all that they had of the plan, which is no covered fault.
 
 A second attempt believed the third only if it had been ended by a `stop`, after which the other two cannot start without it. On real hosts, that repaired the two. But they can start with its replacement. So stop all three,
 `replace` the third, go on, and then start its old machine beside the two that are put back. The three disks are those of the first case, with whatever notes the hosts might exchange at a stop. The attempt went on at about
-tick 216, where 1,206 had been saved, and was dropped. `a_third_that_was_replaced_after_a_stop_never_makes_saved_ticks_anew` fails with it.
+tick 216, where 1,206 had been saved, and was dropped. `a_recorders_host_that_was_replaced_after_a_stop_never_makes_saved_ticks_anew` fails with it.
 
 **A host that the undone change had added stops the others.** Putting back all hosts but that one is the very thing that H14 guards against, and only the operator's wish differs. They keep their data, and one now
 names the host. They go on once it is gone and they have been restarted. If it keeps the new plan's files, a host with no recorder follows it, and has to be wiped.

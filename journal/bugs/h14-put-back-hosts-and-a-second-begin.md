@@ -39,7 +39,7 @@ The last is back (`Rejoining`, in `control/src/host/membership.rs`), since [a re
 
 It stays open if the third was stopped too. That one then cannot know that its disk is not old, and the two have the same files as after the restore of the third row.
 
-`service/files/dead_host.rs` has a test of the start, one for each of the two middle rows, and `so_it_is_while_the_third_is_stopped_too`, which is expected to fail. `replaced.rs` has the host that sleeps through its `replace`.
+`service/files/dead_host.rs` has a test of the start, one for each of the two middle rows, and `a_hosts_data_can_be_moved_while_one_host_of_its_zone_is_dead_and_the_third_is_stopped`, which is expected to fail. `replaced.rs` has the host that sleeps through its `replace`.
 
 ## What no node can tell
 
@@ -52,7 +52,7 @@ is back, and a client bundle that has had the change is refused by the old hosts
 ## Cost
 
 If the data of two hosts of a zone is restored or moved by copying, their recorders wait for every neighbour, once. A dead one has to be replaced first.
-An outside check met that after a plain `mv` to another disk, and found that only the host's log said why. `status` now gives the reason with each such recorder. The wait stays, since a move and a restore leave the same files. `so_is_that_of_two_hosts_while_one_with_no_recorder_is_dead` shows it, and is expected to fail.
+An outside check met that after a plain `mv` to another disk, and found that only the host's log said why. `status` now gives the reason with each such recorder. The wait stays, since a move and a restore leave the same files. `the_data_of_two_hosts_can_be_moved_while_a_host_with_no_recorder_is_dead` shows it, and is expected to fail.
 A deployment that is begun from a copy of its bundles needs `--moved`.
 
 Tests: `service/files/copies.rs`, which also has the power cut with a dead host. `hosts_that_are_put_back_as_images_stop_the_old_model_once_they_hear_one_that_knows_better` has what holds for images.

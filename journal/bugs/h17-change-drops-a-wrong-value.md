@@ -11,4 +11,4 @@ We had thought of a list in `past.bin`, which would change its format, and of co
 
 It costs a replay of up to a minute of ticks for each earlier plan that the floor comes to. The disk grows until the operator prunes.
 
-Tests: `a_wrong_value_outlasts_changes_until_it_is_pruned` and `so_does_one_of_a_plans_last_ticks`, in `lockstep/tests/service/wrong_values.rs`.
+Tests: `a_wrong_value_outlasts_changes_until_it_is_pruned` and `a_wrong_value_in_a_plans_last_ticks_outlasts_changes_until_it_is_pruned`, in `lockstep/tests/service/wrong_values.rs`.

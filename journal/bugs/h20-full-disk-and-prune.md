@@ -15,5 +15,5 @@ volume is cut before there is room to note the tick. If the power fails just the
 A file system that copies on write may have no room even for the mark, and `prune` then fails as before.
 
 The tests are in `full_disk.rs` and `pruning.rs`, in `lockstep/tests/service`, and
-`so_it_is_by_a_reader_of_the_stopped_hosts_who_has_no_room_to_write` in `cluster/histories.rs`. Those of a full disk need a mount namespace, and that
+`a_zone_that_is_put_back_is_named_by_a_reader_of_the_stopped_hosts_who_has_no_room_to_write` in `cluster/histories.rs`. Those of a full disk need a mount namespace, and that
 of the owner needs root. Each failed before.

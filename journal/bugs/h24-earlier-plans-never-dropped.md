@@ -12,7 +12,7 @@ and a copy of that `past.bin`, on the shelves of the first zone. Nothing took ei
 No format changes, but 0.4.0 cannot list the events of a past that has been thinned. A backup that has the dropped ticks keeps its own chapters and editions.
 
 `past.bin` cannot shrink between changes, since its checksum is what tells every client of a new plan. So the plans since the floor as it stood at the last change stay whole until
-the next one: in ten quick changes at 16 controllers, the file grew from 61 to 216 kB. That is still open, and `so_they_do_with_no_further_change` is expected to fail.
+the next one: in ten quick changes at 16 controllers, the file grew from 61 to 216 kB. That is still open, and `plans_below_the_floor_leave_only_their_names_with_no_further_change` is expected to fail.
 The file never grows between changes.
 
 ## Tried: thinning it as the floor moves

@@ -6,4 +6,4 @@ Found by model-run outside testing. A cursor had read a stream to its end, and a
 
 We first let a cursor skip the gap if it had been told of the end. A cursor's file does not keep that.
 
-`nor_of_one_that_a_change_took_up_again_at_the_floor_unless_it_had_ticks_to_read`, in `crates/lockstep/tests/service/windows.rs`, failed before.
+`a_cursor_has_lost_nothing_of_a_stream_that_a_change_took_up_again_at_the_floor_unless_it_had_ticks_to_read`, in `crates/lockstep/tests/service/windows.rs`, failed before.

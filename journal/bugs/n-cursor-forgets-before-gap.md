@@ -5,4 +5,4 @@ Found by model-run outside testing, also in 0.4.0. One change dropped a stream a
 A bookmark began afresh whenever a value did not follow the last one, as also after a mended stream. It now moves over the gap, whose ticks add nothing to its digests.
 A resumed watch therefore reads across old gaps, and leaves out their `stopped` events, which its client has had.
 
-Tests: `so_is_one_whose_history_differs_only_before_a_gap_in_its_stream`, in `lockstep/tests/cluster/cursors.rs`, and `client/src/watch/rereading.rs` for gaps of many lengths.
+Tests: `a_cursor_is_told_of_a_history_that_differs_only_before_a_gap_in_its_stream`, in `lockstep/tests/cluster/cursors.rs`, and `client/src/watch/rereading.rs` for gaps of many lengths.

@@ -9,4 +9,4 @@ Always comparing the [pedigree](a3-cursor-not-told.md) would have caught it too.
 
 Cost: a client with a cursor formats each value twice, and once each that it reads again. In Rust, `Bookmark::push` takes the type. A bookmark of 0.4.0 names no type, and is compared as before.
 
-Test: `so_is_one_whose_values_now_have_the_same_bits_and_another_meaning`, in `lockstep/tests/cluster/cursors.rs`.
+Test: `a_cursor_is_told_of_a_history_whose_values_have_the_same_bits_and_another_meaning`, in `lockstep/tests/cluster/cursors.rs`.

@@ -13,4 +13,4 @@ Found by model-run outside testing. 0.4.0 has both cases.
 
 ## Tests
 
-`and_the_safe_values_that_still_waited_when_its_instance_led_no_more` and `a_reader_that_dies_is_a_failure`, in `crates/lockstep/tests/field/blocked.rs`.
+`a_slow_reader_gets_the_safe_values_that_still_waited_when_the_drivers_instance_lost_the_lead` and `a_driver_fails_when_the_reader_of_its_output_dies`, in `crates/lockstep/tests/field/blocked.rs`.

@@ -43,7 +43,7 @@ late peer may have been greeted by then.
 
 A host that is wiped while it is down, and starts on a bundle in which it has a recorder, still counts as a lost disk. It cannot know that it has been a spare.
 
-Tests: `nor_is_one_whose_data_was_once_moved`, `even_if_it_had_a_recorder_before_that` and `even_beside_a_host_that_it_has_not_greeted_since`. The last has two spares in one zone, and failed before. Five hosts with two zones were run once each way: the second zone stood before, and goes on now.
+Tests: `a_host_with_moved_data_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk`, `a_former_recorders_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk` and `a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk_to_a_host_that_it_has_not_greeted`. The last has two spares in one zone, and failed before. Five hosts with two zones were run once each way: the second zone stood before, and goes on now.
 
 ## A host that fails during the change
 
@@ -53,9 +53,9 @@ recorder are now named. One that takes part to the end is never judged by its nu
 A host that had made its store, but failed before it answered, could serve with no word from one peer. Had it and the other peer then been wiped, nobody would have known its number. That was found by reading, and the loss was not
 reproduced. Such a host now waits for both peers, like any that missed the change, and keeps the store that it has. That wait is the cost.
 
-Tests: `even_if_it_fails_only_as_the_plan_is_staged` and `one_that_had_made_its_store_when_it_failed_waits_for_both_peers_too`. Both failed before.
+Tests: `a_host_that_fails_while_the_plan_which_gives_it_a_recorder_is_staged_is_no_lost_disk` and `a_new_recorder_whose_host_had_made_its_store_when_it_failed_waits_for_both_peers`. Both failed before.
 
 ## Still open
 
 If a peer dies before such a host is back, the zone stands until that peer is back or replaced. Model-run outside testing found that this now holds also for a host that had made its store, which went on before.
-It stays, since a stall is better than a lost disk that passes for whole. `a_host_that_has_missed_such_a_change_serves_beside_a_dead_one` is expected to fail.
+It stays, since a stall is better than a lost disk that passes for whole. `a_host_that_has_missed_the_change_which_gives_it_a_recorder_serves_beside_a_dead_host` is expected to fail.

@@ -7,4 +7,4 @@ A run was stopped with its drivers running, its lamp fell, and a train came. It 
 A driver keeps its last value through a start, so that a quick change drops no lamp, and judged it by the new limit. That value now keeps the end that it had, or gets an earlier one. Dropping it only if it is too old
 would not do, since a gateway puts a lamp out before then.
 
-Test: `a_higher_limit_gives_no_more_time_to_the_value_that_it_has`, in `crates/core/protocol/src/field/lamp.rs`.
+Test: `a_higher_age_limit_gives_no_more_time_to_the_value_that_a_lamp_already_shows`, in `crates/core/protocol/src/field/lamp.rs`.

@@ -16,6 +16,6 @@ Test: `old_copies_do_not_answer_for_hosts_that_run`, in `lockstep/tests/service/
 Outside testing found both.
 
 - A host whose addition was given up still waits after `stop`. It was asked as a hint, and answered, so the gathered copies were not read. A host that is not in the plan now counts only if it has another plan,
-  and the one that counts is named. Test: `one_that_was_given_up_and_still_waits_does_not_hide_a_stopped_deployment`, in `additions.rs`.
+  and the one that counts is named. Test: `an_added_host_that_was_given_up_and_still_waits_does_not_hide_a_stopped_deployment`, in `additions.rs`.
 - `status --dir bundles` took 5 s if one host was silent and no other answered. Hosts are now asked only if there are copies to read. With copies the wait stays, since a shorter one would take a far host that runs for one that is off.
   Test: `status_of_the_bundles_does_not_wait_for_a_silent_host`.

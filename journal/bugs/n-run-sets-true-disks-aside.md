@@ -21,13 +21,13 @@ The first version judged whole hosts, and counted only neighbours. Model-run out
 different zones waited for each other. The last two tests of `undone.rs` are those cases.
 
 An empty disk then still counted as one of the two, so a true disk beside two lost ones was moved. A disk now bears the files out only with a store of their plan. A recorder makes an empty one at once, so that has a
-mark until it is filled. `nor_is_a_true_disk_beside_two_lost_ones` failed before.
+mark until it is filled. `a_true_disk_beside_two_lost_disks_is_never_set_aside` failed before.
 
 ## Cost
 
 None that was seen: an empty disk needs both peers anyway.
 
-Tests: `the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change` in `service/change.rs`, and `nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back` in `service/files/undone.rs`. Both failed before.
+Tests: `the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change` in `service/change.rs`, and `the_true_disks_of_hosts_whose_other_files_are_put_back_are_never_set_aside` in `service/files/undone.rs`. Both failed before.
 
 ## Beside two damaged disks
 
@@ -36,4 +36,4 @@ Model-run outside testing of that found that two stores which had lost their jou
 A store now counts only once it has been opened. `run` opens the other stores itself, and only if it has a disk to judge. A host cannot, since its recorders hold them, so it goes by each one's footprint, which appears after the
 opening and ends with the supervisor. So a disk from an undone change now waits until both other recorders have started, which they must anyway to fill an empty one.
 
-Tests: `so_does_one_beside_two_that_are_damaged` for a run, and `nor_beside_two_whose_damage_has_yet_to_be_found` for hosts. Both failed before.
+Tests: `a_true_disk_beside_two_damaged_disks_stays_when_a_runs_other_files_are_put_back` for a run, and `a_true_disk_beside_two_disks_whose_damage_has_yet_to_be_found_is_never_set_aside` for hosts. Both failed before.

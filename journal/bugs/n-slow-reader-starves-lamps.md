@@ -11,4 +11,4 @@ The last lines had one second in all, so a slow reader missed some of those too,
 exits 1 after a second in which it takes none. A reader that has closed the pipe is still no failure, as for every command: nobody is left to tell, and `| head` is common.
 
 The first test passed without the fix, since its train came before the reader had fallen behind. The tests are `a_slow_reader_is_left_with_no_lamp_lit` and
-`it_gets_all_of_the_last_lines_too` in `crates/lockstep/tests/field/blocked.rs`.
+`a_slow_reader_gets_all_of_a_drivers_last_lines` in `crates/lockstep/tests/field/blocked.rs`.

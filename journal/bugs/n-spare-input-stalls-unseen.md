@@ -25,7 +25,7 @@ Tests: `lockstep/tests/service/spares.rs`, and `monitor/src/diagnosis/checks.rs`
 Outside testing found that the change was still refused if another input, which was first read late, was further behind. An input counted as idle only once all other columns had passed it.
 It is now enough that they all move, and that it stands still for 2 s more after that. A wrong guess only gives up the change.
 
-Tests: `even_if_another_input_is_further_behind` and `nor_is_state_then_made_up_that_needs_it`.
+Tests: `a_spare_input_holds_up_no_change_although_another_input_is_further_behind` and `nor_is_state_then_made_up_that_needs_it`.
 
 ## Still open
 

@@ -4,7 +4,7 @@ Found by running the README's test command in a fresh clone, without root.
 
 ## How it showed
 
-`a_prune_by_another_user_than_the_owner_of_the_data_is_refused` and `and_beside_another_users_that_is_suspended_while_it_copies_them` failed. All other tests passed.
+`a_prune_by_another_user_than_the_owner_of_the_data_is_refused` and `a_run_resumes_beside_another_users_reader_that_is_suspended_while_it_copies_the_disks` failed. All other tests passed.
 
 ## Cause
 

@@ -17,10 +17,10 @@ We also dropped the answers to a round that a start has ended, and took that bac
 
 | Check | States | CPU |
 |---|---|---|
-| `nor_if_a_disk_is_put_back_next` | 165,153 | 22 s |
-| `nor_does_it_under_two_boots` | 1,355,162 | 168 s |
+| `a_start_beside_one_peer_loses_nothing_if_a_disk_is_put_back_next` | 165,153 | 22 s |
+| `a_write_off_and_an_old_disk_lose_nothing_under_two_boots` | 1,355,162 | 168 s |
 | `old_disks_with_entries_that_were_never_committed_are_still_old` | seven searches | 169 s |
-| `nor_once_the_third_is_back` | 4,142,700 | 490 s |
+| `an_old_disk_loses_nothing_once_the_recorder_that_was_written_off_is_back` | 4,142,700 | 490 s |
 | `three_boots_agree_with_marks_and_catch_up` | 2,660,410 | 492 s |
 | `marks_hold_across_an_empty_disk` | 11,645,078 | 1,260 s |
 

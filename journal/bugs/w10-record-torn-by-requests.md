@@ -24,4 +24,4 @@ A map with a record in two tables, or an output record on a device with `writes=
 
 ## Tests
 
-`a_request_that_is_full_is_cut_before_a_record_and_not_within_it` and `a_map_on_which_they_could_be_is_refused` in `crates/lockstep/tests/field/modbus/heads.rs`.
+`a_request_that_is_full_is_cut_before_a_record_and_not_within_it` and `a_map_on_which_a_lamp_or_record_could_be_seen_in_parts_is_refused` in `crates/lockstep/tests/field/modbus/heads.rs`.

@@ -63,5 +63,5 @@ driver starts over 0.7 s before its host's controllers, or its other drivers. Th
 
 ## Tests
 
-`crates/lockstep/tests/field/modbus/handovers.rs`; `a_green_is_not_left_to_a_program_of_other_lamps` and the next five in `field/standby.rs`; and in the simulator `nor_to_one_whose_driver_has_another_lamp_for_the_stream` and
+`crates/lockstep/tests/field/modbus/handovers.rs`; `a_green_is_not_left_to_a_program_of_other_lamps` and the next five in `field/standby.rs`; and in the simulator `a_green_is_not_left_to_a_leader_whose_driver_has_another_lamp_for_the_stream` and
 `a_new_driver_that_knows_of_no_leader_writes_red_once`.

@@ -77,7 +77,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_one_slow_commit_shows_nor_many_that_just_miss_a_trigger() {
+    fn neither_one_slow_commit_nor_many_that_just_miss_a_trigger_show_as_a_slow_disk() {
         for (slow, time) in (100..120).flat_map(|slow| [(slow, 6), (slow, 100)]) {
             let excesses = excesses(|entry| if entry == slow { time } else { 1 });
             assert_eq!(excesses.iter().max(), Some(&0));

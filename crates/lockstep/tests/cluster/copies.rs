@@ -22,7 +22,8 @@ fn copies_of_only_two_hosts_show_no_tick_that_only_one_disk_has() {
 }
 
 #[test]
-fn after_an_orderly_stop_such_ticks_are_left_out_unless_a_copy_is_from_the_stop_before() {
+fn after_an_orderly_stop_copies_leave_out_ticks_of_one_disk_unless_a_copy_is_from_the_stop_before()
+{
     let site = stopped_with_lone_ends();
     let shown = site.ok("export --dir gathered --inputs");
     site.ok("backup --dir gathered --out copy");

@@ -40,7 +40,7 @@ fn a_cursor_is_told_of_another_history_although_its_oldest_ticks_are_pruned() {
 }
 
 #[test]
-fn so_is_one_whose_history_differs_only_in_the_oldest_tick_that_is_kept_or_in_one_that_is_not() {
+fn a_cursor_is_told_of_a_history_that_differs_only_in_the_oldest_kept_tick_or_in_a_pruned_tick() {
     for (differing, before) in [(10, 10), (7, 10), (100, 150)] {
         let site = Sandbox::new();
         site.write("model.lus", "node main(x: bool) returns (y: bool); let y = x; tel");
@@ -71,7 +71,8 @@ fn so_is_one_whose_history_differs_only_in_the_oldest_tick_that_is_kept_or_in_on
 }
 
 #[test]
-fn so_is_one_that_watched_a_live_run_from_its_latest_tick_and_through_a_change() {
+fn a_cursor_that_watched_a_live_run_from_its_latest_tick_through_a_change_is_told_of_another_history()
+ {
     let site = Sandbox::new();
     site.write("model.lus", "node main(x: bool) returns (y: bool); let y = x; tel");
     let run = || site.spawn("run model.lus --controllers 1 --dir run");
@@ -143,7 +144,7 @@ fn assert_told_of_undone_changes(models: &[String]) {
 }
 
 #[test]
-fn so_is_one_whose_values_now_have_the_same_bits_and_another_meaning() {
+fn a_cursor_is_told_of_a_history_whose_values_have_the_same_bits_and_another_meaning() {
     let model = |(all, shown)| {
         format!("type A = enum {{ {all} }}; node m(x: bool) returns (s: A); let s = {shown}; tel")
     };
@@ -153,7 +154,7 @@ fn so_is_one_whose_values_now_have_the_same_bits_and_another_meaning() {
 }
 
 #[test]
-fn so_is_one_whose_history_differs_only_before_a_gap_in_its_stream() {
+fn a_cursor_is_told_of_a_history_that_differs_only_before_a_gap_in_its_stream() {
     let model =
         |(name, value)| format!("node m(x: bool) returns ({name}: int); let {name} = {value}; tel");
     assert_told_of_undone_changes(&[("s", 0), ("s", 7), ("t", 0), ("s", 0)].map(model));

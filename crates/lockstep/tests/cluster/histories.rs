@@ -227,7 +227,7 @@ fn a_zone_that_is_put_back_to_just_before_a_set_is_named() {
 }
 
 #[test]
-fn so_it_is_by_a_reader_of_the_stopped_hosts_who_has_no_room_to_write() {
+fn a_zone_that_is_put_back_is_named_by_a_reader_of_the_stopped_hosts_who_has_no_room_to_write() {
     let mut railway = Railway::begin();
     railway.back_up_running(&NEAR, "old");
     railway.set_occupied();
@@ -247,7 +247,7 @@ fn so_it_is_by_a_reader_of_the_stopped_hosts_who_has_no_room_to_write() {
 }
 
 #[test]
-fn so_is_one_that_goes_back_by_seconds_while_a_recorder_was_paused() {
+fn a_zone_that_goes_back_by_seconds_while_a_recorder_was_paused_is_named() {
     let mut railway = Railway::begin();
     railway.back_up_running(&NEAR, "old");
     railway.site.order("client", Action::Pause, "rec-0c");

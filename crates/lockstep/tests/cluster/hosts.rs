@@ -408,7 +408,7 @@ fn replace_revokes_the_old_key_before_the_new_machine_starts() {
 
 /// The second may have written the first off, and is then replaced only on the operator's word.
 #[test]
-fn so_it_does_for_two_hosts_of_a_zone_at_once() {
+fn replace_revokes_the_old_keys_of_two_hosts_of_a_zone_at_once() {
     revoke_two_keys(false, "replace north --bundles bundles --wiped");
 }
 

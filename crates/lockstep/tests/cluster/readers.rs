@@ -49,7 +49,7 @@ fn no_reader_fails_because_the_plan_is_changed() {
 }
 
 #[test]
-fn nor_does_a_replay_that_is_still_printing_an_earlier_models_ticks() {
+fn a_replay_that_is_still_printing_an_earlier_models_ticks_outlasts_a_change() {
     let site = Sandbox::new();
     let write = |step: u8| {
         let body = format!("y = x; wide = (1000000000 + {step})^2000;");

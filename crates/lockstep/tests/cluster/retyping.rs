@@ -287,7 +287,7 @@ fn each_client_gives_every_saved_tick_and_says_which_are_dropped() {
 }
 
 #[test]
-fn so_it_does_with_a_floor_inside_an_earlier_plan() {
+fn each_client_gives_every_saved_tick_with_a_floor_inside_an_earlier_plan() {
     check(2, true, |site, tick| {
         let run = site.start("model.lus --controllers 1");
         site.await_more("run", 10);

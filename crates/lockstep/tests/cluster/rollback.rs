@@ -149,7 +149,7 @@ fn a_killed_run_with_one_old_disk_is_read_whole_or_refused_on_a_full_disk() {
 }
 
 #[test]
-fn so_is_one_that_another_user_reads_and_whose_old_disk_is_from_its_last_start() {
+fn a_killed_run_with_a_disk_from_its_last_start_is_read_whole_or_refused_by_another_user() {
     assert_whole_or_refused("recent", |site| {
         site.give_away("run/recorders").then(|| site.output("export --dir run --inputs"))
     });

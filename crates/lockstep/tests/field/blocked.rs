@@ -76,7 +76,7 @@ fn a_full_stderr_holds_up_neither_scans_nor_a_drivers_end() {
 }
 
 #[test]
-fn nor_does_a_terminal_that_nobody_reads() {
+fn a_terminal_that_nobody_reads_holds_up_neither_scans_nor_a_drivers_end() {
     let site = Sandbox::new();
     site.write("model.lus", "node main(a: int) returns (x: int^200); let x = a^200; tel");
     site.write("placement.csv", "signal,controller\na,hut\nx,hut\n");
@@ -138,7 +138,7 @@ fn a_slow_reader_is_left_with_no_lamp_lit() {
 }
 
 #[test]
-fn it_gets_all_of_the_last_lines_too() {
+fn a_slow_reader_gets_all_of_a_drivers_last_lines() {
     let (site, _run) = lamps(3_000, "");
     let (mut field, lines) = printed(&site, Stdio::piped());
     drop(field.0.stdin.take());
@@ -146,7 +146,7 @@ fn it_gets_all_of_the_last_lines_too() {
 }
 
 #[test]
-fn and_the_safe_values_that_still_waited_when_its_instance_led_no_more() {
+fn a_slow_reader_gets_the_safe_values_that_still_waited_when_the_drivers_instance_lost_the_lead() {
     let (site, _run) = lamps(1, "--standby --max-age-ms 3000");
     let (sensors, (mut reader, writer)) = (Field::start(&site, ""), std::io::pipe().unwrap());
     sensors.scan(r#"{"a": true}"#);
@@ -173,7 +173,7 @@ fn and_the_safe_values_that_still_waited_when_its_instance_led_no_more() {
 }
 
 #[test]
-fn a_reader_that_dies_is_a_failure() {
+fn a_driver_fails_when_the_reader_of_its_output_dies() {
     let (site, _run) = lamps(1, "");
     let sensors = Field::start(&site, "");
     sensors.scan(r#"{"a": true}"#);
@@ -184,7 +184,7 @@ fn a_reader_that_dies_is_a_failure() {
 }
 
 #[test]
-fn a_pipe_that_it_shares_stays_a_blocking_one_for_the_others() {
+fn a_pipe_that_a_driver_shares_stays_blocking_for_its_other_writers() {
     let (site, _run) = lamps(200, "");
     let (sensors, (mut reader, writer)) = (Field::start(&site, ""), std::io::pipe().unwrap());
     sensors.scan(r#"{"a": true}"#);

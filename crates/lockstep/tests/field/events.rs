@@ -54,7 +54,7 @@ fn inputs_that_take_their_safe_values_are_listed_by_name_until_they_are_read_aga
 }
 
 #[test]
-fn a_takeover_after_a_drivers_end_is_put_down_to_that() {
+fn a_takeover_after_a_drivers_end_has_that_end_as_its_cause() {
     let site = sandbox("");
     let _run = site.spawn(&format!("{RUN} {DECLARED} --standby"));
     let start = |instance: &str| {

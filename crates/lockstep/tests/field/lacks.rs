@@ -30,12 +30,12 @@ fn assert_missed_beside(lamps: usize) {
 }
 
 #[test]
-fn a_driver_is_missed_beside_one_of_over_64_lamps() {
+fn a_dead_driver_is_missed_beside_a_driver_of_over_64_lamps() {
     assert_missed_beside(70);
 }
 
 #[test]
-fn a_driver_is_missed_beside_one_of_over_255_lamps() {
+fn a_dead_driver_is_missed_beside_a_driver_of_over_255_lamps() {
     assert_missed_beside(260);
 }
 

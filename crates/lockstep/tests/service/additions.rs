@@ -27,7 +27,8 @@ fn add_at(it: &Deployment, host: usize, address: usize) -> (Background, String) 
 }
 
 #[test]
-fn it_never_shares_its_number_with_a_later_host_even_if_its_bundle_was_deleted() {
+fn a_host_that_was_given_up_never_shares_its_number_with_a_later_host_even_if_its_bundle_was_deleted()
+ {
     let it = Deployment::new(3, false);
     let (_, bundle) = add(&it, 4);
     it.copy(&bundle, "abandoned");
@@ -41,7 +42,7 @@ fn it_never_shares_its_number_with_a_later_host_even_if_its_bundle_was_deleted()
 }
 
 #[test]
-fn it_keeps_its_bundle_for_the_next_try_and_gets_another_after_a_change() {
+fn a_host_that_was_given_up_keeps_its_bundle_for_the_next_try_and_gets_another_after_a_change() {
     let it = Deployment::new(3, false);
     let (_, first) = add(&it, 4);
     assert_eq!(add(&it, 4).1, first);
@@ -112,7 +113,7 @@ fn a_copy_of_the_bundles_from_before_a_host_came_changes_replaces_and_retires_it
 }
 
 #[test]
-fn so_does_a_copy_with_a_bundle_for_it_that_was_given_up() {
+fn an_old_copy_of_the_bundles_that_has_an_abandoned_bundle_for_a_host_still_manages_that_host() {
     let it = Deployment::new(3, false);
     let (_, bundle) = add(&it, 4);
     it.copy("bundles", "old");
@@ -123,7 +124,7 @@ fn so_does_a_copy_with_a_bundle_for_it_that_was_given_up() {
 }
 
 #[test]
-fn an_old_copy_reads_the_gathered_data_with_that_hosts_or_without() {
+fn an_old_copy_of_the_bundles_reads_the_gathered_data_with_or_without_an_added_hosts() {
     let mut it = Deployment::new(2, false);
     it.copy("bundles", "old");
     let (change, bundle) = add(&it, 3);
@@ -143,7 +144,7 @@ fn an_old_copy_reads_the_gathered_data_with_that_hosts_or_without() {
 }
 
 #[test]
-fn one_that_was_given_up_and_still_waits_does_not_hide_a_stopped_deployment() {
+fn an_added_host_that_was_given_up_and_still_waits_does_not_hide_a_stopped_deployment() {
     let mut it = Deployment::new(3, false);
     let (_, bundle) = add(&it, 4);
     it.copy(&bundle, "abandoned");

@@ -95,6 +95,6 @@ fn a_watch_that_is_still_in_an_earlier_plans_ticks_ends_after_a_stop() {
 }
 
 #[test]
-fn so_does_one_that_has_yet_to_follow_the_change() {
+fn a_watch_that_has_yet_to_follow_a_change_ends_after_a_stop() {
     assert_ends_after_a_stop(false);
 }

@@ -234,7 +234,7 @@ fn a_change_gives_up_if_the_run_is_started_again_meanwhile() {
 }
 
 #[test]
-fn nor_does_it_bring_back_the_options_of_a_start_that_ended_while_it_planned() {
+fn a_change_does_not_bring_back_the_options_of_a_start_that_ended_while_it_planned() {
     let site = site_with_new_model();
     let run = site.spawn(&format!("run {OLD} --random-inputs --dir run --keep 1h"));
     await_more(&site, "run", "sum", 25);
@@ -377,7 +377,7 @@ fn the_true_disks_stay_when_a_runs_other_files_are_put_back_from_before_a_change
 }
 
 #[test]
-fn so_does_one_beside_two_that_are_damaged() {
+fn a_true_disk_beside_two_damaged_disks_stays_when_a_runs_other_files_are_put_back() {
     let (site, resume) = (site_with_new_model(), format!("run {OLD} --random-inputs --dir"));
     site.output(&format!("{resume} run --ticks 10"));
     crate::files::copy(&site, "run", "old");

@@ -83,7 +83,7 @@ fn a_run_whose_streams_have_all_ended_can_be_mended() {
 }
 
 #[test]
-fn so_can_a_deployment_with_no_input_at_the_second_try() {
+fn a_deployment_with_no_input_whose_streams_have_all_ended_is_mended_at_the_second_try() {
     let site = Sandbox::new();
     let model = |end| {
         format!(

@@ -65,7 +65,7 @@ fn with_volumes() -> Sandbox {
 }
 
 #[test]
-fn so_is_one_whose_recorders_have_no_room_for_each_others_volumes() {
+fn a_killed_run_is_read_although_its_recorders_have_no_room_for_each_others_volumes() {
     let site = with_volumes();
     let Some(shown) = on_a_full_disk(&site, READ) else { return };
     assert_eq!(shown, site.ok("export --dir run"));

@@ -192,7 +192,8 @@ fn a_zones_hosts_that_are_put_back_from_before_a_change_never_run_the_old_model_
 }
 
 #[test]
-fn nor_do_those_of_a_zone_that_exchanges_no_value_with_another() {
+fn hosts_of_an_unlinked_zone_that_are_put_back_from_before_a_change_never_run_the_old_model_again()
+{
     let site = site_with_new_model();
     let placement = fs::read_to_string(site.path("new.csv")).unwrap();
     site.write("new.csv", &placement.replace("north", "east"));

@@ -194,7 +194,7 @@ fn size_of_past(site: &Sandbox) -> usize {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/h24-earlier-plans-never-dropped.md"]
-fn so_they_do_with_no_further_change() {
+fn plans_below_the_floor_leave_only_their_names_with_no_further_change() {
     let site = site_with_new_model();
     let model = fs::read_to_string(site.path("model.lus")).unwrap();
     site.write("model.lus", &format!("-- {}\n{model}", "padding ".repeat(2_000)));

@@ -31,7 +31,7 @@ fn a_run_resumes_beside_a_reader_that_is_suspended() {
 }
 
 #[test]
-fn and_beside_one_that_is_suspended_while_it_opens_the_disks() {
+fn a_run_resumes_beside_a_reader_that_is_suspended_while_it_opens_the_disks() {
     let site = stopped_run();
     let whole = site.ok("export --dir run");
     let export = export_suspended_with_all_disks(&site);
@@ -52,7 +52,7 @@ fn a_reader_that_has_opened_the_disks_needs_nothing_of_a_run_that_is_slow_to_sta
 
 /// The owner could not wake it, so it must hold no disk.
 #[test]
-fn and_beside_another_users_that_is_suspended_while_it_copies_them() {
+fn a_run_resumes_beside_another_users_reader_that_is_suspended_while_it_copies_the_disks() {
     let site = stopped_run();
     let whole = site.ok("export --dir run");
     if !site.give_away("run/recorders") {

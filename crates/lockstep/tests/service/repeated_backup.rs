@@ -126,7 +126,7 @@ fn a_backup_whose_last_volume_is_damaged_is_brought_up_to_date() {
 
 /// The inputs differ at tick 10 alone. One model remembers that, and the other has it in a sound volume.
 #[test]
-fn but_not_from_another_history() {
+fn a_damaged_backup_is_not_brought_up_to_date_from_another_history() {
     for (equation, is_sealed) in [("x + (0 -> pre y)", false), ("x", true)] {
         let site = Sandbox::new();
         site.write("m.lus", &format!("node m(x: int) returns (y: int); let y = {equation}; tel"));

@@ -28,7 +28,7 @@ fn an_input_with_no_reading_is_named_although_no_stream_needs_it() {
 }
 
 #[test]
-fn nor_does_it_hold_up_a_change_of_model() {
+fn a_spare_input_with_no_reading_does_not_hold_up_a_change_of_model() {
     let (site, run) = start("let y = x;");
     let [first, second] = ["let y = not x;", "let y = not spare;"].map(|body| {
         site.await_more("run", 5);
@@ -57,7 +57,7 @@ fn nor_does_it_hold_up_a_change_of_model() {
 }
 
 #[test]
-fn nor_does_a_rehearsal_or_a_backup_end_where_it_does() {
+fn neither_a_rehearsal_nor_a_backup_ends_where_a_spare_input_does() {
     let (site, _run) = start("let y = x;");
     site.await_saved(100);
     let rehearse = "change --dir run m.lus --controllers 1 --rehearse 0.2s";
@@ -107,7 +107,7 @@ fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
 }
 
 #[test]
-fn even_if_another_input_is_further_behind() {
+fn a_spare_input_holds_up_no_change_although_another_input_is_further_behind() {
     change_with_an_input_behind("let y = x;", "let y = not x;", 0, "");
 }
 
@@ -122,7 +122,7 @@ fn no_state_is_made_up_from_an_input_that_has_lost_its_driver() {
 }
 
 #[test]
-fn old_ticks_go_once_a_change_has_taken_it_out() {
+fn old_ticks_go_once_a_change_has_taken_a_spare_input_out() {
     let (site, _run) = start("let y = x;");
     site.write("m.lus", "node m(x: bool) returns (y: bool); let y = x; tel");
     let tick = site.ok(&format!("{CHANGE} --no-field spare --keep 1s"));
@@ -134,7 +134,7 @@ fn with_lock(y: &str) -> String {
 }
 
 #[test]
-fn no_state_is_carried_that_needs_such_an_input() {
+fn no_state_is_carried_that_needs_an_input_with_no_reading() {
     for (old, new, code, why) in [
         (&*with_lock("x"), &*with_lock("not seen"), 1, "spare stands still at tick 0"),
         ("let y = false -> x;", "let y = false -> pre spare;", 2, "has 1 row to confirm"),

@@ -28,7 +28,7 @@ fn a_stop_during_a_change_ends_the_host_that_is_added() {
 
 /// A directory in the way of the new plan keeps the bundle from following, as a read-only mount does.
 #[test]
-fn so_does_one_from_a_bundle_that_cannot_follow_the_change() {
+fn a_stop_from_a_bundle_that_cannot_follow_the_change_ends_the_host_that_is_added() {
     let mut it = Deployment::new(3, false);
     it.copy("client", "stale");
     std::fs::create_dir_all(it.path("stale/next/something")).unwrap();

@@ -58,7 +58,7 @@ fn a_watch_that_has_missed_a_stop_follows_the_resumed_run_to_other_ports() {
 }
 
 #[test]
-fn but_not_into_another_history() {
+fn a_watch_that_has_missed_a_stop_does_not_follow_into_another_history() {
     let site = Sandbox::new();
     site.write("m.lus", ECHO);
     site.ok("run m.lus --controllers 1 --dir run --ticks 5");

@@ -70,7 +70,8 @@ fn a_cursor_has_lost_nothing_of_a_stream_that_ended_before_changes_and_a_prune()
 }
 
 #[test]
-fn nor_of_one_that_a_change_took_up_again_at_the_floor_unless_it_had_ticks_to_read() {
+fn a_cursor_has_lost_nothing_of_a_stream_that_a_change_took_up_again_at_the_floor_unless_it_had_ticks_to_read()
+ {
     let site = site();
     let write = |early| {
         let equations = format!("n = 0 -> pre n + 1; early = {early};");

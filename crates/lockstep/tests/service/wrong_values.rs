@@ -85,6 +85,6 @@ fn a_wrong_value_outlasts_changes_until_it_is_pruned() {
 }
 
 #[test]
-fn so_does_one_of_a_plans_last_ticks() {
+fn a_wrong_value_in_a_plans_last_ticks_outlasts_changes_until_it_is_pruned() {
     outlasts_changes_until_it_is_pruned("");
 }

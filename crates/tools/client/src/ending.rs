@@ -93,7 +93,7 @@ mod tests {
     }
 
     #[test]
-    fn it_takes_two_farewells_that_still_hold_and_no_running_host() {
+    fn a_run_is_over_only_after_two_farewells_that_still_hold_and_with_no_running_host() {
         assert!(is_over(&[(0, Ended), (0, Unreachable), (1, Ended), (2, Unreachable)]));
         assert!(!is_over(&[(0, Ended), (1, Ended)]));
         assert!(!is_over(&[(0, Ended), (1, Unreachable), (2, Unreachable)]));

@@ -85,7 +85,7 @@ mod tests {
     }
 
     #[test]
-    fn it_still_lacks_a_start_of_another_history() {
+    fn a_wiped_host_that_has_rejoined_still_lacks_a_start_of_another_history() {
         let backup = after(Starts::default(), 3);
         let mut wiped = after(Starts::default(), 1);
         wiped.take_back(&after(backup.clone(), 5), rand::random());

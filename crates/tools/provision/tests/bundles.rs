@@ -149,7 +149,7 @@ fn no_changed_file_of_a_deployment_panics_its_reader() {
 }
 
 #[test]
-fn nor_does_one_of_a_bundle_with_no_inventory() {
+fn no_changed_file_of_a_bundle_with_no_inventory_panics_its_reader() {
     change_each_file(true);
 }
 

@@ -282,14 +282,14 @@ mod tests {
     }
 
     #[test]
-    fn a_higher_limit_gives_no_more_time_to_the_value_that_it_has() {
+    fn a_higher_age_limit_gives_no_more_time_to_the_value_that_a_lamp_already_shows() {
         let mut lamp = green_lamp();
         lamp.restart(ms(1_200), true);
         assert!(lamp.value(ms(1_499)).is_some() && lamp.value(ms(1_500)).is_none());
     }
 
     #[test]
-    fn without_the_lead_it_writes_only_what_the_device_has_not_acknowledged() {
+    fn a_driver_without_the_lead_writes_only_what_the_device_has_not_acknowledged() {
         let mut lamp = green_lamp();
         assert!(lamp.begin_write(GREEN, ms(1_099)) && !lamp.begin_write(GREEN, ms(1_100)));
         assert!(lamp.begin_write(RED, ms(1_500)) && lamp.begin_write(RED, ms(9_000)));

@@ -45,7 +45,7 @@ fn recorders_never_serve_disks_that_a_running_or_restarted_writer_knows_to_be_ol
 }
 
 #[test]
-fn recorders_that_serve_before_they_hear_of_it_stop_and_commit_nothing() {
+fn recorders_that_serve_old_disks_stop_and_commit_nothing_once_they_hear_the_writers_claim() {
     for restarts in [false, true] {
         let (mut zone, new) = rolled_back();
         // Their hosts are new, and the writers are heard late.
@@ -169,7 +169,8 @@ fn a_claim_without_its_digest_lets_committed_entries_change() {
 
 #[test]
 #[should_panic(expected = "has changed")]
-fn so_does_one_that_is_not_held_against_what_the_recorders_have_settled() {
+fn a_claim_that_is_not_compared_with_what_the_recorders_have_settled_lets_committed_entries_change()
+{
     hear_a_claim_late_without(Rule::LateClaim);
 }
 
@@ -198,6 +199,6 @@ fn a_writer_adopts_no_log_below_its_claim() {
 
 #[test]
 #[should_panic(expected = "committed entries are lost")]
-fn one_that_did_would_lose_entries() {
+fn a_writer_that_adopted_a_log_below_its_claim_would_lose_entries() {
     removing(Some(Rule::WriterClaim), || with_a_claim_from_a_later_epoch().run(30));
 }

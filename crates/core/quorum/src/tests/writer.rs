@@ -117,13 +117,13 @@ fn a_writer_that_is_rolled_back_in_any_phase_starts_again() {
 
 #[test]
 #[should_panic(expected = "has changed")]
-fn one_that_ran_on_would_take_old_receipts_for_its_new_entries() {
+fn a_writer_that_ran_on_after_a_rollback_would_take_old_receipts_for_its_new_entries() {
     removing(Some(Rule::WriterImage), || goes_on_after_a_rollback_to(5));
 }
 
 #[test]
 #[should_panic(expected = "it is stuck")]
-fn or_would_wait_for_promises_that_it_has_had() {
+fn a_writer_that_ran_on_after_a_rollback_would_wait_for_promises_that_it_has_had() {
     removing(Some(Rule::WriterImage), || goes_on_after_a_rollback_to(1));
 }
 

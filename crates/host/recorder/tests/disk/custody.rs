@@ -46,7 +46,7 @@ fn the_very_next_commit_fails_once_any_file_is_deleted_replaced_or_overwritten()
 }
 
 #[test]
-fn so_it_does_once_the_directory_is_moved_or_another_takes_its_place() {
+fn the_very_next_commit_fails_once_the_stores_directory_is_moved_or_replaced() {
     for is_replaced in [false, true] {
         let root = tempfile::tempdir().unwrap();
         let settings = settings(root.path(), 0);
@@ -61,7 +61,7 @@ fn so_it_does_once_the_directory_is_moved_or_another_takes_its_place() {
 }
 
 #[test]
-fn a_store_with_nothing_to_commit_notices_too() {
+fn a_store_with_nothing_to_commit_notices_an_overwritten_journal() {
     let root = tempfile::tempdir().unwrap();
     let settings = settings(root.path(), 0);
     let (mut store, old) = outgrown(&settings);

@@ -94,7 +94,7 @@ fn files_from_before_and_after_a_store_was_emptied_never_make_a_third_history() 
 }
 
 #[test]
-fn nor_do_files_from_before_and_after_it_was_put_back_from_a_backup() {
+fn files_from_before_and_after_a_store_was_put_back_from_a_backup_never_make_a_third_history() {
     let root = tempfile::tempdir().unwrap();
     let settings = settings(root.path(), 0);
     assert_no_mix_passes(&settings, Some(&backup(&settings)));

@@ -21,7 +21,7 @@ fn lacks(store: &Store) -> bool {
 }
 
 #[test]
-fn a_chain_with_a_hole_is_not_adopted_after_a_restart_either() {
+fn a_chain_with_a_hole_is_adopted_neither_before_nor_after_a_restart() {
     let root = tempfile::tempdir().unwrap();
     let ((seats, mut stores), mut traffic) = (zone(&root), Traffic::new(1));
     traffic.feed(&mut stores.each_mut(), 4);

@@ -16,7 +16,7 @@ fn station() -> (Sandbox, Background) {
 }
 
 #[test]
-fn a_map_on_which_they_could_be_is_refused() {
+fn a_map_on_which_a_lamp_or_record_could_be_seen_in_parts_is_refused() {
     let (site, _run) = station();
     let cases = [
         (

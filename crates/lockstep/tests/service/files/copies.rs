@@ -73,12 +73,12 @@ fn a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk() {
 }
 
 #[test]
-fn nor_is_one_whose_data_was_once_moved() {
+fn a_host_with_moved_data_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk() {
     assert_outlives_a_lost_disk(with_a_first_recorder_after(4, move_spare_host));
 }
 
 #[test]
-fn even_if_it_had_a_recorder_before_that() {
+fn a_former_recorders_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk() {
     assert_outlives_a_lost_disk(with_a_first_recorder_after(5, |it| {
         for hosts in ["swapped", "hosts"] {
             it.ok(&format!("change --bundles bundles {PLAN} --hosts {hosts}.toml --yes"));
@@ -90,7 +90,8 @@ fn even_if_it_had_a_recorder_before_that() {
 
 /// A spare greets only the first zone's hosts. Here h5 is none of those, like a host of another zone.
 #[test]
-fn even_beside_a_host_that_it_has_not_greeted_since() {
+fn a_host_that_misses_the_change_which_gives_it_a_recorder_is_no_lost_disk_to_a_host_that_it_has_not_greeted()
+ {
     let mut it = with_a_moved_spare_that_had_a_recorder();
     cut_power(&mut it, [4]);
     change(&it);
@@ -98,7 +99,7 @@ fn even_beside_a_host_that_it_has_not_greeted_since() {
 }
 
 #[test]
-fn even_if_it_fails_only_as_the_plan_is_staged() {
+fn a_host_that_fails_while_the_plan_which_gives_it_a_recorder_is_staged_is_no_lost_disk() {
     let mut it = with_a_moved_spare_that_had_a_recorder();
     it.write("data-h4/next", "in the way");
     let change = format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes");
@@ -111,7 +112,7 @@ fn even_if_it_fails_only_as_the_plan_is_staged() {
 
 /// If it served unknown to one peer, and it and the other were then wiped, it would pass for whole.
 #[test]
-fn one_that_had_made_its_store_when_it_failed_waits_for_both_peers_too() {
+fn a_new_recorder_whose_host_had_made_its_store_when_it_failed_waits_for_both_peers() {
     let mut it = with_a_first_recorder_for_an_absent_host();
     cut_power(&mut it, [2]);
     it.start(4);
@@ -127,7 +128,7 @@ fn one_that_had_made_its_store_when_it_failed_waits_for_both_peers_too() {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/n-first-recorder-counts-as-lost.md"]
-fn a_host_that_has_missed_such_a_change_serves_beside_a_dead_one() {
+fn a_host_that_has_missed_the_change_which_gives_it_a_recorder_serves_beside_a_dead_host() {
     let mut it = with_a_first_recorder_for_an_absent_host();
     cut_power(&mut it, [2]);
     it.start(4);
@@ -180,7 +181,7 @@ fn assert_outlives_a_lost_disk(mut it: Deployment) {
 }
 
 #[test]
-fn but_it_is_once_it_has_served_and_been_wiped_or_put_back() {
+fn a_new_recorders_host_is_a_lost_disk_once_it_has_served_and_been_wiped_or_put_back() {
     for is_wiped in [true, false] {
         let mut it = with_a_first_recorder_for_an_absent_host();
         copy(&it, "data-h4", "old");
@@ -257,7 +258,7 @@ fn hosts_that_are_put_back_wait_for_a_silent_one_which_may_know_of_a_change() {
 }
 
 #[test]
-fn so_do_hosts_whose_data_is_put_back_by_renaming() {
+fn hosts_whose_data_is_put_back_by_renaming_wait_for_a_silent_host_which_may_know_of_a_change() {
     let mut it = changed();
     for host in 1..=3 {
         let [old, data] = ["aside", "data"].map(|it| format!("{it}-h{host}"));

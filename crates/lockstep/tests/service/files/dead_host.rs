@@ -132,7 +132,7 @@ fn a_hosts_data_gets_a_new_mode_or_is_moved_while_another_host_is_dead() {
 }
 
 #[test]
-fn so_is_that_of_a_host_whose_other_zone_is_sound() {
+fn the_data_of_a_host_whose_other_zone_is_sound_can_be_moved_while_a_host_is_dead() {
     let site = super::site();
     site.ok("generate junctions --controllers 12 --out rail");
     super::undone::write_plain_hosts(&site, 4, "datagram_us = 1200", "cores = 1");
@@ -160,7 +160,7 @@ fn so_is_that_of_a_host_whose_other_zone_is_sound() {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
-fn so_it_is_while_the_third_is_stopped_too() {
+fn a_hosts_data_can_be_moved_while_one_host_of_its_zone_is_dead_and_the_third_is_stopped() {
     let mut it = with_a_dead_host();
     cut_power(&mut it, 1..=4);
     move_data(&it, 2);
@@ -170,7 +170,7 @@ fn so_it_is_while_the_third_is_stopped_too() {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/h14-put-back-hosts-and-a-second-begin.md"]
-fn so_is_that_of_two_hosts_while_one_with_no_recorder_is_dead() {
+fn the_data_of_two_hosts_can_be_moved_while_a_host_with_no_recorder_is_dead() {
     let mut it = deployment();
     cut_power(&mut it, 1..=4);
     (1..=2).for_each(|host| move_data(&it, host));
@@ -207,7 +207,7 @@ fn a_host_that_is_put_back_waits_beside_one_that_has_slept_through_a_change() {
 }
 
 #[test]
-fn so_it_does_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
+fn a_host_that_is_put_back_waits_beside_an_old_disk_whose_write_off_had_ended_before_the_change() {
     let mut it = with_a_dead_host();
     cut_power(&mut it, 1..=4);
     copy(&it, "data-h1/recorders", "old-recorders");

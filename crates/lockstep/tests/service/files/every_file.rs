@@ -148,7 +148,7 @@ fn no_one_file_of_a_run_or_its_backup_loses_or_changes_a_saved_value() {
 }
 
 #[test]
-fn nor_does_one_from_an_abandoned_history_of_the_same_plan() {
+fn no_one_file_from_an_abandoned_history_of_the_same_plan_loses_or_changes_a_saved_value() {
     let site = site();
     let resume =
         |dir: &str, end| Some(format!("run {PLAN} --random-inputs --ticks {end} --dir {dir}"));
@@ -162,7 +162,7 @@ fn nor_does_one_from_an_abandoned_history_of_the_same_plan() {
 }
 
 #[test]
-fn nor_does_one_of_a_stopped_deployments_bundles_and_data() {
+fn no_one_file_of_a_stopped_deployments_bundles_and_data_loses_or_changes_a_saved_value() {
     let mut it = super::deployment();
     let gather = |it: &mut crate::hosts::Deployment, to: &str| {
         super::gathered::stop(it);

@@ -75,7 +75,7 @@ fn a_replaced_machine_beside_an_image_of_its_partner_makes_no_tick_anew() {
 }
 
 #[test]
-fn nor_does_one_that_wakes_with_its_write_off_beside_a_copy() {
+fn a_replaced_machine_that_wakes_with_its_write_off_beside_a_copy_makes_no_tick_anew() {
     let mut it = with_a_dead_host();
     cut_power(&mut it, [2]);
     copy(&it, "data-h2", "old-h2");

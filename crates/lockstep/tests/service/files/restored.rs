@@ -3,7 +3,8 @@
 use super::{PLAN, await_word, change, copy, cut_power, deployment};
 
 #[test]
-fn it_begins_over_that_data_and_repairs_a_host_that_gets_it_back() {
+fn a_restored_deployment_begins_over_data_from_a_later_change_and_repairs_a_host_that_gets_that_data_back()
+ {
     let mut it = deployment();
     it.ok("backup --dir client --out backup");
     change(&it);

@@ -179,7 +179,7 @@ fn two_hosts_or_disks_from_before_a_change_stop_their_zone_until_the_true_ones_a
 
 /// Why the third cannot repair those two. Its disks are those of a power cut at the moment that the third host died.
 #[test]
-fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
+fn a_recorders_host_that_died_before_the_other_two_never_makes_their_ticks_anew() {
     let mut it = changed();
     cut_power(&mut it, [1]);
     it.await_more(100);
@@ -189,7 +189,7 @@ fn a_third_that_died_before_the_other_two_never_makes_their_ticks_anew() {
 
 /// Its disks are those of a `stop`, with any note that the three could have made then.
 #[test]
-fn a_third_that_was_replaced_after_a_stop_never_makes_saved_ticks_anew() {
+fn a_recorders_host_that_was_replaced_after_a_stop_never_makes_saved_ticks_anew() {
     let mut it = changed();
     super::gathered::stop(&mut it);
     it.ok("replace h1 --bundles bundles");
@@ -273,7 +273,7 @@ fn assert_keeps_its_disk(it: &Deployment, host: usize) {
 }
 
 #[test]
-fn nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back() {
+fn the_true_disks_of_hosts_whose_other_files_are_put_back_are_never_set_aside() {
     let (mut it, saved) = tried_on_old_data();
     back_up(&it, "tried");
     for hosts in [1..=3, 1..=2] {
@@ -289,7 +289,7 @@ fn nor_are_the_true_disks_of_hosts_whose_other_files_are_put_back() {
 }
 
 #[test]
-fn nor_is_a_true_disk_beside_two_lost_ones() {
+fn a_true_disk_beside_two_lost_disks_is_never_set_aside() {
     let (mut it, _) = tried_on_old_data();
     put_back(&it, "true", &["data-h1/recorders"]);
     for lost in ["data-h2/recorders", "data-h3/recorders"] {
@@ -301,7 +301,7 @@ fn nor_is_a_true_disk_beside_two_lost_ones() {
 
 /// The locks stand in for recorders that are slow to open their stores.
 #[test]
-fn nor_beside_two_whose_damage_has_yet_to_be_found() {
+fn a_true_disk_beside_two_disks_whose_damage_has_yet_to_be_found_is_never_set_aside() {
     let (mut it, _) = tried_on_old_data();
     put_back(&it, "true", &["data-h1/recorders"]);
     let _locks = [2, 3].map(|host| {
@@ -368,14 +368,14 @@ fn hosts_that_believe_one_from_an_undone_change_keep_their_data_even_if_one_is_a
 }
 
 #[test]
-fn a_host_that_was_repaired_before_the_undo_stops_nobody_either() {
+fn a_host_that_was_repaired_before_a_change_was_undone_stops_nobody() {
     let (mut it, saved) = with_a_repaired_stranger();
     start_all(&mut it);
     assert_goes_on(&it, &saved, 0);
 }
 
 #[test]
-fn one_is_repaired_although_a_neighbour_was_between_two_later_changes() {
+fn a_host_from_an_undone_change_is_repaired_although_a_neighbour_was_between_two_later_changes() {
     let (mut it, saved) = undone(plain_change);
     plain_change(&mut it);
     repair(&mut it, 2);
@@ -507,7 +507,7 @@ fn a_disk_is_repaired_on_a_host_that_has_others_of_its_zone() {
 }
 
 #[test]
-fn so_is_one_in_each_of_two_zones_that_share_their_hosts() {
+fn a_disk_is_repaired_in_each_of_two_zones_that_share_their_hosts() {
     let site = super::site();
     site.ok("generate junctions --controllers 12 --out rail");
     write_plain_hosts(&site, 4, "datagram_us = 1200", "cores = 1");

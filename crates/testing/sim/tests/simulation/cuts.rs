@@ -73,7 +73,7 @@ fn a_leader_that_is_cut_off_from_a_neighbour_either_way_is_replaced() {
 }
 
 #[test]
-fn so_is_one_whose_feeder_is_paused() {
+fn a_leader_whose_feeder_is_paused_is_replaced() {
     for seed in 0..4 {
         let mut line = Line::new(seed, [true; 3]);
         line.cluster.pause(Feeder(0), true);
@@ -82,7 +82,7 @@ fn so_is_one_whose_feeder_is_paused() {
 }
 
 #[test]
-fn the_two_ends_of_a_cut_do_not_keep_moving_together_to_another() {
+fn the_two_ends_of_a_cut_do_not_keep_moving_together_to_another_cut() {
     for seed in 0..12 {
         let mut line = Line::new(seed, [true; 3]);
         line.part(Controller(0), Controller(1));

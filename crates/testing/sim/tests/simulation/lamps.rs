@@ -201,7 +201,7 @@ fn a_green_is_not_left_to_a_leader_whose_driver_cannot_write_it() {
 }
 
 #[test]
-fn nor_to_one_whose_driver_has_another_lamp_for_the_stream() {
+fn a_green_is_not_left_to_a_leader_whose_driver_has_another_lamp_for_the_stream() {
     for seed in 0..10 {
         let mut station = Station::new(seed);
         station.start_gateway_of(STANDBY, 2);

@@ -104,7 +104,7 @@ fn goes_on_after(seed: u64, lost_ms: u64, nodes: &[NodeId]) -> bool {
 }
 
 #[test]
-fn so_does_one_that_goes_back_with_a_recorder() {
+fn a_controller_that_is_rolled_back_together_with_a_recorder_starts_again_from_its_log() {
     for (seed, lost_ms) in (0..).zip([20, 40, 100, 400, 5_000, 60].repeat(10)) {
         assert!(goes_on_after(
             seed,

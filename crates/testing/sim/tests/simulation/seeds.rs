@@ -48,7 +48,7 @@ fn nodes_that_go_back_with_their_memory_leave_one_history_or_a_zone_that_is_name
 
 /// In the first, recorders forget a takeover. In the second, one restarts beside a fork.
 #[test]
-fn the_same_holds_for_seeds_that_once_failed() {
+fn rollbacks_leave_one_history_or_a_named_zone_on_the_seeds_that_once_failed() {
     for (seed, standby) in [(740_588, true), (800_212, false)] {
         let scenario = Scenario { seed, family: Family::Language, standby };
         scenario::run_with_images(scenario, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));

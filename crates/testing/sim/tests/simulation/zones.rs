@@ -148,7 +148,7 @@ fn no_second_history_begins_however_deep_in_its_zone_the_sensor_lies() {
 }
 
 #[test]
-fn nor_while_the_other_zones_are_cut_off() {
+fn a_zone_that_is_put_back_begins_no_second_history_while_the_other_zones_are_cut_off() {
     for (mut line, ticks) in cases() {
         let (disks, others) = (line.roll_back(ticks), line.other_zones());
         for node in line.cluster.nodes().into_iter().filter(|it| !others.contains(it)) {
@@ -166,7 +166,7 @@ fn nor_while_the_other_zones_are_cut_off() {
 }
 
 #[test]
-fn nor_when_the_other_zones_are_off_and_start_later() {
+fn a_zone_that_is_put_back_begins_no_second_history_when_the_other_zones_are_off_and_start_later() {
     for (mut line, ticks) in cases() {
         let disks = line.roll_back(ticks);
         for node in line.other_zones() {
@@ -180,7 +180,8 @@ fn nor_when_the_other_zones_are_off_and_start_later() {
 }
 
 #[test]
-fn nor_when_the_relay_has_passed_values_on_and_committed_nothing() {
+fn a_zone_that_is_put_back_begins_no_second_history_when_its_relay_has_passed_values_on_and_committed_nothing()
+ {
     let mut line = Line::new(2, Shape::Open);
     (0..2).for_each(|seat| {
         line.cluster.cut(NodeId::Controller(1), NodeId::Recorder { zone: 0, seat })

@@ -221,7 +221,7 @@ mod tests {
     }
 
     #[test]
-    fn however_many_of_its_ticks_are_gone_every_one_is_compared() {
+    fn every_tick_of_a_bookmark_is_compared_however_many_of_its_ticks_are_gone() {
         let bookmark = seen_with(pedigree(3, 400), 3..400);
         for kept in 4..=400 {
             assert!(resumes(bookmark, kept, 400));

@@ -288,7 +288,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_zone_with_no_era_does_not_take_the_next_ones() {
+    fn a_zone_with_no_era_does_not_take_the_next_zones_era() {
         let eras = [Some(Epoch::default()), None, Some(Epoch::default())];
         assert!(matches!(by_zone(eras.into_iter()), Err(Error::Reopened(1))));
     }

@@ -98,7 +98,7 @@ fn a_plan_ends_in_every_zone_at_its_tick_or_goes_on_in_all() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_same_holds_with_any_two_upsets() {
+fn a_plan_ends_in_every_zone_or_in_none_after_any_two_upsets() {
     std::thread::scope(|scope| {
         for zones in [ONE, LINKED, APART] {
             scope.spawn(move || holds(changing(zones), 2, 100_000));
@@ -159,6 +159,6 @@ fn rule_18_a_later_opener_sees_an_accepted_ending_through() {
 }
 
 #[test]
-fn rule_18_unless_a_later_era_has_been_marked() {
+fn rule_18_an_accepted_ending_is_void_once_a_later_era_has_been_marked() {
     shows(Harm::Overrun, VoidEnding, ONE);
 }

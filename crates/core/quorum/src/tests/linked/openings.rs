@@ -132,6 +132,6 @@ fn no_mishap_to_any_one_message_changes_how_an_opening_ends() {
 
 #[test]
 #[ignore = "deep"]
-fn nor_do_any_two() {
+fn no_mishaps_to_any_two_messages_change_how_an_opening_ends() {
     holds_with(2);
 }

@@ -66,7 +66,7 @@ fn a_replaced_host_beside_one_old_disk_loses_nothing() {
 }
 
 #[test]
-fn nor_if_the_new_machine_has_a_copy_of_its_disk_and_answers_the_sleeper() {
+fn a_replacement_with_a_copy_of_the_old_machines_disk_loses_nothing_by_answering_a_sleeper() {
     script_shows(Harm::Lost, BarredIsUnheard, || {
         let mut it = Scene::new()?;
         it.replace(it.after[1].clone());
@@ -76,7 +76,7 @@ fn nor_if_the_new_machine_has_a_copy_of_its_disk_and_answers_the_sleeper() {
 }
 
 #[test]
-fn nor_if_only_its_partner_has_ended_the_write_off() {
+fn a_replacement_loses_nothing_if_only_its_partner_has_ended_the_write_off() {
     script_shows(Harm::Lost, OnlyAReturnEnds, || {
         let mut it = Scene::new()?;
         it.world.boot_recorder(0, 2);
@@ -90,7 +90,7 @@ fn nor_if_only_its_partner_has_ended_the_write_off() {
 }
 
 #[test]
-fn nor_if_its_partner_has_caught_up_on_a_disk_from_before_the_write_off() {
+fn a_replacement_loses_nothing_if_its_partner_has_caught_up_on_a_disk_from_before_the_write_off() {
     script_shows(Harm::Lost, StartNotesHolder, || {
         let mut it = Scene::new()?;
         let world = &mut it.world;
@@ -110,7 +110,7 @@ fn nor_if_its_partner_has_caught_up_on_a_disk_from_before_the_write_off() {
 }
 
 #[test]
-fn nor_if_only_a_copy_of_its_disk_knows_of_the_write_off() -> Outcome {
+fn a_replacement_loses_nothing_if_only_a_copy_of_its_disk_knows_of_the_write_off() -> Outcome {
     let mut it = Scene::new()?;
     it.replace(it.after[1].clone());
     it.world.zones[0].disks[0] = MemoryStore::default();
@@ -119,7 +119,7 @@ fn nor_if_only_a_copy_of_its_disk_knows_of_the_write_off() -> Outcome {
 }
 
 #[test]
-fn nor_if_the_other_two_disks_were_read_beside_a_stand_in() -> Outcome {
+fn a_replacement_loses_nothing_if_the_other_two_disks_were_read_beside_a_stand_in() -> Outcome {
     let mut it = Scene::new()?;
     it.replace(MemoryStore::default());
     let [first, _, third] = &mut it.world.zones[0].disks;
@@ -141,13 +141,14 @@ fn a_power_cut_just_as_the_third_serves_again_bars_nobody() -> Outcome {
 }
 
 #[test]
-fn nor_in_a_storm() {
+fn storms_of_replacements_lose_nothing() {
     holds(Replacements, 0..100);
     storms_show(Harm::Lost, HolderKeepsSeat, Replacements);
 }
 
 #[test]
-fn the_new_machine_says_why_it_waits_and_goes_on_if_it_is_the_only_one() -> Outcome {
+fn a_barred_replacement_says_why_it_waits_and_goes_on_once_it_is_declared_the_only_machine()
+-> Outcome {
     let Scene { mut world, .. } = Scene::new()?;
     world.replace(1, false, MemoryStore::default());
     world.restart_alone()?;
@@ -158,7 +159,7 @@ fn the_new_machine_says_why_it_waits_and_goes_on_if_it_is_the_only_one() -> Outc
 }
 
 #[test]
-fn it_needs_no_such_word_once_other_zones_have_seen_a_recall() -> Outcome {
+fn a_replacement_is_not_barred_once_other_zones_have_seen_a_recall() -> Outcome {
     let mut world = World::with_quick_copies()?;
     let (sleeper, _) = world.sleeper();
     world.write_off()?;
@@ -168,7 +169,8 @@ fn it_needs_no_such_word_once_other_zones_have_seen_a_recall() -> Outcome {
 }
 
 #[test]
-fn nor_once_the_third_is_back_and_its_own_lost_disk_bars_nobody() -> Outcome {
+fn a_replacement_is_not_barred_once_the_third_recorder_is_back_and_a_lost_disk_bars_nobody()
+-> Outcome {
     let mut world = World::with_quick_copies()?;
     world.write_off()?;
     let [[stale, ..], ..] = world.disks();

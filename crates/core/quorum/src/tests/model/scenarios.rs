@@ -48,19 +48,19 @@ fn a_writer_that_is_put_back_with_its_memory_loses_nothing() {
 
 #[test]
 #[ignore = "deep"]
-fn nor_does_the_boot_that_follows_it() {
+fn the_boot_after_a_writer_that_was_put_back_with_its_memory_loses_nothing() {
     holds(Scenario::of(&[2, 1, 0]).with_image());
 }
 
 #[test]
 #[ignore = "deep"]
-fn nor_does_a_recorder_that_restarts_beside_it() {
+fn a_recorder_that_restarts_beside_a_writer_that_was_put_back_loses_nothing() {
     holds(Scenario::of(&[2, 1]).with_image().with(&[Restart]));
 }
 
 #[test]
 #[ignore = "deep"]
-fn nor_does_one_that_loses_its_disk_beside_it() {
+fn a_recorder_that_loses_its_disk_beside_a_writer_that_was_put_back_loses_nothing() {
     holds(Scenario::of(&[1, 1]).with_image().with(&[Empty]));
 }
 
@@ -82,25 +82,25 @@ fn a_start_beside_one_peer_loses_nothing() {
 
 #[test]
 #[ignore = "deep"]
-fn nor_does_it_under_two_boots() {
+fn a_write_off_and_an_old_disk_lose_nothing_under_two_boots() {
     holds(Scenario::of(&[1, 0]).with(&[WriteOff, WriteOff, Old]));
 }
 
 #[test]
 #[ignore = "deep"]
-fn nor_if_a_disk_is_put_back_next() {
+fn a_start_beside_one_peer_loses_nothing_if_a_disk_is_put_back_next() {
     holds(Scenario::of(&[1]).with(&[Continue, Old]));
 }
 
 #[test]
 #[ignore = "deep"]
-fn nor_once_the_third_is_back() {
+fn an_old_disk_loses_nothing_once_the_recorder_that_was_written_off_is_back() {
     holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Restart, Old]));
 }
 
 #[test]
 #[ignore = "deep"]
-fn nor_if_it_is_killed_and_starts_again() {
+fn two_starts_in_a_row_beside_one_peer_lose_nothing() {
     holds(Scenario::of(&[1]).with(&[Continue, Continue]));
     holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Continue, Continue]));
 }
@@ -112,7 +112,7 @@ fn a_replaced_machine_loses_nothing_beside_an_old_disk() {
 
 #[test]
 #[ignore = "deep"]
-fn nor_if_a_recorder_was_starting_as_it_was_replaced() {
+fn a_machine_that_is_replaced_while_a_recorder_starts_loses_nothing() {
     holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Continue, Replace]));
 }
 
