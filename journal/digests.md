@@ -10,7 +10,7 @@
   reading, and the backup comes back. All counts agree. A test in the simulator asserted the wrong value.
 
 Both have one cause: an epoch, a length and a tick are names that a node gives out, and one that goes back gives them out twice.
-[The rules](../docs/internals/log.md#contents) are what was built, in `8413a38` and `cb798d5`.
+[The rules](../docs/internals/eras.md#digests-and-forks) are what was built, in `8413a38` and `cb798d5`.
 
 ## A digest in every entry
 
