@@ -45,3 +45,7 @@ It did not, but this rental cannot tell why. Seed 8812 ran for 67 calm seconds, 
 
 Hypervisors took over 60% of two data centre machines, and over half of two one-core machines. Most of the leads that moved were field controllers'. We did not run the earlier build on the same machines,
 so a loss in our own code is not ruled out. That comparison should come first next time. The whole country has not run.
+
+## Third question
+
+Did the rate fall from 47 to 39 Hz because of our code, or because of the machines? Only both builds in turn on one set of machines can tell. Where does the time go when a data centre is cut off?
