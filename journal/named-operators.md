@@ -39,7 +39,7 @@ Between sites it adds one round trip, or three on a new connection. That was not
 - The event of a `set` came from its client, so a client could leave it out. The feeder's supervisor now follows such a command up.
 - A revocation by the time of issue would have put dates into a decision, and one by name alone would have used the name up. Generations do neither. `revoke` always takes one more generation than it knows of, since another copy of the bundles may have issued it.
 
-## What a second tester found
+## What a second test from outside found
 
 Each host ran in a network namespace of its own, and was cut off by taking its link from the bridge.
 

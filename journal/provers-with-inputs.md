@@ -55,7 +55,7 @@ common `if init then 0 else pre x`.
 **Frame blocks run.** They were the one construct with a single behaviour that the corpus uses and we refused. They reuse the
 branches of `if` blocks. The versions disagree: v2 starts from the initialisation, and v3 only where the body is silent.
 
-**No reading for old releases.** `Version02` was a fourth meaning for every text, and this round would have needed a fifth. An upgrade
+**No reading for old releases.** `Version02` was a fourth meaning for every text, and these findings would have needed a fifth. An upgrade
 instead accepts any text and prover that give every saved value.
 
 The front end did not get smaller: 6,307 lines became about 7,100. Nearly all of the growth is frame blocks and the refusals, which

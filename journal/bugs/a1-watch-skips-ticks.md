@@ -16,7 +16,7 @@ error, and no caller does so:
   none, as for `bool` and `int`, the name selects a column for each.
 - `watch` prints `stopped` before any ticks at which the model lacked the stream.
 
-The review proposed converting each value to the present type and refusing one that does not fit. That would have left a cursor stuck for
+One proposal was to convert each value to the present type, and to refuse a value that does not fit. That would have left a cursor stuck for
 good behind one old value, which is right and saved. A *running* watch still ends a stream whose type changes under it, as the manual promises.
 
 ## A cursor's streams came from the present model alone

@@ -8,6 +8,6 @@ took one of its own. Four requests then took longer than a value stays live on t
 Freshness is now judged from when a request arrived, as the manual says, so all who wait share one survey. `/v1/latest` needs a survey only to choose a
 recorder, and does not wait for one that is under way. There is no cost.
 
-`tests/cluster/readers.rs` shows it, by counting distinct answers, which needs no clock. `web/test/truth.test.js` takes the tester's steps in Chromium.
+`tests/cluster/readers.rs` shows it, by counting distinct answers, which needs no clock. `web/test/truth.test.js` takes the same steps in Chromium.
 
 A reading also went to one recorder alone, so values were struck out from the moment that one fell silent until the next survey had ended. The next is now asked after 50 ms.

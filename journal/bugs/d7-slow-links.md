@@ -12,7 +12,7 @@ Those limits are now on silence. While a long reply is arriving from a recorder,
 trickles can therefore hold one request for as long as it goes on.
 
 `net/tests/slow_replies.rs` tests the limit on silence. It came with the call that it tests, so it never ran against the old code.
-The holding back of repeats has no test in the project, since it takes a shaped link. The testers' two scripts for these cases, which have one,
+The holding back of repeats has no test in the project, since it takes a shaped link. The two outside scripts for these cases, which have one,
 each held in one run.
 
 ## A very large state

@@ -7,7 +7,7 @@ The gateway was paused for a second, and the watchdog that the manual asks for p
 It trusted an acknowledged "off" until the connection was seen to close. Now, for a head whose coils take several requests, it trusts none after 100 ms with no write, or after the unit has been silent.
 The time runs from when the last write would usually have ended, since a pause may fall within a request, and a slow device is no pause.
 
-Forgetting at each silent reconnection was the tester's other lead. But some devices close after every answer, and no coil would ever go on. The time covers a watchdog that closes the connection.
+Forgetting at each silent reconnection was another idea. But some devices close after every answer, and no coil would ever go on. The time covers a watchdog that closes the connection.
 Turning the others off before every write of an "on" needs no clock, but doubles the round of writes that every margin rests on.
 
 Outside testing of the fix saw the fault twice in 580 pauses. The clock was read once for the check and again for the write, and a pause between the two went unseen. One reading now serves both.
