@@ -53,4 +53,19 @@ so that no variable shows their type. A suggestion counts as wrong if the stream
 - A draft's cells hold no present values, except where no other answer can be carried out. They would be stale by K.
 - There is no option that confirms a draft. `--rehearse` takes an unconfirmed draft, because that is how an engineer judges it.
 - The hashes have a prefix, so that no spreadsheet takes one for a number.
-- A broken `assert` at K does not refuse a change, since the inputs are to blame. A change of placement is never refused for a property, since it may be the way out of a stall.
+- A broken `assert` at K refuses a change only if [the state is to blame](properties.md#what-change-refuses), and not the inputs. A change of placement is never refused for a property, since it may be the way out of a stall.
+
+## Checked before 0.5.0
+
+A model that wrote none of this code tried it on a running railway with two locks, both set.
+
+| Step | Result |
+|---|---|
+| Rename the node and its state | Carried by proof, with no file. |
+| Interlock the two locks, with a property that says so | Exit 2 with a draft of three rows, exit 2 for the unconfirmed draft, and exit 2 for the confirmed draft, naming the property and the tick. The old plan went on. |
+| `--rehearse` of that change | Exit 1, with the name and the tick. |
+| The same property in the old model | `reference`, `test` and `verify` exit 1, and `status` has the alarm. |
+| `model --at 0`, and a change back to it | The same bytes as the first model, and an ordinary change. |
+| `CARRY_SEEDS=10000` | No memory differed. 264,750 were proved beside memories that were not. |
+
+The three outside scripts hold too: a change that breaks a property, a property that is ignored, and a change that reports tick 0.

@@ -1,6 +1,6 @@
 //! A channel's check on the timer and the time, which both channels are given and so would agree on.
 //!
-//! Each lies between two of the channel's own readings: that of the last trigger, and that of this one. This holds
+//! Both must lie between the channel's own readings of the clock at the last trigger and at this trigger. This holds
 //! however long the process is paused, and wherever.
 
 use core::time::Duration;

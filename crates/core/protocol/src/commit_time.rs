@@ -1,7 +1,7 @@
 //! How much longer than planned the log's commits take, in triggers.
 //!
-//! One entry at a time is timed: the first after the last one's receipt, which has just missed a
-//! group commit. Each period gives its slowest, and the median of three periods counts. So a slow
+//! One entry at a time is timed: the first entry after the last timed entry's receipt, which has just missed a
+//! group commit. Each period gives its slowest commit, and the median of three periods counts. So a slow
 //! disk shows within two periods, and a single slow commit never does.
 
 use machine::program::Pacing;

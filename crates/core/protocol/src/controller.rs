@@ -459,7 +459,7 @@ impl Controller {
         let (counter, is_wanted) = if let Some((Running { engine, .. }, _)) = &self.running {
             (Some(writer.epoch().counter), io.is_unfed() || engine.longest_idle() >= io.round())
         } else if let Some(era) = writer.stands_by_in() {
-            // One that has been cut off goes on, so that it is not elected for being punctual.
+            // An instance that has been cut off goes on, so that it is not elected for being punctual.
             let is_sounder = |it: Note| it.timing == Timing::Faulty && !self.punctuality.is_faulty;
             let is_asked =
                 writer.other_notes().any(|it| it.unheard.count().is_some() || is_sounder(it));

@@ -71,7 +71,7 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// Whether it lacks a driver that the leader has. One that lacks fewer is about to lead in any case.
+    /// Whether it lacks a driver that the leader has. A standby that lacks fewer is about to lead in any case.
     pub fn lacks_driver_of(&self, leader: &Self) -> bool {
         self.lacks > leader.lacks || self.lacks == leader.lacks && self.lacked != leader.lacked
     }

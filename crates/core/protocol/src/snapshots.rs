@@ -3,7 +3,7 @@
 //! A snapshot is copied within one trigger. Its pieces then follow each trigger's inputs and
 //! outputs into the log, spread over half an interval, so that they hold neither back.
 //!
-//! Large state is seldom saved whole. The snapshots in between hold what differs from that one, and
+//! Large state is seldom saved whole. The snapshots in between hold what differs from the last full snapshot, and
 //! a restart reads the log from there on.
 
 use crate::age::Bridge;

@@ -3,7 +3,7 @@
 //! A controller holds a [`Writer`], and each of its zone's recorders a [`Recorder`] and a
 //! [`Store`]. Writers and recorders talk through cells, and recorders also exchange [`Request`]s
 //! and [`Reply`]s. Any sample or message may be lost, repeated or of any age. Comments cite the
-//! rules by the numbers that they have in `docs/internals/log.md`.
+//! rules by their numbers, of which `docs/internals/log.md` has an index.
 
 #![cfg_attr(not(test), no_std)]
 #![cfg(not(all(test, feature = "channel-b")))]

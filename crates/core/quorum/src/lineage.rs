@@ -102,7 +102,7 @@ impl Lineage {
     }
 
     /// Whether the logs of a disk with the lineage `other` can be ranked with those of this history.
-    /// One that has missed the era that is open must have nothing that would outrank its logs.
+    /// A disk that has missed the era that is open must have nothing that would outrank its logs.
     pub(crate) fn admits(&self, other: &Self, mut epochs: impl Iterator<Item = Epoch>) -> bool {
         other.knows(self.opened) || epochs.all(|epoch| epoch < self.opened) || without!(Outranked)
     }

@@ -40,7 +40,7 @@ pub fn send(socket: BorrowedFd, bytes: &[u8], left: impl Fn() -> Duration) -> io
         vector.length.store(bytes.len(), SeqCst);
         // In this order, a pause can only bring the timer forward.
         set(timer, Duration::try_from(clock_gettime(CLOCK)).map_err(io::Error::other)? + left())?;
-        // One that is set to the past takes a moment to go off.
+        // A timer that is set to the past takes a moment to go off.
         let sent = if left().is_zero() { Ok(0) } else { send_vector(socket, vector) };
         set(timer, Duration::ZERO).and(sent)
     })

@@ -167,7 +167,7 @@ impl MediumSide {
         Ok(Self(Observer(mapping)))
     }
 
-    /// Names each outgoing cell written since the last call by any medium. One that died may have
+    /// Names each outgoing cell written since the last call by any medium. A medium that died may have
     /// taken names with it, so a new medium first treats every cell as written.
     #[inline]
     pub fn take_written(&mut self, mut written: impl FnMut(usize)) {

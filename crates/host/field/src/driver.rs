@@ -148,7 +148,7 @@ impl Driver {
     }
 
     /// Gives the controllers a scan, and renews the lease of every input that this driver has set.
-    /// One that is left out keeps its reading. After an error, the scan counts as [lost](Self::lose_scan).
+    /// An input that is left out keeps its reading. After an error, the scan counts as [lost](Self::lose_scan).
     pub fn write(&mut self, Scan([a, b]): &Scan) -> Result<(), Error> {
         self.write_copies([a, b])
     }

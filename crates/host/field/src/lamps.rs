@@ -91,7 +91,7 @@ impl Driver {
     }
 
     /// Whether no driver but this one takes turns at the stream's lamp, as far as this host can tell.
-    /// One that a change has dropped may have moved to another host.
+    /// A stream that a change has dropped may have moved to another host.
     pub fn is_sole(&self, stream: Stream) -> bool {
         self.a.is_sole(stream) && self.b.is_sole(stream)
     }
@@ -125,7 +125,7 @@ impl Driver {
             .unwrap_or_else(|_| outputs[0].or(outputs[1]).map(|_| self.fallback(stream)))
     }
 
-    /// The same for the [parts](Self::tie) of one lamp, all of which are due if any is. One that
+    /// The same for the [parts](Self::tie) of one lamp, all of which are due if any is. A part that
     /// `is_owed` a write although it was acknowledged stays due, until it is another host's.
     pub fn due_together(
         &mut self,

@@ -125,7 +125,7 @@ impl Directory {
             && self.tenure(number).map_or(host.generation > 0, |known| known < host.tenure())
     }
 
-    /// Durably records a replacement, and says whether it was news. One that comes from another
+    /// Durably records a replacement, and says whether it was news. A replacement that comes from another
     /// machine goes through [`crate::Network::learn`].
     pub fn learn(&self, number: u32, host: &Host) -> io::Result<bool> {
         let path = self.moves.as_ref().filter(|_| self.is_news(number, host));

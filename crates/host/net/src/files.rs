@@ -14,7 +14,7 @@ pub fn create_private_dir(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|dir| !dir.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    // One that exists may have been made only a moment ago.
+    // A directory that exists may have been made only a moment ago.
     for parent in path.ancestors().skip(1).take(missing.max(1)) {
         match sync(parent) {
             // Above a mount point, or in a directory that is not ours to read.

@@ -182,7 +182,7 @@ async fn mark_homes(cluster: &Cluster, goals: &Goals) -> Result<()> {
     Ok(())
 }
 
-/// A leader that resigns in favour of an instance that cannot follow leaves a gap. One that lacks
+/// A leader that resigns in favour of an instance that cannot follow leaves a gap. A successor that lacks
 /// a driver would latch safe values, as if trains had come, or leave lamps dark. Gives each such trouble, by controller.
 async fn unfit_successors(cluster: &Cluster, goals: &Goals) -> Result<BTreeMap<u32, &'static str>> {
     let (controllers, began) = (Vec::from_iter(goals.keys().copied()), Instant::now());

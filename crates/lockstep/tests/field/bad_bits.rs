@@ -37,7 +37,7 @@ impl Bench {
         memory.flip(Some(bits(&memory)).filter(|it| !it.is_empty())?).unwrap();
         std::thread::sleep(std::time::Duration::from_millis(150));
         drop(field.scans);
-        // One that hangs is like one that has died.
+        // A driver that hangs is like one that has died.
         for _ in (0..500).take_while(|_| field.process.child.try_wait().unwrap().is_none()) {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }

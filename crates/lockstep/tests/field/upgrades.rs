@@ -82,7 +82,7 @@ impl Railway {
         })
     }
 
-    /// The hosts that the command for the drivers has listed. One that a busy machine has troubled goes first.
+    /// The hosts that the command for the drivers has listed. A host that a busy machine has troubled goes first.
     fn restarted(&self) -> Vec<usize> {
         let names = fs::read_to_string(self.site.path("restarted")).unwrap_or_default();
         names.lines().filter_map(|name| HOSTS.iter().position(|it| *it == name)).collect()

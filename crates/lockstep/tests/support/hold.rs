@@ -13,7 +13,7 @@ pub fn await_last_tick(host: &Background, change: &Background) -> Option<u64> {
     await_limit(host, change, |last| last < u64::MAX)
 }
 
-/// The same for any hold whose last tick is `wanted`. One that only slows them has the highest.
+/// The same for any hold whose last tick is `wanted`. A hold that only slows them has the highest.
 pub fn await_limit(host: &Background, change: &Background, wanted: fn(u64) -> bool) -> Option<u64> {
     let hold = eventually("a controller runs", || {
         let hold = host.children().into_iter().find_map(|pid| {

@@ -68,7 +68,7 @@ impl Model {
     }
 }
 
-/// A node or function. One whose `const` parameters are known has a copy for each set of values,
+/// A node or function. A node whose `const` parameters are known has a copy for each set of values,
 /// and so may one whose constant arguments reach a real operation or an unguarded `pre`.
 #[derive(Clone, Debug)]
 pub struct Node {

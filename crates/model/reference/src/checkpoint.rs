@@ -113,7 +113,7 @@ impl Fault {
 }
 
 impl Checkpoint {
-    /// One with these memories and no inputs. `carried` is as for [`Fault::of`].
+    /// A checkpoint with these memories and no inputs. `carried` is as for [`Fault::of`].
     pub fn of(mut memories: Vec<Value>, model: &Model, carried: &[Fault]) -> Self {
         let (mut faults, mut numbers) = (Vec::new(), FxHashMap::default());
         for undefined in memories.iter_mut().filter_map(|value| value.as_mut().err()) {

@@ -93,7 +93,7 @@ impl Interpreter {
         Self::of(Unfolded::new(model), rules, model)
     }
 
-    /// One whose outputs are these positions in `Model::variables`.
+    /// An interpreter whose outputs are these positions in `Model::variables`.
     pub fn showing(variables: &[usize], model: &Model) -> Result<Self, lustre::Error> {
         let mut unfolded = Unfolded::new(model);
         let leaves = Vec::from_iter(unfolded.variables(model));
@@ -215,7 +215,7 @@ impl Interpreter {
         self.state().into_iter().any(is_lost)
     }
 
-    /// Why one of its values is undefined. One that is only unknown has no fault.
+    /// Why one of its values is undefined. A value that is only unknown has no fault.
     pub fn fault(&self, model: &Model, undefined: Undefined) -> Option<Fault> {
         Fault::of(undefined, model, &self.faults)
     }

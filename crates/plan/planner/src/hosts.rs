@@ -42,7 +42,7 @@ pub enum Standby {
 }
 
 impl Host {
-    /// One whose cores and link are enough for any plan.
+    /// A host whose cores and link are enough for any plan.
     pub fn ample(name: &str) -> Self {
         Self {
             name: name.into(),

@@ -41,7 +41,7 @@ impl Memory {
         let has_stopped = || io::Result::Ok(self.text("stat")?.contains(") T "));
         let was_paused = has_stopped()?;
         kill_process(pid, Signal::STOP)?;
-        // One that another fault resumes, or ends, does not stop.
+        // A process that another fault resumes, or ends, does not stop.
         for _ in (0..500).take_while(|_| has_stopped().is_ok_and(|it| !it)) {
             std::thread::sleep(Duration::from_micros(200));
         }

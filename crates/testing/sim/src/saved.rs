@@ -60,7 +60,7 @@ impl Saved {
         self.logs.get(&(plan, controller)).map_or(0, Vec::len) as u64
     }
 
-    /// Reads all that a recorder newly serves. One that vouches for a log must have everything
+    /// Reads all that a recorder newly serves. A recorder that vouches for a log must have everything
     /// that was saved before it started.
     pub(crate) fn read(
         &mut self,

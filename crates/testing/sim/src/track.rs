@@ -133,7 +133,7 @@ impl Track {
         }
     }
 
-    /// Every client asks every feeder. One that serves another input refuses it.
+    /// Every client asks every feeder. A feeder that serves another input refuses it.
     fn serve(&mut self, feeder: &mut Feeder, plan: usize, random: &mut SmallRng, now_ns: u64) {
         let recent = &self.requests[self.requests.len().saturating_sub(8)..];
         if self.is_unruly

@@ -71,7 +71,7 @@ pub fn gaps(cluster: &Cluster, from: u64) -> Result<Gaps, Error> {
     all.ok_or(Error::Unavailable { zone: 0, cause: "the model has no stream".into() })
 }
 
-/// Of one stream's recorders. One that is cut off has seen too few ticks to have seen the gap, and
+/// Of one stream's recorders. A recorder that is cut off has seen too few ticks to have seen the gap, and
 /// one that answers late has seen the most, so the middle one says how many there are.
 fn best(mut seen: Vec<Gaps>) -> Option<Gaps> {
     seen.sort_unstable_by_key(|it| it.saved);

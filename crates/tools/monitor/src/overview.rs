@@ -93,7 +93,7 @@ impl<'a> Overview<'a> {
     }
 }
 
-/// A railway has its worst area's state. One that runs with an area stopped is degraded.
+/// A railway has its worst area's state. A railway that runs with an area stopped is degraded.
 fn sum_up(areas: &[Area]) -> (State, String) {
     let states = [State::Stalled, State::Unknown, State::Degraded, State::Stopped, State::Healthy];
     let names = |state| {

@@ -83,7 +83,7 @@ pub(crate) fn host_dir(out: &Path, Host { name, generation, .. }: &Host) -> Path
     })
 }
 
-/// Writes all bundles of a new deployment into `out`, or none. One that takes over from another
+/// Writes all bundles of a new deployment into `out`, or none. A deployment that takes over from another
 /// comes with that, as it has [ended](Cluster::ended).
 pub fn write(
     out: &Path,

@@ -58,7 +58,7 @@ pub(crate) fn tidy(dir: &Path, inputs: InputMode) {
     let spools = fs::read_dir(dir.join(names::FEED)).into_iter().flatten().flatten();
     let spools = spools.filter(|it| it.file_name().to_str().is_some_and(deploy::litter::is_spool));
     for spool in spools.map(|entry| entry.path()).filter(|spool| Some(spool) != kept.as_ref()) {
-        // One that stays only takes room.
+        // A file that stays only takes room.
         let _ = fs::remove_file(spool);
     }
 }

@@ -160,7 +160,7 @@ fn write(ended: &Cluster, earlier: Option<&Cluster>, out: &Path) -> Result<(), E
                 .into());
             };
             fill(out)?;
-            // One that stays only takes room.
+            // A file that stays only takes room.
             spare
                 .iter()
                 .for_each(|&name| drop(std::fs::remove_file(Shelf::within(out).path(name))));

@@ -1,7 +1,8 @@
 //! Makes one history of what is sound on disks that do not all fit together.
 //!
-//! A plan can go on only from a history in which every value follows from the inputs. So the ticks from the first
-//! that does not are given up. So are those before a volume that is lost, or after it if no checkpoint follows it.
+//! A plan can go on only from a history in which every value follows from the inputs. So a salvage gives up all ticks
+//! from the first value that does not. It also gives up the ticks before a lost volume, or those after that volume if no
+//! checkpoint follows it.
 
 use crate::{Error, Resumption, Tell, WrongValue};
 use client::Libraries;

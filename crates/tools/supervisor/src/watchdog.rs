@@ -1,6 +1,6 @@
 //! Ends a controller, medium or feeder whose loop no longer goes round, as one damaged bit can bring about.
 //!
-//! Such a node either sleeps for ever or spins. One that is paused, waits for a disk, or gets no turn on the
+//! Such a node either sleeps for ever or spins. A node that is paused, waits for a disk, or gets no turn on the
 //! processor is left alone.
 
 use super::Host;

@@ -63,7 +63,7 @@ impl Engine {
         let ring = &self.rings[buffer];
         for &number in &self.flows[buffer].streams {
             let stream = &mut self.streams[number];
-            // One that its controller has found to differ has had its alarm, and has ended.
+            // A stream that its controller has found to differ has had its alarm, and has ended.
             if stream.stopped == Some(StopCause::Differs) || stream.next < ring.tail() {
                 continue;
             }

@@ -142,7 +142,7 @@ impl Engine {
             });
             values.map(|bits| bits.map(crate::entry::input_bytes)).sum::<Option<usize>>()
         };
-        // One that is still replaying joins in when it has caught up.
+        // A sensor that is still replaying joins in when it has caught up.
         let Some(total) = bytes(self, cohort).filter(|&total| log.has_room_for(total)) else {
             return false;
         };

@@ -94,7 +94,7 @@ impl Consumer {
     }
 }
 
-/// A controller's sensors that other controllers wait for. One that only local stages read needs its lead, with which
+/// A controller's sensors that other controllers wait for. A sensor that only local stages read needs its lead, with which
 /// they make up for a late neighbour.
 #[derive(Clone, Debug, Default)]
 pub struct Surplus {

@@ -2,7 +2,7 @@
 //!
 //! It is promised like any era, but leaves the logs as they are. It is decided once two recorders of
 //! every zone have *accepted* it, whether or not anybody has seen that. So an opener that finds it
-//! accepted must see it through, unless a later era has been marked somewhere: that one's opener
+//! accepted must see it through, unless a later era has been marked somewhere: that era's opener
 //! would have found it too.
 
 use super::auditor::Audit;

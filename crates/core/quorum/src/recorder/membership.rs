@@ -1,6 +1,6 @@
 //! Whether a recorder is in the present era, and what it does when it is not (rules 11 and 13).
 //!
-//! Only one that is *open* in an era reads or writes cells. One that is *closed* rejoins if both
+//! Only a recorder that is *open* in an era reads or writes cells. A recorder that is *closed* rejoins if both
 //! its peers are open, waits if somebody else is seeing to it, and otherwise opens an era itself.
 
 use super::alarmist::{Alarmist, LaterStarts};

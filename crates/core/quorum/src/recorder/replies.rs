@@ -63,7 +63,7 @@ impl Recorder {
         if !self.membership.believes(route.to, &answer, &self.ledger) {
             return Ok(());
         }
-        // One whose disk takes nothing can still say which starts it knows, or that it is starting.
+        // A peer whose disk takes nothing can still say which starts it knows, or that it is starting.
         match &answer {
             Answer::Starts(_) => {}
             Answer::EraStatus(status) if status.stage == Stage::Starting => {}

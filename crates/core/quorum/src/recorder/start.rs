@@ -1,10 +1,10 @@
 //! How every start begins, because a recorder cannot tell that its disk is old.
 //!
-//! It asks both peers for its last start number, stores the next, and has both store that and say
+//! The recorder asks both peers for its last start number, stores the next, and has both store that and say
 //! what they hold. If both are open in one era, it copies until each of its logs is as good as
 //! theirs. Otherwise it copies nothing, and is closed (rules 7, 8, 9 and 11).
 //!
-//! If one peer stays silent, the other is enough where the two are sure to have all (rules 19, 20 and 22).
+//! If one peer stays silent, the other peer is enough where the two recorders must have every committed entry (rules 19, 20 and 22).
 
 use super::catch_up::CatchUp;
 use super::ledger::Ledger;

@@ -33,7 +33,7 @@ impl Heard {
         self.last[peer] = Some(now);
     }
 
-    /// One that it finds as it first serves may be of any age.
+    /// A receipt that it finds as it first serves may be of any age.
     pub fn note_receipt(&mut self, peer: usize, now: Duration) {
         if self.since != Some(now) {
             self.note(peer, now);

@@ -430,7 +430,7 @@ impl Channel {
     fn join(&mut self, number: usize) -> Result<(), Error> {
         (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let Entry { signal, places, state, .. } = &self.streams.entries[number];
-        // One that serves both instances hands nothing over.
+        // A driver that serves both instances hands nothing over.
         let wiring = state.as_ref().expect(GIVEN_OUT).wiring.filter(|_| places.len() == 1);
         for &(port, place) in places {
             if let Err(at) = self.followed.ports.binary_search(&port) {

@@ -3,7 +3,7 @@
 //!
 //! An enum keeps the constructors that the driver first saw, in their order, and gains later ones
 //! at its end. Bits are translated by name on their way to and from the cells. An integer's bits are
-//! not, so one that has had negative values cannot come to have values of 2^63 and more, or the reverse.
+//! not translated, so an integer that has had negative values cannot come to have values of 2^63 and more, or the reverse.
 
 use crate::Error;
 use crate::catalogue::Signal;
@@ -125,7 +125,7 @@ impl<T> Signals<T> {
         self.entries.len() - 1
     }
 
-    /// One that the driver has used is still found after a change has dropped it.
+    /// A signal that the driver has used is still found after a change has dropped it.
     pub fn get(&self, name: &str) -> Option<usize> {
         let is_known = |entry: &Entry<T>| entry.state.is_some() || !entry.places.is_empty();
         self.numbers.get(name).copied().filter(|&it| is_known(&self.entries[it]))

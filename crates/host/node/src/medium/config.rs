@@ -58,7 +58,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// One that is reached directly, between hosts with time to spare.
+    /// A peer that is reached directly, between hosts with time to spare.
     pub fn direct(segment: u32, endpoint: Endpoint, nodes: Vec<NodeId>) -> Self {
         let next_hop = NextHop { period: Duration::ZERO, is_relayed_to: false, repeats: true };
         Self {

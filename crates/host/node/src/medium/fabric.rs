@@ -226,7 +226,7 @@ impl Fabric {
         self.ports.iter().map(|port| port.routes.len()).sum()
     }
 
-    /// When each watched node next triggers. One whose last trigger is still to be carried, or committed, is due.
+    /// When each watched node next triggers. A node whose last trigger is still to be carried, or committed, is due.
     pub fn alarms(&self) -> impl Iterator<Item = Option<u64>> {
         self.ports.iter().zip(&self.keepers).filter(|it| it.0.is_watched).map(|(port, keeper)| {
             let is_due = port.side.has_written() || keeper.is_expectant();

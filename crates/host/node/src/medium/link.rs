@@ -2,9 +2,9 @@
 //!
 //! Every frame carries a receipt. A link *waits* from sending cells until a receipt has passed them,
 //! and the cells of a frame that a receipt reports missing are sent again. A link that waits is never
-//! quiet for long, so that its last frame is not lost unnoticed. One that has waited in vain sheds
+//! quiet for long, so that its last frame is not lost unnoticed. A link that has waited in vain sheds
 //! its load to one frame a heartbeat, and one whose frames meet a queue slows its [`Pace`].
-//! One that has nothing to carry is silent.
+//! A link that has nothing to carry is silent.
 
 use super::courier::Courier;
 use super::fabric::{End, Fabric, Shared};

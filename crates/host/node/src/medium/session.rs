@@ -168,7 +168,7 @@ impl Sessions {
         self.initiation.as_ref().map_or(&[], |initiation| &initiation.message)
     }
 
-    /// Gives the response to an initiation. One that may be a recording takes from `doubtful_left`.
+    /// Gives the response to an initiation. An initiation that may be a recording takes from `doubtful_left`.
     pub fn respond(
         &mut self,
         own: &Identity,

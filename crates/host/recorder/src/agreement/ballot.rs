@@ -76,7 +76,7 @@ impl Ballot {
         Self { column, next: from, stop: None, voters: Default::default(), outvoted: None }
     }
 
-    /// Takes a series from a voter, whose ages were true at the time `at`. One that does not continue that voter's
+    /// Takes a series from a voter, whose ages were true at the time `at`. A series that does not continue that voter's
     /// last takes its place. Returns what is newly agreed, with the time at which its ages are true.
     ///
     /// That begins later than the last result ended only if two voters lack the ticks between. Each age is the

@@ -1,8 +1,8 @@
 //! How far each column is saved, by the word of several recorders.
 //!
 //! A client is shown a tick only once two recorders have given it, so the count is the furthest that two vouch for.
-//! If only two answer, the third and one of them may have shown more. But that one has those ticks on its disk,
-//! which bounds them.
+//! If only two answer, either may have shown more ticks together with the third. But it then has those ticks on its disk,
+//! so what the two have stored bounds the count.
 
 use crate::api::{Column, Progress};
 use quorum::SEATS;

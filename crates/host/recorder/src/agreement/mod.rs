@@ -43,7 +43,7 @@ pub struct Agreed {
     pub series: Vec<Series>,
     /// The recorders that have answered, the quickest first.
     pub voters: Vec<Endpoint>,
-    /// One that has given another value than both of the others.
+    /// A recorder that has given another value than both of the others.
     pub outvoted: Option<Endpoint>,
 }
 

@@ -64,7 +64,7 @@ impl Reader {
         self.at_leisure(|| volume.summary(least))
     }
 
-    /// Whether a volume that it has made may go into its chain. One that `is_needed` to give the zone a second
+    /// Whether a volume that it has made may go into its chain. A volume that `is_needed` to give the zone a second
     /// recorder again cannot wait for one, and neither can a stopped store.
     pub(super) fn may_seal(&self, volume: &Volume, is_needed: bool) -> Result<bool> {
         let wrong =

@@ -1,4 +1,4 @@
-//! Opening a store writes to it. One that is full, or is another user's, is read from a copy of its small
+//! Opening a store writes to it. A store that is full, or is another user's, is read from a copy of its small
 //! files, elsewhere, whose shelf has links to its volumes and room for those that it lacks.
 //!
 //! The copy is made with no lock, which its owner could not get back from a reader that is suspended. Files

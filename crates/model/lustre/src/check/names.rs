@@ -231,7 +231,7 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// One that depends on a `const` input with no known value is built again at each use.
+    /// A constant that depends on a `const` input with no known value is built again at each use.
     fn local_constant(&mut self, name: Name<'a>, constant: &'a Constant<'a>) -> Result<Value> {
         self.scope.locals.insert(name.text, Local::Unusable(defined_by_itself(name)));
         let indices = std::mem::take(&mut self.scope.indices);

@@ -1,4 +1,4 @@
-//! A node's properties and contracts, as assertions. One that cannot be checked is listed, and leaves
+//! A node's properties and contracts, as assertions. A property that cannot be checked is listed, and leaves
 //! nothing behind that a later equation could meet.
 
 use super::Checker;

@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 #[derive(Default)]
 pub struct Sight {
-    /// By the first leaf of an expression: whether each was known. One that is missing was not.
+    /// By the first leaf of an expression: whether each was known. An expression that is missing was not.
     rows: FxHashMap<At, Rc<[bool]>>,
     pub operations: FxHashSet<At>,
 }

@@ -1,4 +1,4 @@
-//! Types, constants and nodes. One that cannot be read is kept under its name with the reason.
+//! Types, constants and nodes. A declaration that cannot be read is kept under its name with the reason.
 
 use super::token::is_jkind_comment;
 use super::tree::{Constant, Declared, Group, Name, Node, Type};

@@ -1,7 +1,7 @@
 //! Whether safe values break the model's assertions or assumptions, outside which its proof says nothing.
 //!
 //! The assertions alone are run twice from tick 0: on some inputs, and on the same with safe values in
-//! place of theirs from some tick on. One that holds in the first run and fails in the second is broken
+//! place of theirs from some tick on. An assertion that holds in the first run and fails in the second is broken
 //! by the safe values. Every finding is such a run, so none is false. But the search is not complete.
 //! It makes one long trial, then short random ones, and then asks a SAT solver.
 

@@ -27,7 +27,7 @@ enum Slot {
     },
 }
 
-/// What writes a register. One that nothing writes is a constant.
+/// What writes a register. A register that nothing writes is a constant.
 #[derive(Clone, Copy)]
 enum Writer {
     Load { read: u32, load: u32 },

@@ -187,7 +187,7 @@ impl<'a> Hops<'a> {
         self.hops.get_mut(&ends).expect("it has just been read").period_ms = period_ms;
     }
 
-    /// Whether a hop leaves its host. One that does not costs next to nothing.
+    /// Whether a hop leaves its host. A hop that does not costs next to nothing.
     pub fn is_outside(&self, [a, b]: [u32; 2]) -> bool {
         self.host_of[a as usize] != self.host_of[b as usize]
     }

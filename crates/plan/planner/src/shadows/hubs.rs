@@ -2,7 +2,7 @@
 //!
 //! No core can keep a hub's links inside, and no halo can afford a copy of a hub with all that it
 //! reads. So either each hub holds the short cycles through it, or all hubs share one core. Every
-//! cycle between cores then passes that one, and its replicas race to answer.
+//! cycle between cores then passes the shared core, and its replicas race to answer.
 
 use super::halos;
 use super::layout::Copies;

@@ -16,7 +16,7 @@ use trace::TICK_HZ;
 const RATE_PER_CPU: f64 = 0.01;
 /// So is making a region's oldest value this much older.
 const AGE_MS_PER_CPU: f64 = 50.0;
-/// No plan has younger values than this. One with older than half a lamp's usual limit is worth more trials,
+/// No plan has younger values than this. A plan with older than half a lamp's usual limit is worth more trials,
 /// if small hosts may be the cause.
 const LEAST_AGE_MS: f64 = 50.0;
 const OLD_MS: f64 = 250.0;

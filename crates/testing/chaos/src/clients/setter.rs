@@ -15,7 +15,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(60);
 /// Numbers stay this near to their type's zero, so that few models overflow.
 const SPAN: i128 = 1_000;
 
-/// `held` is the value last sent to each input by any setter. One that `follows_faults` aims at the
+/// `held` is the value last sent to each input by any setter. A setter that `follows_faults` aims at the
 /// controller last hit, so that several `set`s queue up there.
 pub fn run(clients: &Clients, held: &[AtomicU64], seed: u64, follows_faults: bool) -> Result<()> {
     let Clients { record, manifest, .. } = clients;

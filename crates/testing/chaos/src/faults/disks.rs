@@ -49,7 +49,7 @@ impl<'a> Injector<'a> {
     /// ones. The recorder has to notice, and end.
     pub(super) fn tamper(&mut self, recorder: usize, with_old: bool) -> Result<()> {
         let Disk { name, path, old } = self.claim_disk(recorder, with_old)?;
-        // One that is still starting may not have opened its files yet.
+        // A recorder that is still starting may not have opened its files yet.
         self.await_remedies()?;
         self.await_serving(&[name])?;
         let (before, store) = (self.subject.pid_of(name)?, path.join(STORE));

@@ -63,12 +63,12 @@ impl<'a> Archive<'a> {
         }
     }
 
-    /// One that counts the ends which only one disk of a stopped zone has, and waits minutes for a slow zone.
+    /// An archive that counts the ends which only one disk of a stopped zone has, and waits minutes for a slow zone.
     pub fn thorough(cluster: &'a Cluster) -> Self {
         Self { is_thorough: true, ..Self::new(cluster) }
     }
 
-    /// One that always gives the progress and the standings of this moment, which a change cannot take away.
+    /// An archive that always gives the progress and the standings of this moment, which a change cannot take away.
     /// The progress is [sure](Self::sure_progress) below `to`.
     pub(crate) fn frozen(cluster: &'a Cluster, to: u64) -> Result<Self, Error> {
         let (mut live, manifest) = (Self::new(cluster), &cluster.manifest);

@@ -292,7 +292,7 @@ impl Recorders {
 
     /// The recorder that seals gets a peer's verdict by itself.
     pub fn seal(&mut self, seal: &net::Bytes) -> Result<Name, String> {
-        // One that answers then comes first.
+        // A recorder that answers then comes first.
         let _ = self.status();
         let (path, limit) = (self.route(api::SEAL), READ_LIMIT * self.slowness);
         self.in_turn(PATIENCE, async |client, sealer| {

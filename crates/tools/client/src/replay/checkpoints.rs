@@ -60,7 +60,7 @@ pub struct Found {
 }
 
 impl Found {
-    /// One that was stored with a whole chapter.
+    /// A checkpoint that was stored with a whole chapter.
     fn settled(tick: u64, state: Vec<u8>, findings: Vec<Finding>) -> Self {
         Self { tick, plan: 0, envelope: Envelope { state, findings, rests_on: Vec::new() } }
     }

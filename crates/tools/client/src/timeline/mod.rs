@@ -53,7 +53,7 @@ impl<'a> Timeline<'a> {
         }
     }
 
-    /// One whose tracks always have the floor and the ends of this moment, also after a change.
+    /// A timeline whose tracks always have the floor and the ends of this moment, also after a change.
     /// They have every tick below `to` that a running recorder has shown.
     pub fn frozen(cluster: &'a Cluster, to: u64) -> Result<Self, Error> {
         let mut this = Self::new(cluster);

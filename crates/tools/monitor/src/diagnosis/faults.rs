@@ -44,7 +44,7 @@ impl<'a> Faults<'a> {
         faults
     }
 
-    /// A standby needs two recorders. One that has missed an election does not hear them. It
+    /// A standby needs two recorders. A standby that has missed an election does not hear them. It
     /// also needs the drivers that its leader has.
     fn find_unfit_standbys(&mut self) {
         let latest = |node: usize| self.survey.health[node].as_ref().map(|it| it.summary.latest);

@@ -240,7 +240,7 @@ impl<'a> Diagnosis<'a> {
         groups.into_values().map(cause).collect()
     }
 
-    /// One that no stream needs still holds up a change, and the floor.
+    /// An input that no stream needs still holds up a change, and the floor.
     fn unread_input(&self) -> Option<Cause> {
         let leaders = self.survey.health.iter().take(self.survey.plan_info.controllers.len());
         leaders.zip(0..).find_map(|(health, controller)| {

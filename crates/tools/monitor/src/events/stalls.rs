@@ -198,7 +198,7 @@ impl<'a> Suspects<'a> {
         })
     }
 
-    /// Of those that began with the spell, the one that lasted through most of it. One that was over is no cause.
+    /// Of those that began with the spell, the one that lasted through most of it. A fault that was over is no cause.
     fn likeliest(
         &self,
         spell: &Spell,

@@ -92,7 +92,7 @@ pub(super) fn events(
             _ => {}
         }
     }
-    // One that has stood still finds it only when it runs again, but before it leads again.
+    // An instance that has stood still finds it only when it runs again, but before it leads again.
     let deposition = |node: &str, at: u64| {
         let all = depositions.get(node)?;
         let next = *all.get(all.partition_point(|it| it.0 + AFTER_MS < at))?;

@@ -71,7 +71,7 @@ impl Site {
         self.survey_for(Instant::now(), PERIOD).await
     }
 
-    /// One that begins after this call, and so counts no fewer ticks than anyone has been shown.
+    /// A survey that begins after this call, and so counts no fewer ticks than anyone has been shown.
     pub async fn new_survey(&self) -> Arc<Survey> {
         self.survey_for(Instant::now(), Duration::ZERO).await.1
     }

@@ -41,7 +41,7 @@ impl Deployment {
         Ok(part)
     }
 
-    /// Each controller's area. One that no host names is in the area of those that `wires` join it to.
+    /// Each controller's area. A controller that no host names is in the area of those that `wires` join it to.
     pub fn areas_of(
         &self,
         controllers: &[String],

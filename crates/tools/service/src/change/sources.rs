@@ -19,7 +19,7 @@ const NEW_DRIVERS: Duration = Duration::from_secs(2);
 /// Between two rounds that are to show a source quiet. A scan may be half a lease old.
 const ROUND: Duration = Duration::from_millis(160);
 
-/// How long a host may take to answer. One that does not is not taken for down.
+/// How long a host may take to answer. A host that does not is not taken for down.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Asks hosts what their drivers have counted.

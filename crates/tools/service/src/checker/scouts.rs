@@ -94,7 +94,7 @@ struct Scout<'a, 'c> {
 }
 
 impl Scout<'_, '_> {
-    /// Whether it knew each saved value of the columns that it `serves`. One that needs an input of
+    /// Whether it knew each saved value of the columns that it `serves`. A value that needs an input of
     /// an earlier group is unknown, and may stay so in every state that follows.
     fn run(&mut self, ticks: Range<u64>, serves: &[bool]) -> Result<bool, Error> {
         let (inputs, mut knows_all) = (self.timeline.cluster.manifest.inputs.len(), true);

@@ -1,6 +1,6 @@
 //! Gives all that the host's logbook has to its *keepers*, the hosts with its zone's recorders.
 //!
-//! Keepers do so too, which fills one that has lost its disk. Nothing is sent while nothing happens.
+//! Keepers do so too, which fills a keeper that has lost its disk. Nothing is sent while nothing happens.
 
 use super::ages::Ages;
 use super::{EventLog, Host, clock, lock};

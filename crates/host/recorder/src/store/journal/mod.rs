@@ -142,7 +142,7 @@ impl Journal {
         replay(record)
     }
 
-    /// Each file begins with a mark, which is too short to be torn. One that has been emptied could
+    /// Each file begins with a mark, which is too short to be torn. A file that has been emptied could
     /// otherwise pass for one whose turn has not come.
     pub fn check_marks(&self) -> Result<()> {
         self.halves.iter().try_for_each(|Half { file, path, .. }| {

@@ -200,7 +200,7 @@ fn the_draft_for_rewritten_logic_seldom_needs_a_correction() {
     assert!(share_refused(Vec::from_par_iter(seeds(300).map(needs_correction))) < 0.04);
 }
 
-/// The states in which `new` may begin. A `pre` that both programs have keeps its value. One whose
+/// The states in which `new` may begin. A `pre` that both programs have keeps its value. A `pre` whose
 /// operand is new or edited may hold that operand's value at the last tick instead, as may any `pre`
 /// once the variables that it reads have been renamed or moved (`is_blurred`).
 fn right_states(subject: &Subject, new: &Program, is_blurred: bool) -> Option<Vec<State>> {
