@@ -95,11 +95,15 @@ pub fn blame(error: service::Error) -> anyhow::Error {
     match error {
         Client(error) => crate::exit::blame(error),
         service::Error::Carry(refusal) => crate::exit::Refusal(refusal.into()).into(),
-        service::Error::BreaksProperties(_) => crate::exit::Refusal(error.into()).into(),
+        service::Error::BreaksProperties(_) | service::Error::NameInUse { .. } => {
+            crate::exit::Refusal(error.into()).into()
+        }
         service::Error::Abandoned(ref cause)
             if matches!(
                 **cause,
-                service::Error::BreaksProperties(_) | service::Error::Unfit { .. }
+                service::Error::BreaksProperties(_)
+                    | service::Error::NameInUse { .. }
+                    | service::Error::Unfit { .. }
             ) =>
         {
             crate::exit::Refusal(error.into()).into()

@@ -192,3 +192,43 @@ fn stations_that_a_property_or_a_row_joins_share_a_tick_and_change_says_how_long
         .unwrap();
     assert_joined(&change);
 }
+
+/// Station `x` is ahead, and a change has dropped it. Gives the tick at which it has ended.
+fn drop_the_station_that_is_ahead(site: &Sandbox) -> u64 {
+    let model = "node main(y_in: bool) returns (y: int); let y = if y_in then 1 else 0; tel";
+    site.write("alone.lus", model);
+    site.write("alone.csv", "signal,controller\ny,y\ny_in,y\n");
+    site.migrate("change alone.lus --placement alone.csv --dir run --yes");
+    deploy::Cluster::open(&site.path("run")).unwrap().past.first_tick_of("x")
+}
+
+#[test]
+fn a_dropped_station_keeps_its_last_ticks_and_its_names_until_the_others_have_passed_those() {
+    let (site, _run) = apart("y", "");
+    site.order("run", Action::Pause, "y");
+    await_more(&site, "run", "x", LEAD);
+    site.order("run", Action::Resume, "y");
+    let end = drop_the_station_that_is_ahead(&site);
+    let last_ticks = |command: &str| {
+        column(&site.ok(&format!("{command} --dir run x --from {}", end - 50)), "x")[..50].join(" ")
+    };
+    let saved = last_ticks("export");
+    assert_eq!(saved.split_whitespace().count(), 50);
+    assert_eq!(last_ticks("replay"), saved);
+    site.ok("change alone.lus --placement alone.csv --dir run --yes");
+    assert_eq!(last_ticks("replay"), saved);
+
+    // On a busy machine, the other station may have passed that tick by now.
+    let outcome = site.output(&format!("{CHANGE} --yes"));
+    if !outcome.status.success() {
+        let said = String::from_utf8_lossy(&outcome.stderr);
+        assert!(said.contains(&format!("has saved `x` up to tick {end}")), "{said}");
+        assert_eq!(outcome.status.code(), Some(2));
+        while await_more(&site, "run", "y", 25) < end {}
+        site.ok(&format!("{CHANGE} --yes"));
+    }
+    assert!(deploy::Cluster::open(&site.path("run")).unwrap().past.first_tick_of("x") >= end);
+    run_on(&site, "run");
+    assert_eq!(last_ticks("export"), saved);
+    site.ok("verify --dir run");
+}

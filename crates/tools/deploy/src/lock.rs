@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 /// How long a client that only asks [`DirLock::is_held`] may be held up in that.
 const PROBE_PATIENCE: Duration = Duration::from_secs(30);
 /// Long enough to outlast a holder that has just been killed.
-const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct DirLock {
     _dir: File,

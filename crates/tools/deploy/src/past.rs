@@ -101,11 +101,21 @@ impl Edition {
         self.first_ticks().and_then(|it| it.columns.get(column).copied()).unwrap_or(self.from)
     }
 
-    /// The tick from which it holds for every region.
+    /// The tick from which the edition before it holds for no region.
     pub fn whole_from(&self) -> u64 {
         let ticks = self.first_ticks().into_iter().flat_map(|it| it.columns.values().copied());
         ticks.fold(self.from, u64::max)
     }
+}
+
+/// For each edition, the tick from which no earlier edition has saved anything. That can be later than its
+/// [own last first tick](Edition::whole_from), since an earlier change may have dropped a region that was ahead.
+pub fn sole_from(editions: &[Edition]) -> Vec<u64> {
+    let latest = |tick: &mut u64, it: &Edition| {
+        *tick = it.whole_from().max(*tick);
+        Some(*tick)
+    };
+    editions.iter().scan(0, latest).collect()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,8 +220,8 @@ impl Past {
         if floor == 0 {
             return;
         }
-        for number in 1..self.editions.len() {
-            if self.editions[number].whole_from() < floor {
+        for (number, tick) in sole_from(&self.editions).into_iter().enumerate().skip(1) {
+            if tick < floor {
                 let Edition { model, state, .. } = &mut self.editions[number - 1];
                 model.forget();
                 *state = FirstState::Initial;

@@ -61,6 +61,11 @@ pub enum Error {
     Overrun(u64),
     #[error("the region of {0} would change at two ticks")]
     SplitRegion(String),
+    #[error(
+        "an earlier model has saved `{name}` up to tick {end}, and the new model would take that name up again at about tick {tick}. Give it another name, or wait {} s",
+        (end - tick).div_ceil(trace::TICK_HZ as u64)
+    )]
+    NameInUse { name: String, end: u64, tick: u64 },
     #[error("the recorders of zone {0} have started again")]
     Reopened(usize),
     #[error(

@@ -87,7 +87,7 @@ fn replayed_base(timeline: &mut Timeline, tick: u64) -> Option<Volume> {
     let mut ends = last.inputs.iter().map(|it| it.ticks.end).chain(last.least());
     ends.all(|end| tick <= end).then_some(())?;
     let edition = past.editions.iter().rposition(|it| it.from <= tick)?;
-    (past.editions[edition].whole_from() <= tick).then_some(())?;
+    (deploy::past::sole_from(&past.editions)[edition] <= tick).then_some(())?;
     let mut replay = Replay::at(timeline, &past.editions, edition, tick).ok()?;
     replay.advance(timeline, tick).ok()?;
     let state = replay.checkpoint(timeline).ok()?.to_bytes(&replay.model);

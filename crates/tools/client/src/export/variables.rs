@@ -6,7 +6,7 @@ use crate::replay::{Replay, ticks_of_memories};
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Error, rows};
 use deploy::Cluster;
-use deploy::past::Edition;
+use deploy::past::{Edition, sole_from};
 use lustre::Model;
 use reference::regions::Regions;
 use std::collections::HashMap;
@@ -26,7 +26,8 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
     if let Some(wanted) = last.into_iter().chain([from]).find(|&it| it < floor) {
         return Err(Error::Dropped { wanted, floor });
     }
-    let first = editions.iter().rposition(|it| it.whole_from() <= from).unwrap_or(0);
+    let sole_from = sole_from(&editions);
+    let first = sole_from.iter().rposition(|&it| it <= from).unwrap_or(0);
     let count =
         editions[first + 1..].iter().take_while(|it| options.to.is_none_or(|to| it.from < to));
     let numbers = first..first + 1 + count.count();
@@ -56,7 +57,7 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
         let mut inputs = timeline.tracks(Side::Inputs, &model.inputs())?;
         let wanted = end(number).min(options.to.unwrap_or(u64::MAX));
         timeline.require_certain(inputs.iter().chain(&streams), wanted)?;
-        let saved = inputs.iter().chain(&streams).map(Track::end).max().unwrap_or(0);
+        let saved = inputs.iter().chain(&streams).map(Track::end).fold(sole_from[number], u64::max);
         let end = if number + 1 < editions.len() { end(number) } else { saved };
         let (from, to) = (from.max(editions[number].from), end.min(options.to.unwrap_or(u64::MAX)));
         if from >= to {

@@ -124,7 +124,9 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
     };
     let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);
     // A base has one model's state, so it cannot stand where some regions still run the model before.
-    let overlap = editions.get(edition).map_or(0..0, |it| it.from..it.whole_from());
+    let overlap = editions
+        .get(edition)
+        .map_or(0..0, |it| it.from..deploy::past::sole_from(editions)[edition]);
     match found {
         Some(found) if overlap.contains(&found.tick) => base_before(timeline, overlap.start - 1),
         found => Ok(found.map(|found| found.base())),

@@ -202,6 +202,7 @@ impl Attempts<'_, '_> {
         change.keep_up(*tell)?;
         let (tick, limit) = if let Course::Even(_) = change.course {
             let groups = change.divide(planned);
+            change.check_names_in(planned, groups.as_deref())?;
             let pace = match &groups {
                 Some(groups) => change.measure(groups)?,
                 None => change.converge(hosts, *tell)?,

@@ -59,6 +59,23 @@ impl Change<'_> {
         (groups.len() > 1).then(|| columns.iter().map(|it| group(it.1)).collect())
     }
 
+    /// With no replays yet. A region that has no old column is of the first group.
+    pub(super) fn sort_into_groups(
+        &self,
+        planned: &Planned,
+        columns: &[u8],
+    ) -> Result<Groups, Error> {
+        let partition = self.partition(planned).expect("only an even course has groups");
+        let mut group_of = vec![None; partition.bound];
+        for ((name, region), &group) in partition.old.columns.iter().zip(columns) {
+            if *group_of[*region as usize].get_or_insert(group) != group {
+                return Err(Error::SplitRegion(name.clone()));
+            }
+        }
+        let group_of = group_of.into_iter().map(Option::unwrap_or_default).collect();
+        Ok(Groups { partition, group_of, later: Vec::new() })
+    }
+
     /// Takes up what [`Self::divide`] has given, here or on another machine, and replays each group to its present.
     pub(super) fn form_groups(
         &mut self,
@@ -67,13 +84,7 @@ impl Change<'_> {
     ) -> Result<(), Error> {
         self.groups = None;
         let Some(columns) = columns else { return Ok(()) };
-        let partition = self.partition(planned).expect("only an even course has groups");
-        let mut group_of = vec![None; partition.bound];
-        for ((name, region), &group) in partition.old.columns.iter().zip(columns) {
-            if *group_of[*region as usize].get_or_insert(group) != group {
-                return Err(Error::SplitRegion(name.clone()));
-            }
-        }
+        let groups = self.sort_into_groups(planned, columns)?;
         let (timeline, tick) = (&mut self.timeline, self.old.tick());
         let (editions, edition) = (timeline.cluster.editions()?, timeline.cluster.edition().0);
         let is_judged = self.judge.as_ref().is_some_and(|it| it.needs_old_model());
@@ -85,8 +96,7 @@ impl Change<'_> {
             })
         });
         let later = later.collect::<Result<_, Error>>()?;
-        let group_of = group_of.into_iter().map(Option::unwrap_or_default).collect();
-        let groups = self.groups.insert(Groups { partition, group_of, later });
+        let groups = self.groups.insert(Groups { later, ..groups });
         // The first pass may take long, and the second then replays what was saved meanwhile.
         (0..2).try_for_each(|_| {
             self.ends.refresh(timeline)?;
@@ -105,6 +115,11 @@ impl Groups {
     /// That of each old column.
     pub fn of_columns(&self) -> impl Iterator<Item = usize> {
         self.partition.old.columns.iter().map(|it| self.group(it.1))
+    }
+
+    /// That of each new column, with its name.
+    pub fn of_new_columns(&self) -> impl Iterator<Item = (&str, usize)> {
+        self.partition.new.columns.iter().map(|it| (&*it.0, self.group(it.1)))
     }
 
     /// That of each old memory.

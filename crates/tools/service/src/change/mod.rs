@@ -12,6 +12,7 @@ mod hosts;
 mod pacing;
 mod partition;
 mod properties;
+mod reused_names;
 mod sources;
 mod standstill;
 
