@@ -82,6 +82,15 @@ fn hosts_hold_a_bundle_to_its_rights_and_name_it_in_events_also_after_a_change()
 }
 
 #[test]
+fn a_bundle_that_is_issued_after_a_change_reads_the_ticks_of_both_plans() {
+    let it = deployment(3);
+    let tick = it.make_change();
+    it.await_more(10);
+    issue(&it, "desk", "");
+    assert_eq!(assert_sums(&it, "desk", Some(tick))[tick - 1], tick as i64);
+}
+
+#[test]
 fn a_set_whose_client_never_reports_it_is_an_event_with_its_operators_name() {
     let it = deployment(3);
     issue(&it, "desk", "--set on");

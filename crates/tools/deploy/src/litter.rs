@@ -26,8 +26,7 @@ pub fn is_spool(name: &str) -> bool {
 
 fn is_of_client(name: &str) -> bool {
     use names::*;
-    [MANIFEST, MODEL, PLAN_INFO, SETTINGS, PAST, EARLIER, DIRECTORY].contains(&name)
-        || is_draft(name)
+    OF_CLIENT.contains(&name) || [SETTINGS, DIRECTORY].contains(&name) || is_draft(name)
 }
 
 /// Whether a directory is there, with nothing but what this or an earlier release writes for a plan

@@ -60,6 +60,8 @@ pub const PAST: &str = "past.bin";
 pub const OPENING: &str = "opening.bin";
 /// Most of the past, if a change has left only an [outline](crate::outline) in its own file.
 pub const EARLIER: &str = "earlier.bin";
+/// The binary files that a client's bundle can have.
+pub const OF_CLIENT: [&str; 5] = [MANIFEST, MODEL, PLAN_INFO, PAST, EARLIER];
 /// A plan that is to take over, one that is taking over, and what it has put aside.
 pub const NEXT: &str = "next";
 pub const TAKEN: &str = "taken";

@@ -217,7 +217,7 @@ impl Area {
         let _lock = DirLock::take_within(&self.cluster.dir, LIMIT)?;
         let Cluster { dir: from, settings, mut network, .. } = Cluster::read(&self.cluster.dir)?;
         net::files::create_private_dir(dir).at(dir)?;
-        for name in [names::MANIFEST, names::MODEL, names::PLAN_INFO, names::PAST, names::HINTS] {
+        for name in names::OF_CLIENT.into_iter().chain([names::HINTS]) {
             if from.join(name).exists() {
                 let bytes = std::fs::read(from.join(name)).at(&from.join(name))?;
                 net::files::write_private(&dir.join(name), &bytes).at(dir)?;
