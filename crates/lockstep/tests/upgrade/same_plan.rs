@@ -68,7 +68,10 @@ fn a_new_cursor_goes_on_from_ticks_that_have_no_sums_and_is_compared_whole_after
 #[test]
 fn a_backup_is_brought_up_to_date() {
     for_each_release(|site| {
+        let format = || fs::read(site.path("backup-changed/past.bin")).unwrap()[0];
+        let released = format();
         site.ok("backup --dir run-changed --out backup-changed");
+        assert!(format() > released, "the release would misread what has been added");
         assert_whole(&site, "run-changed", "backup-changed");
     });
 }

@@ -11,8 +11,6 @@ use std::path::Path;
 
 /// Of a `past.bin` that has an outline. One that has a whole past has [`stored::FORMAT`].
 const FORMAT: u32 = 5;
-/// Of a whole past in which regions have changed at different ticks.
-const BY_REGION: u32 = 6;
 const ZSTD_LEVEL: i32 = 3;
 
 /// By zone of an earlier plan, the tick below which its outputs have been pruned.
@@ -51,8 +49,7 @@ impl Past {
 
     /// The bytes of a `past.bin` that has all of it.
     pub fn encode(&self) -> Vec<u8> {
-        let is_by_region = self.editions.iter().any(|it| it.first_ticks().is_some());
-        stored::encode_as(if is_by_region { BY_REGION } else { stored::FORMAT }, self)
+        stored::encode(self)
     }
 
     /// The bytes of `earlier.bin`.
@@ -116,11 +113,11 @@ fn read_file(dir: &Path) -> Result<(Option<Prunes>, Past), Error> {
         return Ok(Default::default());
     }
     let decode = |found, body: &[u8]| match found {
-        stored::FORMAT.. => decode(found, body).map(Ok),
+        stored::EARLIER_FORMAT.. => decode(found, body).map(Ok),
         _ => Ok(Err(found)),
     };
-    let outdated = |found| Error::Format { path: path.clone(), found, newest: BY_REGION };
-    stored::read_up_to(&path, BY_REGION, decode)?.map_err(outdated)
+    let outdated = |found| Error::Format { path: path.clone(), found, newest: stored::FORMAT };
+    stored::read_up_to(&path, stored::FORMAT, decode)?.map_err(outdated)
 }
 
 fn read_earlier(dir: &Path) -> Result<Past, Error> {

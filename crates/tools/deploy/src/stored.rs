@@ -8,8 +8,11 @@ use std::{fs, path::Path};
 use trace::checked;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Format 5 is that of [an outline](crate::outline).
+pub(crate) const FORMAT: u32 = 6;
+/// That of 0.4.0. [`FORMAT`] has only added variants and last fields, so both decode alike.
 /// Lower ones are [`crate::released`].
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const EARLIER_FORMAT: u32 = 4;
 
 /// The bytes of a binary file before its value.
 pub(crate) const HEADER: u64 = 12;
@@ -34,30 +37,26 @@ pub fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
 
 /// Reads a binary file, such as one that holds [`crate::Config::bytes`].
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
-    read_as(path, FORMAT)
+    read_with(path, |body| postcard::from_bytes(body))
 }
 
 /// The checked bytes of a binary file's value, for a reader that decodes them itself.
 pub fn read_undecoded(path: &Path) -> Result<Vec<u8>, Error> {
-    read_with(path, FORMAT, |body| Ok(body.to_vec()))
-}
-
-pub(crate) fn read_as<T: DeserializeOwned>(path: &Path, format: u32) -> Result<T, Error> {
-    read_with(path, format, |body| postcard::from_bytes(body))
+    read_with(path, |body| Ok(body.to_vec()))
 }
 
 fn read_with<T>(
     path: &Path,
-    format: u32,
     decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
 ) -> Result<T, Error> {
     let decode = |found, body: &[u8]| {
-        (found == format).then(|| decode(body)).transpose().map(|it| it.ok_or(found))
+        let is_known = [EARLIER_FORMAT, FORMAT].contains(&found);
+        is_known.then(|| decode(body)).transpose().map(|it| it.ok_or(found))
     };
-    read_up_to(path, format, decode)?.map_err(|found| Error::Format {
+    read_up_to(path, FORMAT, decode)?.map_err(|found| Error::Format {
         path: path.into(),
         found,
-        newest: format,
+        newest: FORMAT,
     })
 }
 
