@@ -27,3 +27,6 @@ It now asks only hosts that have just answered with another plan.
 
 At a round trip of 200 ms, made with a delaying tunnel, `status` said that no host answers: a new connection takes three round trips, and a survey waited 400 ms. A longer fixed wait would slow every `status`
 that meets a frozen host. So the dialler notes how long each TCP handshake takes, and a survey waits for three such round trips. Beyond 400 ms no handshake ends in time, and that looks like hosts which are off.
+
+To wait longer whenever no handshake has ended would break the promise of an answer within a second, just when every host is off. Opening a bundle takes up to 500 ms of that second, so there is no room for a satellite's 600 ms.
+The user knows the distance, so `status` and `why` take it as `--round-trip-ms`.

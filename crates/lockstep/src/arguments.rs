@@ -200,6 +200,19 @@ pub struct DirArgs {
     pub dir: PathBuf,
 }
 
+#[derive(clap::Args, Clone, Debug)]
+pub struct DistanceArgs {
+    /// Wait for hosts that are this far away, as `ping` shows it. Up to 400 ms needs no option.
+    #[arg(long, value_name = "MS", value_parser = within(0.0, 2500.0))]
+    round_trip_ms: Option<f64>,
+}
+
+impl DistanceArgs {
+    pub fn round_trip(&self) -> std::time::Duration {
+        std::time::Duration::from_secs_f64(self.round_trip_ms.unwrap_or(0.0) / 1e3)
+    }
+}
+
 /// A parser for a number from `least` to `most`.
 pub fn within(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
     move |text| {

@@ -1,4 +1,4 @@
-use crate::arguments::DirArgs;
+use crate::arguments::{DirArgs, DistanceArgs};
 use deploy::Cluster;
 use monitor::{Diagnosis, Overview, Status, Survey, Surveyor};
 use serde::Serialize;
@@ -14,12 +14,15 @@ use std::path::Path;
 pub struct Args {
     #[command(flatten)]
     run: DirArgs,
+    #[command(flatten)]
+    distance: DistanceArgs,
     /// Print every cause, alarm, host, node and stream as JSON.
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let survey = |dir: &Path| survey(dir, &args.distance);
     let areas =
         crate::areas::map(&args.run.dir, |_, dir| survey(dir).map_err(|it| format!("{it:#}")))?;
     if areas.is_empty() {
@@ -30,12 +33,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     print(&Overview::of(&Vec::from_iter(diagnoses)), args.json)
 }
 
-fn survey(dir: &Path) -> anyhow::Result<Survey> {
+fn survey(dir: &Path, distance: &DistanceArgs) -> anyhow::Result<Survey> {
     let mut cluster = Cluster::open(dir)?;
     if cluster.form == deploy::Form::Backup {
         crate::exit::refuse!("{} is a backup; `verify` says what it holds", dir.display());
     }
-    Ok(Surveyor::once(&mut cluster)?)
+    Ok(Surveyor::once(&mut cluster, distance.round_trip())?)
 }
 
 pub fn print(report: &(impl Display + Serialize), as_json: bool) -> anyhow::Result<()> {

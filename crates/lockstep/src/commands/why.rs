@@ -1,4 +1,4 @@
-use crate::arguments::DirArgs;
+use crate::arguments::{DirArgs, DistanceArgs};
 use crate::exit::blame;
 use deploy::Cluster;
 use monitor::{Diagnosis, Surveyor, Why};
@@ -11,6 +11,8 @@ use monitor::{Diagnosis, Surveyor, Why};
 pub struct Args {
     #[command(flatten)]
     run: DirArgs,
+    #[command(flatten)]
+    distance: DistanceArgs,
     /// An output stream, such as `aspect_17` or `lamps[2]`.
     stream: String,
     /// Print the whole chain as JSON.
@@ -20,7 +22,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut cluster = Cluster::open(&args.run.dir)?;
-    let survey = Surveyor::once(&mut cluster)?;
+    let survey = Surveyor::once(&mut cluster, args.distance.round_trip())?;
     let stream = client::find_stream(&cluster.manifest, &args.stream).map_err(blame)?;
     super::status::print(&Why::of(&Diagnosis::of(&survey), stream), args.json)
 }

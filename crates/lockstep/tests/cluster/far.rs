@@ -33,17 +33,34 @@ pub fn slow_way(listener: TcpListener, target: String, [to_connect, to_send]: [D
     });
 }
 
+/// The client's bundle, with each supervisor behind a way that takes `delay` to connect.
+fn far_client(site: &Sandbox, delay: Duration) -> Cluster {
+    let mut cluster = Cluster::read(&site.path("client")).unwrap();
+    for (&number, host) in &mut cluster.network.directory.hosts {
+        let target = host.authority(0);
+        host.address = format!("{}.{}", site.subnet(), 100 + number);
+        slow_way(TcpListener::bind(host.authority(0)).unwrap(), target, [delay, Duration::ZERO]);
+    }
+    cluster
+}
+
+#[test]
+fn a_status_that_is_told_the_round_trip_hears_hosts_that_take_a_second_to_answer() {
+    let deployment = Deployment::new("");
+    let (site, _hosts) = (&deployment.site, deployment.begin());
+    site.await_more("client", 5);
+    let mut cluster = far_client(site, Duration::from_secs(1));
+    let survey = monitor::Surveyor::once(&mut cluster, Duration::from_millis(2500)).unwrap();
+    let status = monitor::Status::of(&monitor::Diagnosis::of(&survey)).to_string();
+    assert!(!status.contains("no host answers"), "{status}");
+}
+
 #[test]
 fn a_client_that_no_host_answers_in_a_quarter_of_a_second_still_gets_the_next_plan() {
     let deployment = Deployment::new("");
     let (site, _hosts) = (&deployment.site, deployment.begin());
     site.await_more("client", 5);
-    let mut cluster = Cluster::read(&site.path("client")).unwrap();
-    for (&number, host) in &mut cluster.network.directory.hosts {
-        let target = host.authority(0);
-        host.address = format!("{}.{}", site.subnet(), 100 + number);
-        slow_way(TcpListener::bind(host.authority(0)).unwrap(), target, [DELAY, Duration::ZERO]);
-    }
+    let mut cluster = far_client(site, DELAY);
     follow(&mut cluster, Whom::Most).unwrap();
     site.ok(
         "change --bundles bundles model.lus --placement placement.csv --hosts hosts.toml --yes",
@@ -62,7 +79,7 @@ fn a_status_whose_first_question_for_a_later_plan_went_unanswered_still_surveys_
     let mut cluster = Cluster::read(&site.path("client")).unwrap();
     let old = cluster.manifest.run;
     eventually("the hosts answer", || {
-        let survey = monitor::Surveyor::once(&mut cluster).unwrap();
+        let survey = monitor::Surveyor::once(&mut cluster, Duration::ZERO).unwrap();
         monitor::Status::of(&monitor::Diagnosis::of(&survey))
             .to_string()
             .starts_with("healthy")

@@ -128,9 +128,10 @@ impl Surveyor {
     }
 
     /// For a command that looks once. Behind a slow link, `cluster` may have been opened too quickly to hear of a
-    /// change. It is then brought up to date.
-    pub fn once(cluster: &mut Cluster) -> Result<Survey, deploy::Error> {
+    /// change. It is then brought up to date. The hosts are taken to be at least `round_trip` away.
+    pub fn once(cluster: &mut Cluster, round_trip: Duration) -> Result<Survey, deploy::Error> {
         let mut surveyor = Self::new(cluster)?;
+        surveyor.client.round_trips().note("as declared", round_trip);
         let survey =
             surveyor.look_closely().map_err(|it| deploy::Error::Refused(it.to_string()))?;
         let Self { ahead, client, .. } = surveyor;
@@ -140,7 +141,7 @@ impl Surveyor {
             deploy::moves::follow(cluster, whom)?;
             if cluster.has_changed() {
                 *cluster = Cluster::read(&cluster.dir)?;
-                return Self::once(cluster);
+                return Self::once(cluster, round_trip);
             }
         }
         Ok(survey)
