@@ -49,3 +49,18 @@ so a loss in our own code is not ruled out. That comparison should come first ne
 ## Third question
 
 Did the rate fall from 47 to 39 Hz because of our code, or because of the machines? Only both builds in turn on one set of machines can tell. Where does the time go when a data centre is cut off?
+
+It was the machines. Seed 30417 ran for 20 s, three times each, in turn. Every value equalled the reference.
+
+| Build | Hz | Age p50, ms | Calm falls | Leads moved | us a controller-tick | Busiest recorder, GB a day |
+|---|---|---|---|---|---|---|
+| `8956e761` | 36.95, 38.1, 38.4 | 407, 397, 399 | 6,392, 3,086, 4,248 | 43, 75, 87 | 781 | 480 |
+| `9413a48b` | 39.85, 41.8, 41.7 | 386, 373, 378 | 6,100, 490, 1,858 | 49, 23, 56 | 673 | 197 |
+
+Cutting off a data centre left a saved gap of 490 ms and a lamp gap of 911, and the rate stayed at 43.6 Hz.
+
+No process was short of CPU: the largest interlocking took 54% of a core. But three machines' networks were silent for 50 to 90 ms in most seconds, and one lockstep model waits for each such silence.
+
+## Fourth question
+
+A stall is made up only if the windows have room beyond the round trip. Do wider windows or a deeper bank bring back the rate, and at what cost in age? The simulator gives 46.3 Hz with three bad hosts, where the machines gave 41.7, so it cannot say.
