@@ -38,6 +38,9 @@ pub struct Status<'a> {
     /// The names of the recorders that are starting, with their reasons.
     #[serde(skip)]
     starting: Vec<(&'a str, &'a str)>,
+    /// The names of the hosts that do not answer, by the reason.
+    #[serde(skip)]
+    silent: BTreeMap<&'a str, Vec<&'a str>>,
 }
 
 #[derive(Serialize)]
@@ -124,6 +127,12 @@ impl<'a> Status<'a> {
             state: stream_state.word(),
             stopped: if let StreamState::Stopped(why) = stream_state { Some(why) } else { None },
         });
+        let mut silent = BTreeMap::<_, Vec<_>>::new();
+        for it in survey.hosts.iter().filter(|_| !survey.stopped) {
+            if let Err(why) = &it.answer {
+                silent.entry(why.as_str()).or_default().push(it.host.name.as_str());
+            }
+        }
         Self {
             verdict: diagnosis.verdict(),
             running: survey.hosts.iter().any(|host| host.answer.is_ok()),
@@ -141,6 +150,7 @@ impl<'a> Status<'a> {
             lamp_falls: survey.counts(|it| it.falls).map(|(_, count)| count).sum(),
             unevaluated: crate::diagnosis::checks::unevaluated(survey),
             starting,
+            silent,
         }
     }
 
@@ -229,6 +239,9 @@ impl fmt::Display for Status<'_> {
             _ => finding.to_string(),
         });
         list(out, "fault", causes)?;
+        let silent =
+            |(why, hosts): (_, &Vec<_>)| format!("{}: {why}", crate::events::first_and_more(hosts));
+        list(out, "silent", self.silent.iter().map(silent))?;
         list(out, "note", self.unevaluated.iter().cloned())?;
         list(out, "starting", self.starting.iter().map(|(name, why)| format!("{name}: {why}")))?;
         let takeovers = self.incidents.iter().filter(|it| it.kind == "takeover");

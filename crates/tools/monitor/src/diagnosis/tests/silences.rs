@@ -113,3 +113,14 @@ fn a_stall_behind_a_silent_host_is_told_only_if_a_recorder_sees_it() {
     assert_eq!(status["nodes"][0].get("at_home"), None);
     assert!(status["causes"].as_array().unwrap().iter().all(|it| it["kind"] == "host_silent"));
 }
+
+#[test]
+fn the_text_gives_the_reason_for_every_silent_host() {
+    let mut survey = three_hosts().without_a_report_from(EAST).without_a_report_from(WEST);
+    survey.hosts[WEST as usize].answer = Err("it speaks protocol 5".into());
+    let text = Status::of(&Diagnosis::of(&survey)).to_string();
+    assert!(
+        text.contains("east: it is late") && text.contains("west: it speaks protocol 5"),
+        "{text}"
+    );
+}
