@@ -72,7 +72,10 @@ impl Subject {
                 if let Some(refusal) = process.last_words()? {
                     return Err(Error::OldDisks(refusal));
                 }
-                let message = format!("{status}; see {}", record.dir.join(LOG).display());
+                let log = record.dir.join(LOG);
+                let said = std::fs::read_to_string(&log)?;
+                let last = said.lines().last().unwrap_or_default().trim();
+                let message = format!("{status}; {} ends with: {last}", log.display());
                 return Err(Error::Command { command: "run".into(), message });
             }
             let Ok(cluster) = Cluster::open(&program.dir) else { return Ok(None) };
