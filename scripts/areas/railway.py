@@ -90,11 +90,11 @@ class Railway:
     def status(self, area: str) -> Any:
         return json.loads(self.ask(area, "status --json"))
 
-    def plan(self, words: str) -> None:
+    def plan(self, words: str) -> str:
         """Runs a command that takes the whole railway's files."""
         hosts = "".join(it.describe() for it in self.hosts)
         Path("hosts.toml").write_text(f"standby = true\ndatagram_us = 10\n{hosts}")
-        self.run(f"{words} {FILES} {FIELD}")
+        return self.run(f"{words} {FILES} {FIELD}")
 
     @contextmanager
     def deed(self, name: str, area: str, parts: bool, pauses: bool = True) -> Iterator[None]:
@@ -106,6 +106,10 @@ class Railway:
             deed.ended = now()
 
     def begin(self) -> None:
+        for it in json.loads(self.plan("plan --json"))["areas"]:
+            # A stamp is a reading of its link's own tick, so both limits hold for it.
+            limits = (it["links"][0][key] for key in ("limit_ms", "same_tick_limit_ms"))
+            self.record.limits_ms[it["area"]] = min(limits)
         self.plan("bundle --out bundles")
         for folder in ("logs", "lamps", "exports"):
             os.mkdir(folder)
@@ -118,7 +122,6 @@ class Railway:
         self.start_drivers(self.hosts)
         for area in self.areas:
             self.await_health(area)
-            self.record.limits_ms[area] = self.status(area)["links"][0]["limit_ms"]
         # Routes lock, and signals clear.
         time.sleep(5)
         self.record.began = now()

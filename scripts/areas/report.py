@@ -23,6 +23,8 @@ class Lamps:
     gap_ms: int = 0
     gap_at: int = 0
     falls: int = 0
+    # By second: the greatest age that a lamp at a boundary reached before its next value.
+    peaks_ms: dict[int, int] = field(default_factory=dict)
     needlessly_red: set[int] = field(default_factory=set)
 
 
@@ -60,6 +62,9 @@ def measure_lamps(record: Record, area: str) -> dict[str, Lamps]:
             found.falls += at > lit_until
             if not name:
                 ticks, time = ticks + tick - last_tick, time + at - before
+            if ends and not any(covers(it, at) for it in near):
+                second, age_ms = (at - record.began) // 1000, at - lit_until + MAX_AGE_MS
+                found.peaks_ms[second] = max(found.peaks_ms.get(second, 0), age_ms)
             if is_red and not has_trains and not any(it.parts and covers(it, at) for it in near):
                 causes = (
                     it for it in own + near if covers(it, at, LOCK_MS if it in own else SETTLE_MS)
@@ -129,6 +134,13 @@ def report(record: Record) -> bool:
         f" {sum(it.falls for it in calm)} falls, {needless['']} ticks of fallen links,"
         f" needlessly Red: {sorted(n for it in calm for n in it.needlessly_red)}"
     )
+    peaks = sorted((ms, second) for it in calm for second, ms in it.peaks_ms.items())
+    worst = sorted(((ms, at) for at, ms in {at: ms for ms, at in peaks}.items()), reverse=True)
+    if peaks:
+        print(
+            f"their boundary lamps' greatest age in a second: median {peaks[len(peaks) // 2][0]} ms,"
+            f" {', '.join(f'{ms} ms at {at} s' for ms, at in worst[:3])}"
+        )
     if unexplained:
         print(f"their links fell in the seconds {sorted(unexplained)[:30]}")
     found = [line for it in trunks for line in it[0]]

@@ -77,7 +77,7 @@ impl ProcessIo {
             is_paired: image.log.writer.instance.is_some(),
             scratch: Vec::with_capacity(MAX_PAYLOAD),
             inputs: Inputs::new(image, &field),
-            outputs: Outputs::new(field.shape()),
+            outputs: Outputs::new(&field),
             field,
         }
     }
@@ -93,7 +93,7 @@ impl ProcessIo {
             }
         }
         self.inputs = Inputs::new(image, &field);
-        self.outputs = Outputs::new(field.shape());
+        self.outputs = Outputs::new(&field);
         self.unoffered = alloc::vec![0; field.fed_safe.len()];
         self.field = field;
     }

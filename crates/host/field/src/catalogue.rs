@@ -3,7 +3,7 @@
 //! The host replaces the file at each start. Drivers lock its bytes, to take seats.
 
 use crate::Instance;
-use protocol::field::Shape;
+use protocol::field::{LinkLimit, Shape};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -54,7 +54,7 @@ pub struct Links {
     pub sources: BTreeMap<String, LinkSource>,
     /// In a [`Prospect`], also those that are about to move here, so that their readers ask for them in time.
     pub outputs: Vec<Column>,
-    pub limit_ms: u64,
+    pub limit: LinkLimit,
     pub network: LinkNetwork,
 }
 
@@ -108,6 +108,8 @@ pub struct Port {
     pub input_steps: Vec<u32>,
     /// Each stream's planned age, or 0 if that is not known.
     pub ages_ms: Vec<u64>,
+    /// The places of the streams that links carry, in order.
+    pub linked: Vec<usize>,
 }
 
 impl Catalogue {
@@ -148,7 +150,7 @@ pub fn is_lost(dir: &Path, own: &[u8]) -> bool {
 
 impl Port {
     pub fn shape(&self) -> Shape {
-        Shape { inputs: self.inputs.len(), streams: self.streams.len() }
+        Shape { inputs: self.inputs.len(), streams: self.streams.len(), links: self.linked.len() }
     }
 }
 

@@ -70,7 +70,8 @@ impl Prospect {
             present.sources.extend(links.sources);
             present.outputs.extend(links.outputs);
             present.network.peers.extend(links.network.peers);
-            present.limit_ms = present.limit_ms.max(links.limit_ms);
+            present.limit.oldest_ms = present.limit.oldest_ms.max(links.limit.oldest_ms);
+            present.limit.same_tick_ms = present.limit.same_tick_ms.max(links.limit.same_tick_ms);
         }
         catalogue.staged = Some(next.run);
         // A signal that no port carries is ignored.
@@ -79,8 +80,8 @@ impl Prospect {
         for port in next.ports {
             let inputs = port.inputs.iter().filter(|&&at| is_new[at]).map(|at| first_input + at);
             let (inputs, path) = (Vec::from_iter(inputs), port.path.with_extension("ahead"));
-            let (streams, steps) = Default::default();
-            let port = Port { inputs, path, streams, steps, is_paired: false, ..port };
+            let (streams, steps, linked) = Default::default();
+            let port = Port { inputs, path, streams, steps, linked, is_paired: false, ..port };
             if !port.inputs.is_empty() {
                 cells::Observer::open(&port.path, &port.shape().layout())
                     .map_err(io::Error::other)?;

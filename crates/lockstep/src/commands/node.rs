@@ -50,7 +50,7 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
                 outcome => Ok(outcome?),
             }
         }
-        Kind::Linker => Ok(node::linker::run(&file)?),
+        Kind::Linker => Ok(node::linker::run(at(Rank::Driver, &file))?),
         Kind::Checker => checker::run(&file),
         Kind::Crosschecker => crosscheck::run(&file),
         Kind::Cleaner => Ok(memory::remove_when_orphaned(&file)?),

@@ -56,7 +56,7 @@ pub fn after(earlier: &Links, mut next: Links) -> Links {
         let same = earlier.by_input.get(input).filter(|it| it.output.signal == link.output.signal);
         link.age_ms = same.map_or(0, |it| it.age_ms);
     }
-    Links { limit_ms: earlier.limit_ms, ..next }
+    Links { limit: earlier.limit, ..next }
 }
 
 /// Each link's [depth](Link::depth). Refuses a cycle with no `pre`, round which a value's age would grow without end.

@@ -31,6 +31,7 @@ struct PlannedLink {
     input: End,
     age_ms: u64,
     limit_ms: u64,
+    same_tick_limit_ms: u64,
 }
 
 /// What takes its safe value during an outage.
@@ -61,12 +62,13 @@ impl<'a> RailwayReport<'a> {
                     links: links.map(|it| it.input.signal.clone()).collect(),
                 }
             });
-            let limit_ms = field.links.limit_ms;
+            let limit = field.links.limit;
             let planned = |Link { output, input, age_ms, .. }| PlannedLink {
                 output,
                 input,
                 age_ms,
-                limit_ms,
+                limit_ms: limit.oldest_ms,
+                same_tick_limit_ms: limit.same_tick_ms,
             };
             let links = field.links.incoming().cloned().map(planned).collect();
             AreaReport { area: field.links.area, report, links, falls }
@@ -91,8 +93,15 @@ impl Display for RailwayReport<'_> {
                 writeln!(out, "{}== Area {area} ==\n", if at == 0 { "" } else { "\n" })?;
             }
             Report { down: None, ..report.clone() }.fmt(out)?;
-            if let Some(PlannedLink { limit_ms, .. }) = links.first() {
-                writeln!(out, "\nLinks: {}, each with an age limit of {limit_ms} ms", links.len())?;
+            if let Some(PlannedLink { limit_ms, same_tick_limit_ms, .. }) = links.first() {
+                write!(out, "\nLinks: {}, each with an age limit of {limit_ms} ms", links.len())?;
+                if same_tick_limit_ms < limit_ms {
+                    write!(
+                        out,
+                        ", and of {same_tick_limit_ms} ms for the readings of its own tick"
+                    )?;
+                }
+                writeln!(out)?;
                 let line = |it: &PlannedLink| {
                     format!("{} from {}, {} ms old", it.input.signal, it.output.signal, it.age_ms)
                 };

@@ -7,7 +7,7 @@ use deploy::FieldSettings;
 use deploy::links::Link;
 use flatten::Graph;
 use petgraph::unionfind::UnionFind;
-use planner::{Conditions, Plan};
+use planner::{Conditions, Plan, Reading};
 use std::collections::HashMap;
 
 /// What the two linkers add to a value's age, by their periods and by rounding.
@@ -49,27 +49,32 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
 
 impl<'a> Part<'a> {
     /// Each output's, if links' values are so old, or else as old as planned.
-    fn ages(&self, link_ms: Option<f64>) -> impl Iterator<Item = (&'a str, f64)> + use<'a> {
+    fn ages(&self, link: Option<Reading>) -> impl Iterator<Item = (&'a str, f64)> + use<'a> {
         let Self { graph, plan, conditions, .. } = *self;
         let ages = plan.ages_ms(conditions, |input| {
             let name = &graph.inputs[input as usize].column.name;
-            link_ms
-                .filter(|_| self.field.is_linked(name))
-                .unwrap_or_else(|| reading_ms(self.field, name, conditions))
+            link.filter(|_| self.field.is_linked(name))
+                .unwrap_or_else(|| reading_ms(self.field, name, conditions).into())
         });
         graph.outputs.iter().map(|it| &*it.column.name).zip(ages)
     }
 
-    /// A value may be as old as leaves the slowest lamp that reads a link its time.
+    /// What the slowest lamp adds to that time of a link's value which is ancient. Zero if no lamp takes it over.
+    fn onward_ms(&self, link: Reading) -> u64 {
+        let lamps = self.ages(Some(link)).filter(|it| self.field.safe_row(it.0).is_some());
+        lamps.map(|it| it.1 - ANCIENT_MS + LAMP_MARGIN_MS).fold(0.0, f64::max) as u64
+    }
+
+    /// Each time of a value may be as old as leaves the lamps that take it over their time.
     fn set_limit(&mut self) -> Result<()> {
-        let lamps = self.ages(Some(ANCIENT_MS)).filter(|it| self.field.safe_row(it.0).is_some());
-        let onward_ms =
-            lamps.map(|it| it.1 - ANCIENT_MS + LAMP_MARGIN_MS).fold(0.0, f64::max) as u64;
+        let onward_ms = self.onward_ms(ANCIENT_MS.into());
+        let of_oldest_ms = self.onward_ms(Reading { age_ms: 0.0, lag_ms: ANCIENT_MS });
         let FieldSettings { links, max_age_ms, .. } = &mut *self.field;
-        links.limit_ms = max_age_ms.saturating_sub(onward_ms);
+        links.limit.same_tick_ms = max_age_ms.saturating_sub(onward_ms);
+        links.limit.oldest_ms = max_age_ms.saturating_sub(of_oldest_ms);
         let oldest = links.incoming().max_by_key(|it| it.age_ms);
         if let Some(Link { place, input, age_ms, .. }) =
-            oldest.filter(|it| it.age_ms >= links.limit_ms)
+            oldest.filter(|it| it.age_ms >= links.limit.same_tick_ms)
         {
             refuse!(
                 "{place}: `{}` would fall to its safe value with no fault: its link's value gets {age_ms} ms old, the lamps \

@@ -4,10 +4,28 @@ use crate::{Conditions, Options, Plan, predict};
 
 const STEPS: usize = 2_000_000;
 
+/// How old an input is at its latch.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub age_ms: f64,
+    /// For a link's value: how much older its readings from behind a `pre` are.
+    pub lag_ms: f64,
+}
+
+impl From<f64> for Reading {
+    fn from(age_ms: f64) -> Self {
+        Self { age_ms, lag_ms: 0.0 }
+    }
+}
+
 impl Plan {
     /// For each output, what its age comes to before the next value is saved. `reading_ms` gives the
     /// age of each input at its latch.
-    pub fn ages_ms(&self, conditions: &Conditions, reading_ms: impl Fn(u32) -> f64) -> Vec<f64> {
+    pub fn ages_ms<R: Into<Reading>>(
+        &self,
+        conditions: &Conditions,
+        reading_ms: impl Fn(u32) -> R,
+    ) -> Vec<f64> {
         let (stages, mut ages) = (&self.stages, vec![0.0; self.netlist.outputs.len()]);
         let bank = self.programs.first().map_or(1, |it| it.pacing.burst);
         let options = Options { conditions: *conditions, bank, ..Options::default() };

@@ -25,6 +25,7 @@ pub mod stages;
 pub mod topology;
 mod windows;
 
+pub use ages::Reading;
 pub use bound::SignalCycle;
 pub use check::{PlanError, check};
 pub use emit::SLOWEST_FSYNC_MS;

@@ -9,7 +9,7 @@ use planner::Conditions;
 use port::{NodeId, Port};
 use protocol::field::{
     Bell, Declared, FieldImage, Finding, Pulse, Role, Saved, Scanner, Written, feeder_lease,
-    sample_findings, sample_outputs, sample_role,
+    sample_findings, sample_links, sample_outputs, sample_role,
 };
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -152,15 +152,26 @@ impl Driver {
         let visit = |stream: usize, saved| visit(self.outputs[stream], saved);
         sample_outputs(self.image.shape(), &mut self.side, now, visit);
     }
+
+    /// The same for a linker.
+    pub fn sample_links(&mut self, now: Duration, mut visit: impl FnMut(u32, Saved)) {
+        let visit = |stream: usize, saved| visit(self.outputs[stream], saved);
+        sample_links((self.image.shape(), &self.image.linked), &mut self.side, now, visit);
+    }
 }
 
 impl Cluster {
     /// Declares the field. Call it before any time has passed.
     pub fn declare(&mut self, declared: impl Fn(u32) -> Declared) {
+        self.declare_links(declared, &[]);
+    }
+
+    /// The same, if links carry the streams in these places of each controller.
+    pub fn declare_links(&mut self, declared: impl Fn(u32) -> Declared, linked: &[usize]) {
         assert_eq!(self.now_ns(), 0);
         for node in self.nodes() {
             let (NodeId::Controller(_) | NodeId::Standby(_)) = node else { continue };
-            let image = self.field_image(node, &declared);
+            let image = FieldImage { linked: linked.into(), ..self.field_image(node, &declared) };
             let Some(Boot { schedule, machine: Machine::Controller(controller), field, .. }) =
                 &mut self.boots[self.newest[&node]]
             else {

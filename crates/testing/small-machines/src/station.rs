@@ -104,7 +104,8 @@ impl Station {
 /// A port for a controller's proofs. Its other field cells are simulated.
 pub fn lamps(member: &Member, memory: &Path) -> Option<(PathBuf, Shape)> {
     let path = memory.join(format!("{}.field", member.node.name));
-    matches!(member.job, Job::Controller { .. }).then_some((path, Shape { inputs: 0, streams: 0 }))
+    matches!(member.job, Job::Controller { .. })
+        .then_some((path, Shape { inputs: 0, streams: 0, links: 0 }))
 }
 
 /// Every simulated host has it.

@@ -13,7 +13,6 @@ use protocol::field::{Declared, FieldImage, FieldInput, Shape, feeder_lease};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use trace::{Column, Hint, Kind, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,11 +236,12 @@ pub(crate) fn port_path(memory: &Path, node: &str) -> PathBuf {
 }
 
 impl HostBundle {
-    /// `inputs` has at least the program's.
+    /// `inputs` has at least the program's, and `outputs` just those of its streams.
     pub(crate) fn field_image(
         &self,
         program: &machine::program::Program,
         inputs: &BTreeMap<u32, &Column>,
+        outputs: &[Column],
     ) -> FieldImage {
         let (settings, field) = (&self.settings, &self.settings.field);
         let lease = feeder_lease(settings.medium_ms, settings.jitter_ms, settings.drift_ppm);
@@ -257,10 +257,9 @@ impl HostBundle {
             safe: field.safe_value(inputs[&input]).filter(|_| is_live),
             valid: field.flag_of(&inputs[&input].name).and_then(|it| positions.get(it).copied()),
             continues: false,
-            link_limit: field
-                .is_linked(&inputs[&input].name)
-                .then(|| Duration::from_millis(field.links.limit_ms)),
+            link_limit: field.is_linked(&inputs[&input].name).then_some(field.links.limit),
         });
+        image.linked = field.links.places(outputs);
         image.is_manual = settings.inputs == InputMode::Manual;
         for fed in &mut image.fed_safe {
             fed.lacks_source = image.is_manual && field.lacks_source(&inputs[&fed.input].name);
@@ -280,11 +279,10 @@ impl HostBundle {
     ) -> impl Iterator<Item = (PathBuf, Shape, Vec<String>)> {
         let columns = self.input_columns();
         self.share.members.iter().filter_map(move |member| {
-            let Job::Controller { image, .. } = &member.job else { return None };
-            let inputs = self.field_image(&image.program, &columns).inputs;
-            let names = Vec::from_iter(inputs.iter().map(|it| columns[&it.input].name.clone()));
-            let shape = Shape { inputs: names.len(), streams: image.program.streams.len() };
-            Some((port_path(memory, &member.node.name), shape, names))
+            let Job::Controller { image, outputs, .. } = &member.job else { return None };
+            let field = self.field_image(&image.program, &columns, outputs);
+            let names = field.inputs.iter().map(|it| columns[&it.input].name.clone());
+            Some((port_path(memory, &member.node.name), field.shape(), names.collect()))
         })
     }
 
@@ -292,9 +290,9 @@ impl HostBundle {
     pub fn check_report_cells(&self) -> Result<(), Error> {
         let columns = self.input_columns();
         for member in &self.share.members {
-            if let Job::Controller { image, .. } = &member.job
+            if let Job::Controller { image, outputs, .. } = &member.job
                 && image.lacks_report_cells()
-                && self.field_image(&image.program, &columns).counts_trains()
+                && self.field_image(&image.program, &columns, outputs).counts_trains()
             {
                 return Err(Error::Refused(format!(
                     "an earlier release made this plan, in which the two instances of {} cannot compare their trains; stop all hosts, and make new bundles with `lockstep bundle --from`, as for an upgrade",
@@ -315,7 +313,8 @@ impl HostBundle {
         let (mut inputs, mut streams, mut ports) = (List::default(), List::default(), Vec::new());
         for member in &self.share.members {
             let Job::Controller { image, outputs, .. } = &member.job else { continue };
-            let driven = self.field_image(&image.program, &columns).inputs;
+            let FieldImage { inputs: driven, linked, .. } =
+                self.field_image(&image.program, &columns, outputs);
             let saved = image.program.streams.iter().zip(outputs);
             let mut steps = Steps::new(&image.program, |input| {
                 Some(columns[&input].name.as_str()).filter(|name| !field.is_field(name))
@@ -336,6 +335,7 @@ impl HostBundle {
                 steps: image.program.streams.iter().map(|it| steps.of_stream(it.buffer)).collect(),
                 input_steps: driven.iter().map(|it| steps.of(it.buffer)).collect(),
                 ages_ms: image.program.streams.iter().map(|it| age_ms(it.output)).collect(),
+                linked,
             };
             cells::Observer::open(&port.path, &port.shape().layout())
                 .map_err(std::io::Error::other)

@@ -388,10 +388,10 @@ impl HostBundle {
         let trigger = clock(TICK_MS / f64::from(self.share.triggers_per_tick), settings.jitter_ms);
         let refresh = clock(settings.medium_ms, 0.0);
         match job {
-            Job::Controller { image, .. } => Config::Controller(controller::Config {
+            Job::Controller { image, outputs, .. } => Config::Controller(controller::Config {
                 job: controller::Job {
                     image: image.clone(),
-                    field: self.field_image(&image.program, inputs),
+                    field: self.field_image(&image.program, inputs, outputs),
                     run,
                     tick_limit: settings.tick_limit,
                     committed: self.witness.committed(image.controller),
@@ -450,9 +450,9 @@ impl HostBundle {
                 let attach = |member: &Member| {
                     let (id, layout) = member.job.cells()?;
                     let lamps = match &member.job {
-                        Job::Controller { image, .. } => Some((
+                        Job::Controller { image, outputs, .. } => Some((
                             field::port_path(memory, &member.node.name),
-                            self.field_image(&image.program, inputs).shape(),
+                            self.field_image(&image.program, inputs, outputs).shape(),
                         )),
                         _ => None,
                     };

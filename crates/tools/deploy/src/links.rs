@@ -2,6 +2,7 @@
 
 use crate::{Error, HostBundle};
 use field::catalogue::{self, LinkNetwork, LinkSource, Signal};
+use protocol::field::LinkLimit;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -14,7 +15,7 @@ pub struct Links {
     /// By the name of the input.
     pub by_input: BTreeMap<String, Link>,
     /// No input of this area takes an older value from its link.
-    pub limit_ms: u64,
+    pub limit: LinkLimit,
     /// The longest one-way delay to a linked area.
     pub network_ms: u64,
     /// The address and base port of each host that may have an end of its links.
@@ -54,6 +55,12 @@ impl Links {
     /// Those whose outputs are in this area.
     pub fn outgoing(&self) -> impl Iterator<Item = &Link> {
         self.by_input.values().filter(|it| it.output.area == self.area)
+    }
+
+    /// The places of those of a controller's outputs that a link carries.
+    pub(crate) fn places(&self, outputs: &[Column]) -> Vec<usize> {
+        let linked = BTreeSet::from_iter(self.outgoing().map(|it| &it.output.signal));
+        (0..outputs.len()).filter(|&at| linked.contains(&outputs[at].name)).collect()
     }
 
     /// From which they can be made again, for another model or placement.
@@ -207,6 +214,6 @@ impl HostBundle {
             peers: links.peers.clone(),
         };
         let has_ends = !sources.is_empty() || !outputs.is_empty();
-        has_ends.then_some(catalogue::Links { sources, outputs, limit_ms: links.limit_ms, network })
+        has_ends.then_some(catalogue::Links { sources, outputs, limit: links.limit, network })
     }
 }

@@ -46,7 +46,7 @@ impl Survey {
                 input if fallen.contains(input) => LinkState::Fallen,
                 _ => LinkState::Live,
             },
-            limit_ms: self.links.limit_ms,
+            limit_ms: self.links.limit.oldest_ms,
         });
         statuses.collect()
     }

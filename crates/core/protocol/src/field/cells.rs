@@ -8,6 +8,7 @@
 //! | role | a [`Role`](super::Role), if the controller has a standby |
 //! | thaw | when the instance last found that its machine's clock had stood still |
 //! | finding | for each input, when the leader last had each kind of [`Finding`](super::Finding) |
+//! | trail | for one stream that a link carries, a [longer run](super::trails) of its saved values |
 //! | output | for each stream, its latest saved values; the recorders' [leads](crate::age::Leads); and the [instalments](crate::gate) that are not committed yet |
 //! | proof | two recorders' latest receipts, and when each arrived. The medium writes this cell. |
 
@@ -36,6 +37,9 @@ pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - 2 * MAX_VARINT) / INPUT
 pub(super) const VALUES_SHOWN: usize = 8;
 const LAG_UNIT_MS: u16 = 4;
 const STREAM_BYTES: usize = 1 + VALUES_SHOWN + (1 + 2 * VALUES_SHOWN) * MAX_VARINT;
+/// A link bridges so many ticks that it has missed. That is longer than any value lasts under the default age limit.
+pub(super) const LINK_TICKS: usize = 28;
+pub(super) const TRAIL_BYTES: usize = 1 + LINK_TICKS + (1 + 2 * LINK_TICKS) * MAX_VARINT;
 pub(super) const STREAMS_PER_CELL: usize =
     (MAX_PAYLOAD - Leads::BYTES - gate::COUNTS_BYTES) / STREAM_BYTES;
 
@@ -44,6 +48,8 @@ pub(super) const STREAMS_PER_CELL: usize =
 pub struct Shape {
     pub inputs: usize,
     pub streams: usize,
+    /// How many of those streams links carry.
+    pub links: usize,
 }
 
 impl Shape {
@@ -76,6 +82,7 @@ impl Shape {
                     self.finding_cells().len(),
                     self.inputs.min(FINDINGS_PER_CELL) * FINDING_BYTES,
                 ),
+                cells(self.links, TRAIL_BYTES),
                 cells(outputs, MAX_PAYLOAD),
                 cells(1, gate::ANNOUNCEMENT_BYTES - SEAL_BYTES),
             ]
@@ -102,8 +109,13 @@ impl Shape {
         THAW + 1..THAW + 1 + self.inputs.div_ceil(FINDINGS_PER_CELL)
     }
 
-    pub(super) fn output_cells(self) -> Range<usize> {
+    pub(super) fn trail_cells(self) -> Range<usize> {
         let first = self.finding_cells().end;
+        first..first + self.links
+    }
+
+    pub(super) fn output_cells(self) -> Range<usize> {
+        let first = self.trail_cells().end;
         first..first + self.streams.div_ceil(STREAMS_PER_CELL)
     }
 

@@ -95,7 +95,7 @@ fn take_instalments(
 mod tests {
     use super::*;
 
-    const SHAPE: Shape = Shape { inputs: 0, streams: 1 };
+    const SHAPE: Shape = Shape { inputs: 0, streams: 1, links: 0 };
 
     /// The proof cell has news, and the controller writes the output cell just after the driver has asked about it.
     struct Overtaken(Vec<u8>);

@@ -12,7 +12,9 @@
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, put_time};
 use super::findings::{Finding, Findings};
 use super::reports::Reports;
-use super::{FieldImage, LEASE, Ledger, Life, MAX_DRIVERS, PROBATION, Patience, Report, Sources};
+use super::{
+    FieldImage, LEASE, Ledger, Life, LinkLimit, MAX_DRIVERS, PROBATION, Patience, Report, Sources,
+};
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
 use crate::image::ControllerImage;
@@ -60,7 +62,7 @@ pub struct Inputs {
 struct Line {
     buffer: usize,
     safe: Option<u64>,
-    link_limit: Option<Duration>,
+    link_limit: Option<LinkLimit>,
     seat: u8,
     /// The latest from this machine's drivers.
     point: Option<Point>,
@@ -151,7 +153,10 @@ impl Inputs {
         for (at, line) in self.lines.iter_mut().enumerate() {
             let is_good = line.point.is_some_and(|it| match line.link_limit {
                 Some(limit) => {
-                    it.source.is_some() && it.taken >= self.last_thaw && now < it.taken + limit
+                    it.taken >= self.last_thaw
+                        && it
+                            .source
+                            .is_some_and(|source| now < limit.expiry(it.taken, source.lag_ms))
                 }
                 None => it.bits.is_some() && now < it.taken + LEASE,
             });

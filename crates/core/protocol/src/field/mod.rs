@@ -25,6 +25,7 @@ mod reports;
 mod role;
 mod scanner;
 mod sources;
+mod trails;
 mod watch;
 
 pub use crate::engine::Saved;
@@ -34,7 +35,7 @@ pub use findings::{Finding, sample_findings};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub use ledger::{Ledger, MOST_OWED, Mark, SOURCES};
-pub use linker::{LinkId, LinkedInput, Linker, Relayed, SourceTick};
+pub use linker::{LinkId, LinkLimit, LinkedInput, Linker, Relayed, SourceTick};
 pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
 pub use pulse::{Pulse, Wiring};
@@ -42,6 +43,7 @@ pub(crate) use reports::{CHALLENGE_BYTES, report_bytes};
 pub use role::{Role, sample_role};
 pub use scanner::{LONGEST_SILENCE, Scanner, Written, latest_points};
 pub use sources::{Life, Next, Patience, Report, SKEW, Sources, Verdict};
+pub use trails::sample_links;
 pub use watch::Watch;
 
 use alloc::vec::Vec;
@@ -73,7 +75,7 @@ pub struct Declared {
     /// Whether it is a later part of the same record or array as the input before it.
     pub continues: bool,
     /// For a field input whose source is a [link](Linker): no older value is latched.
-    pub link_limit: Option<Duration>,
+    pub link_limit: Option<LinkLimit>,
 }
 
 /// How one controller meets the world outside.
@@ -85,6 +87,8 @@ pub struct FieldImage {
     /// Whether the feeder's inputs follow commands. No other offer then counts, since none has a client's checksum.
     pub is_manual: bool,
     pub streams: usize,
+    /// The places of the streams that links carry, in order.
+    pub linked: Vec<usize>,
     /// How long a feeder's offer counts, from the challenge that it answers.
     pub feeder_lease: Duration,
     /// That time in triggers. An input fails after so many with no good reading.
@@ -141,6 +145,7 @@ impl FieldImage {
             fed_safe,
             is_manual: false,
             streams: program.streams.len(),
+            linked: Vec::new(),
             feeder_lease,
             lease_triggers,
         }
@@ -151,7 +156,7 @@ impl FieldImage {
     }
 
     pub fn shape(&self) -> Shape {
-        Shape { inputs: self.inputs.len(), streams: self.streams }
+        Shape { inputs: self.inputs.len(), streams: self.streams, links: self.linked.len() }
     }
 }
 

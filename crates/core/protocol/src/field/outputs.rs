@@ -1,8 +1,10 @@
 //! The controller's end of the output cells. A driver can use only values that the log has committed.
 
+use super::FieldImage;
 use super::cells::{BELL, ROLE, STREAMS_PER_CELL, Shape, VALUES_SHOWN};
 use super::pulse::Pulses;
 use super::role::Lead;
+use super::trails::Trails;
 use crate::appender::Appender;
 use crate::engine::{Engine, Saved};
 use crate::gate;
@@ -23,6 +25,7 @@ pub struct Outputs {
     lead: Lead,
     pulses: Pulses,
     runs: Vec<Run>,
+    trails: Trails,
     scratch: Vec<u8>,
     /// For an output cell, and an instalment that does not fit it.
     draft: Box<[u8]>,
@@ -50,7 +53,8 @@ impl Run {
 }
 
 impl Outputs {
-    pub fn new(shape: Shape) -> Self {
+    pub fn new(image: &FieldImage) -> Self {
+        let shape = image.shape();
         let runs = vec![Run::default(); shape.streams];
         Self {
             shape,
@@ -58,6 +62,7 @@ impl Outputs {
             lead: Lead::default(),
             pulses: Pulses::new(shape),
             runs,
+            trails: Trails::new(&image.linked),
             scratch: Vec::with_capacity(MAX_PAYLOAD),
             draft: vec![0; 2 * MAX_PAYLOAD + gate::HEAD_BYTES].into(),
         }
@@ -113,8 +118,12 @@ impl Outputs {
         for ((cell, first), runs) in cells.zip(self.runs.chunks_mut(STREAMS_PER_CELL)) {
             let streams = first..first + runs.len();
             for (stream, run) in streams.clone().zip(runs.iter_mut()) {
-                engine.take_saved(stream, log.committed(), |saved| run.push(saved));
+                engine.take_saved(stream, log.committed(), |saved| {
+                    run.push(saved);
+                    self.trails.push(stream, saved);
+                });
             }
+            self.trails.show(self.shape, port);
             let needs = streams.clone().filter_map(|it| Some(engine.unsaved(it).next()?.0)).min();
             if needs.is_none() && !runs.iter().any(|run| run.is_new) {
                 continue;

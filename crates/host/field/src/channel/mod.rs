@@ -347,5 +347,5 @@ fn lock_with<T: Clone + 'static>(
 
 fn shape(port: &Port) -> Shape {
     let shape = port.shape();
-    Shape { inputs: shape.inputs, streams: shape.streams }
+    Shape { inputs: shape.inputs, streams: shape.streams, links: shape.links }
 }

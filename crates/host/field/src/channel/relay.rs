@@ -1,6 +1,6 @@
 //! Joins one channel's [`Linker`] to the output cells and scan cells of this machine's controllers.
 
-use super::protocol::field::{LinkId, LinkedInput, Linker, Written, sample_outputs};
+use super::protocol::field::{LinkId, LinkLimit, LinkedInput, Linker, Written, sample_links};
 use super::{Channel, SIDE, lock_with, shape};
 use crate::catalogue::{LinkNetwork, Signal};
 use crate::{Error, LinkCell};
@@ -64,7 +64,8 @@ impl Channel {
             Some(relay) => relay.linker,
             None => Linker::new(SIDE.value(rand::random).unwrap_or(0)),
         };
-        let limit = Duration::from_millis(catalogue.links.as_ref().map_or(0, |it| it.limit_ms));
+        let limit = catalogue.links.as_ref().map(|it| it.limit).unwrap_or_default();
+        let limit = LinkLimit { oldest_ms: limit.oldest_ms, same_tick_ms: limit.same_tick_ms };
         linker.configure(offered.into_iter(), trunks.into_values(), limit);
 
         let locks = unclaimed.iter().filter_map(|&it| self.lock_number(it)).collect();
@@ -88,7 +89,8 @@ impl Channel {
         let Some(Relay { linker, outputs, unclaimed }) = &mut self.relay else { return Ok(due) };
         for (&port, links) in &*outputs {
             let Some(cells) = &mut self.links[port].port else { continue };
-            sample_outputs(shape(self.host.port(port)), cells, SIDE.now(), |place, saved| {
+            let port = self.host.port(port);
+            sample_links((shape(port), &port.linked), cells, SIDE.now(), |place, saved| {
                 sampled.extend(links.get(&place).map(|&link| (link, saved)));
             });
         }

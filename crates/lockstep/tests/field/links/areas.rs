@@ -99,7 +99,7 @@ fn a_link_keeps_its_order_through_a_change_on_either_side_that_moves_its_end_to_
 }
 
 #[test]
-#[ignore = "needs an idle machine, since a linker that misses eight ticks must break its watch"]
+#[ignore = "needs an idle machine, since a linker that misses half a second of ticks must break its watch"]
 fn a_link_stays_valid_through_a_change_on_either_side_that_moves_its_end_to_a_new_host() {
     until_met("no linker has missed a tick", moves_both_ends_with_no_fall);
 }

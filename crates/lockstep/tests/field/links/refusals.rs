@@ -131,3 +131,16 @@ fn a_link_falls_two_ticks_before_the_lamp_that_reads_it_would() {
             .map(|it| it.as_u64().unwrap());
     assert!(limit_ms + (lamp_ms - link_ms) <= 1000 - 40, "{east}");
 }
+
+#[test]
+fn a_lamp_that_reads_a_link_through_a_pre_shortens_only_the_limit_of_the_links_own_tick() {
+    let site = sandbox();
+    let limits = || {
+        let report = site.ok(&format!("plan {FILES} {DECLARED} {AREAS} --json"));
+        let link = &serde_json::from_str::<Value>(&report).unwrap()["areas"][0]["links"][0];
+        ["limit_ms", "same_tick_limit_ms"].map(|it| link[it].as_u64().unwrap())
+    };
+    assert!(limits().iter().all(|&it| it < 440), "{:?}", limits());
+    site.write("model.lus", &MODEL.replace("if beyond_e", "if (true -> pre beyond_e)"));
+    assert!(matches!(limits(), [500, ..440]), "{:?}", limits());
+}

@@ -60,11 +60,11 @@ fn lateness_ms(stages: &StageGraph, from: StageId, to: StageId) -> f64 {
 /// A quick prediction with a margin, since a plan that is only just enough would fall short: every
 /// hop wakes late, and one over a network also waits a refresh for a lost datagram to be repeated.
 /// It may take one burst of a long, slow cycle for its rate.
-pub fn trial(
+pub fn trial<R: Into<crate::Reading>>(
     stages: &StageGraph,
     options: &Options,
     steps: usize,
-    reading_ms: impl Fn(u32) -> f64,
+    reading_ms: impl Fn(u32) -> R,
 ) -> Prediction {
     let margin_ms = |from: StageId, to: StageId, network_ms: f64| {
         LATE_WAKE_MS + network_ms.min(options.conditions.medium_ms) + lateness_ms(stages, from, to)

@@ -83,7 +83,7 @@ struct Firer {
     stage: StageId,
     controller: u32,
     /// For a sensor, the age of a reading at its latch.
-    reading_ms: Option<f64>,
+    reading: Option<crate::Reading>,
     ring: Ring,
     /// Its own among `Network::waits`: on its controller, on others, and in races.
     waits: [Range<usize>; 3],
@@ -123,11 +123,11 @@ pub struct Network {
 impl Network {
     /// `margin_ms` gives what to add to a hop between two stages, with its network delay.
     /// `reading_ms` gives the age of each input at its latch.
-    pub fn new(
+    pub fn new<R: Into<crate::Reading>>(
         stages: &StageGraph,
         options: &Options,
         margin_ms: impl Fn(StageId, StageId, f64) -> f64,
-        reading_ms: impl Fn(u32) -> f64,
+        reading_ms: impl Fn(u32) -> R,
     ) -> Self {
         let conditions = &options.conditions;
         let mut awaited = vec![[const { Vec::new() }; 3]; stages.stages.len()];
@@ -216,7 +216,7 @@ impl Network {
                 sources: first_source..sources.len(),
                 has_stream: !stages.streams(stage).is_empty(),
                 controller: stages.stage(stage).controller,
-                reading_ms: stages.body(stage).sensor.map(&reading_ms),
+                reading: stages.body(stage).sensor.map(|input| reading_ms(input).into()),
                 ring: rings[stage as usize],
                 waits: [first..ends[0], ends[0]..ends[1], ends[1]..ends[2]],
             });
@@ -326,10 +326,11 @@ impl Network {
                         committed = later(committed, commits.get(stage));
                     }
                 }
-                if let Some(reading_ms) = firer.reading_ms {
+                if let Some(reading) = firer.reading {
                     let before = std::mem::replace(&mut tally.latched_ms, fired.time);
                     change = before + moment * (fired.time - before) - conditions.medium_ms / 2.0;
-                    (born, committed) = (fired.time - reading_ms, clock.committed(&fired));
+                    (born, committed) = (fired.time - reading.age_ms, clock.committed(&fired));
+                    eldest -= reading.lag_ms;
                 }
                 let stage = firer.stage as usize;
                 if firer.has_stream && sign != 0.0 {

@@ -82,7 +82,7 @@ impl Lookout {
                 port,
                 streams: outputs.clone(),
                 bell: Bell::default(),
-                findings: super::findings::Findings::new(inputs),
+                findings: super::findings::Findings::new(shape, inputs),
             });
             // A home's streams stand still until it runs.
             let due = self.relieved.filter(|_| image.instance() != Some(deploy::Instance::Standby));
@@ -158,7 +158,7 @@ impl Instance {
 
 impl Lamps {
     fn look(&mut self, node: &str, now: u64, note: &mut impl FnMut(u64, Fact)) {
-        self.findings.look(self.streams.len(), &mut self.port, note);
+        self.findings.look(&mut self.port, note);
         let bell = Bell::recall(&mut self.port);
         // A read that a driver has overtaken shows nothing.
         if bell.latest.is_empty() || bell == self.bell {

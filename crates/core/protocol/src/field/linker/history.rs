@@ -30,10 +30,12 @@ pub(super) struct History {
 impl History {
     /// It passes over ticks that seem older than an earlier tick, since they would expire sooner. A new leader's first
     /// ticks have no age, and lost requests make a date too early.
-    pub fn last_young(&self, is_young: impl Fn(Duration) -> bool) -> Option<u64> {
-        let latest = self.latest_birth.filter(|&it| is_young(it))?;
-        let is_fit = |born| is_young(born) && born + TICK >= latest;
-        Some(self.entries.iter().rfind(|it| it.saved.born.is_some_and(is_fit))?.saved.tick)
+    pub fn last_young(&self, is_young: impl Fn(Duration, u16) -> bool) -> Option<u64> {
+        let latest = self.latest_birth.filter(|&it| is_young(it, u16::MAX))?;
+        let is_fit = |Saved { born, lag_ms, .. }| {
+            born.is_some_and(|born| is_young(born, lag_ms) && born + TICK >= latest)
+        };
+        Some(self.entries.iter().rfind(|it| is_fit(it.saved))?.saved.tick)
     }
 
     /// Takes a value from any instance of the output's controller. `now` is a time after it was sampled.
@@ -101,9 +103,9 @@ mod tests {
         take(&mut history, (7, 1), 1_100, 1_150);
         take(&mut history, (8, 1), 900, 1_170);
         take(&mut history, (9, 1), 900, 1_190);
-        assert_eq!(history.last_young(|_| true), Some(7));
+        assert_eq!(history.last_young(|_, _| true), Some(7));
         take(&mut history, (8, 1), 1_120, 1_200);
-        assert_eq!(history.last_young(|_| true), Some(8));
+        assert_eq!(history.last_young(|_, _| true), Some(8));
     }
 
     #[test]

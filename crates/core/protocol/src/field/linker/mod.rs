@@ -9,8 +9,11 @@
 
 mod cells;
 mod history;
+mod limit;
 mod peer;
 mod trunk;
+
+pub use limit::LinkLimit;
 
 use super::{Saved, Watch};
 use crate::age::{Dial, Echo, Stamp};
@@ -84,7 +87,7 @@ pub struct Linker {
     /// For the next watch that it begins.
     boot: u64,
     dial: Dial,
-    limit: Duration,
+    limit: LinkLimit,
     outputs: BTreeMap<LinkId, History>,
     heard: BTreeMap<LinkId, History>,
     trunks: Vec<Trunk>,
@@ -99,7 +102,7 @@ impl Linker {
         Self {
             boot: nonce,
             dial: Dial::new(nonce),
-            limit: Duration::ZERO,
+            limit: LinkLimit::default(),
             outputs: BTreeMap::new(),
             heard: BTreeMap::new(),
             trunks: Vec::new(),
@@ -115,7 +118,7 @@ impl Linker {
         &mut self,
         outputs: impl Iterator<Item = LinkId>,
         trunks: impl Iterator<Item = Vec<LinkedInput>>,
-        limit: Duration,
+        limit: LinkLimit,
     ) {
         let known = self.trunks.drain(..).flat_map(|it| it.0).map(|it| (it.input.number, it));
         let known = BTreeMap::from_iter(known);
@@ -180,7 +183,7 @@ impl Linker {
 
     /// Returns whether any of its [readings](Self::readings) has changed.
     pub fn advance(&mut self, now: Duration) -> bool {
-        let is_young = |born| now < born + self.limit;
+        let is_young = |born, lag_ms| now < self.limit.expiry(born, lag_ms);
         self.trunks.iter_mut().fold(false, |any, trunk| any | trunk.advance(&self.heard, is_young))
     }
 

@@ -4,14 +4,13 @@ use super::cells::{PASSED, VALUES, pack, put_values};
 use super::history::History;
 use super::{LinkId, REQUEST_PERIOD, SEARCH_PERIOD};
 use crate::age::{Code, Dial, Echo, HORIZON_MS};
+use crate::field::cells::LINK_TICKS;
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use core::time::Duration;
 
 /// A request counts for this long.
 const WANTED: Duration = SEARCH_PERIOD.saturating_add(REQUEST_PERIOD);
-/// A cell repeats so many ticks, so that a loss of that length hides no train.
-const REPEATED: usize = 16;
 /// Ten seconds of echoes. An older value cannot be dated.
 const ECHOES: usize = 200;
 /// The quickest of so many requests dates a value.
@@ -84,7 +83,7 @@ fn answer(
             continue;
         }
         want.sent = Some((latest, now));
-        let newest = entries.iter().rev().take(REPEATED).zip(0..);
+        let newest = entries.iter().rev().take(LINK_TICKS).zip(0..);
         let count = newest.take_while(|(it, back)| Some(it.saved.tick + back) == latest).count();
         item.clear();
         put_values(link, entries.range(entries.len() - count..), &date, &mut item);

@@ -27,7 +27,7 @@ impl Trunk {
     pub fn advance(
         &mut self,
         histories: &BTreeMap<LinkId, History>,
-        is_young: impl Fn(Duration) -> bool,
+        is_young: impl Fn(Duration, u16) -> bool,
     ) -> bool {
         let young = self.0.iter().filter_map(|counter| {
             let history = &histories[&counter.input.link];
@@ -105,12 +105,12 @@ mod tests {
             |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
         let mut trunk = Trunk([0, 1].map(|it| Counter::new(input(it), 1)).into());
         let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
-        trunk.advance(&histories, |_| true);
+        trunk.advance(&histories, |_, _| true);
         assert_eq!(trunk.readings().count(), 0);
 
         let saved = Saved { tick: 7, born: Some(Duration::ZERO), ..Saved::default() };
         histories.get_mut(&LinkId(0)).unwrap().take(Entry { saved, since: 7 }, Duration::ZERO);
-        trunk.advance(&histories, |_| true);
+        trunk.advance(&histories, |_, _| true);
         let valid = Vec::from_iter(trunk.readings().map(|it| (it.0, it.1.dated.is_some())));
         assert_eq!(valid, [(0, true), (1, false)]);
     }
@@ -133,7 +133,7 @@ mod tests {
                 });
                 entry.into_iter().for_each(|it| histories.get_mut(&link).unwrap().take(it, now));
             }
-            trunk.advance(&histories, |_| true);
+            trunk.advance(&histories, |_, _| true);
             shown.push([0, 1].map(|it| Some(trunk.0[it].reading()?.dated?.1.tick)));
         }
         assert_eq!(

@@ -2,7 +2,7 @@
 
 use planner::{Options, Placement};
 use port::NodeId;
-use protocol::field::{Declared, LinkId, LinkedInput, Linker};
+use protocol::field::{Declared, LinkId, LinkLimit, LinkedInput, Linker, Saved};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::{Cluster, Driver, Inputs, MILLISECOND, Setup};
@@ -12,6 +12,7 @@ pub const INSTANCES: [NodeId; 2] = [NodeId::Controller(0), NodeId::Standby(0)];
 pub const SOURCE: usize = 0;
 pub const READER: usize = 1;
 pub const LIMIT_MS: u64 = 400;
+const LIMIT: LinkLimit = LinkLimit { oldest_ms: 500, same_tick_ms: LIMIT_MS };
 const STEP_MS: u64 = 4;
 
 /// Each area's sensor `clock` reads the true time, so a value of `time` says how old it really is.
@@ -44,6 +45,8 @@ pub struct Boundary {
     /// By area, and then by instance.
     pub hosts: Vec<Host>,
     pub random: SmallRng,
+    /// The source's values also show readings from behind a `pre` that are so much older.
+    pub lag_ms: u16,
     /// When each cell arrives, its sender and its reader.
     under_way: Vec<(u64, usize, usize, Vec<u8>)>,
 }
@@ -69,7 +72,7 @@ fn declared(area: usize, input: usize) -> Declared {
         _ => Declared {
             safe: Some(SAFE[input]),
             valid: Some((FIRST_FLAG + input) as u32),
-            link_limit: Some(Duration::from_millis(LIMIT_MS)),
+            link_limit: Some(LIMIT),
             ..field
         },
     }
@@ -80,11 +83,7 @@ fn new_linker(area: usize, nonce: u64) -> Linker {
     let input =
         |number| LinkedInput { number, link: link(number), safe: SAFE[number], is_real: false };
     let trunk = (area == READER).then(|| (0..3).map(input).collect());
-    linker.configure(
-        (0..3).filter(|_| area == SOURCE).map(link),
-        trunk.into_iter(),
-        Duration::from_millis(LIMIT_MS),
-    );
+    linker.configure((0..3).filter(|_| area == SOURCE).map(link), trunk.into_iter(), LIMIT);
     linker
 }
 
@@ -106,7 +105,8 @@ impl Boundary {
                 ..Setup::standard(2 * seed + area as u64, vec![])
             };
             let mut cluster = Cluster::with_standbys(plan.unwrap().programs, setup, true);
-            cluster.declare(|input| declared(area, input as usize));
+            let linked = Vec::from_iter((0..3).filter(|_| area == SOURCE));
+            cluster.declare_links(|input| declared(area, input as usize), &linked);
             cluster
         });
         let mut random = SmallRng::seed_from_u64(seed);
@@ -120,7 +120,7 @@ impl Boundary {
             damage: 0.0,
             delay_ms: 1..5,
         }));
-        let mut boundary = Self { areas, hosts, random, under_way: Vec::new() };
+        let mut boundary = Self { areas, hosts, random, lag_ms: 0, under_way: Vec::new() };
         boundary.run(2_000);
         boundary
     }
@@ -159,7 +159,11 @@ impl Boundary {
         let now = driver.clock(now_ms * MILLISECOND);
         if !*is_paused {
             if host / 2 == SOURCE {
-                driver.sample(now, |output, saved| linker.send(link(output as usize), saved, now));
+                let (lag_ms, lag) = (self.lag_ms, Duration::from_millis(self.lag_ms.into()));
+                driver.sample_links(now, |output, saved| {
+                    let born = saved.born.and_then(|it| it.checked_sub(lag));
+                    linker.send(link(output as usize), Saved { born, lag_ms, ..saved }, now)
+                });
             }
             for (_, from, _, cell) in
                 self.under_way.extract_if(.., |it| it.2 == host && it.0 <= now_ms)

@@ -68,6 +68,37 @@ fn a_link_rides_through_a_cut_between_its_two_leaders_by_way_of_the_readers_stan
 }
 
 #[test]
+fn a_link_rides_through_any_pause_of_its_linkers_or_its_network_that_its_value_outlasts() {
+    let faults: [fn(&mut Boundary, bool); 3] = [
+        |it, is_on| it.hosts[..2 * READER].iter_mut().for_each(|host| host.is_paused = is_on),
+        |it, is_on| it.hosts[2 * READER..].iter_mut().for_each(|host| host.is_paused = is_on),
+        |it, is_on| it.hosts.iter_mut().for_each(|host| host.loss = f64::from(is_on)),
+    ];
+    for (seed, fault) in (0..12).zip(faults.iter().cycle()) {
+        assert_rides_through(seed, |it| {
+            fault(it, true);
+            it.run(LIMIT_MS - 100);
+            fault(it, false);
+        });
+    }
+}
+
+#[test]
+fn readings_from_behind_a_pre_drop_a_link_only_at_their_own_limit() {
+    assert_rides_through(1, |it| {
+        for lag_ms in (0..=LIMIT_MS as u16).step_by(10) {
+            it.lag_ms = lag_ms;
+            it.run(40);
+        }
+    });
+    let mut boundary = Boundary::new(1);
+    boundary.lag_ms = 500;
+    boundary.run(2_000);
+    let rows = boundary.rows(2_500);
+    assert!(rows.len() > 50 && rows.iter().all(|it| it.count.is_none()));
+}
+
+#[test]
 fn a_link_counts_the_trains_that_pass_while_its_reader_stands_still() {
     assert_rides_through(1, |it| {
         INSTANCES.into_iter().for_each(|node| it.areas[READER].pause(node, true));
