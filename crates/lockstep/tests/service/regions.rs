@@ -62,6 +62,7 @@ fn assert_values(site: &Sandbox, dir: &str, changes: &[[usize; 2]]) -> [Vec<i64>
     let saved = site.ok(&format!("export --dir {dir}"));
     let replayed = site.ok(&format!("replay --dir {dir}"));
     let inputs = site.ok(&format!("export --dir {dir} --inputs"));
+    let floor: usize = column(&saved, "tick")[0].parse().unwrap();
     [0, 1].map(|station| {
         let cells = |trace, suffix| {
             let cells = column(trace, &format!("{}{suffix}", STATIONS[station]));
@@ -71,14 +72,14 @@ fn assert_values(site: &Sandbox, dir: &str, changes: &[[usize; 2]]) -> [Vec<i64>
         let inputs = column(&inputs, &format!("{}_in", STATIONS[station]));
         let [own, steps, counts] = ["", "_step", "_count"].map(|it| cells(&replayed, it));
         let (saved_steps, mut sum) = (cells(&saved, "_step"), 0);
-        assert!(sums.len() > changes[changes.len() - 1][station] + 15);
+        assert!(floor + sums.len() > changes[changes.len() - 1][station] + 15);
         // The last few ticks may be saved in only some columns.
-        for tick in 0..sums.len() - 15 {
+        for (row, tick) in (0..sums.len() - 15).zip(floor..) {
             let number = 1 + changes.iter().filter(|it| it[station] <= tick).count() as i64;
-            let step = number * if inputs[tick] == "true" { 3 } else { 1 };
-            sum += step + tick as i64 % 2;
+            let step = number * if inputs[row] == "true" { 3 } else { 1 };
+            sum = if row == 0 && floor > 0 { sums[0] } else { sum + step + tick as i64 % 2 };
             assert_eq!(
-                [Some(sums[tick]), own[tick], steps[tick], counts[tick], saved_steps[tick]],
+                [Some(sums[row]), own[row], steps[row], counts[row], saved_steps[row]],
                 [
                     Some(sum),
                     Some(sum),
@@ -150,6 +151,45 @@ fn a_change_that_dies_in_its_hold_leaves_each_station_moving_under_one_decision(
     };
     run_on(&site, "run");
     assert_values(&site, "run", &[ticks]);
+}
+
+#[test]
+fn every_model_that_runs_at_the_floor_is_verified_replayed_backed_up_and_restored_from_there() {
+    let (site, mut run) = apart("y", "");
+    let (mut changes, mut floor) = (Vec::new(), 0);
+    for number in [2, 3, 4] {
+        changes.push(change(&site, number));
+        site.ok("stop --dir run");
+        run.exit_code();
+        run = site.start("model.lus --placement placement.csv --random-inputs");
+        STATIONS.iter().for_each(|it| _ = await_more(&site, "run", it, 40));
+        floor = changes[number - 2][1] as u64 + 10;
+        site.set_base(&site.store_checkpoint(floor));
+        assert_values(&site, "run", &changes);
+        assert!(
+            site.ok(&format!("watch --dir run x --to {}", floor + 1))
+                .starts_with(&format!("x {floor} "))
+        );
+    }
+    site.ok("backup --dir run --out copy");
+    site.ok("stop --dir run");
+    run.exit_code();
+    site.ok("backup --dir run --out salvaged --salvage");
+    for dir in ["copy", "salvaged"] {
+        assert_eq!(site.floor(dir), Some(floor));
+        assert_values(&site, dir, &changes);
+        let saved = site.ok(&format!("export --dir {dir}"));
+        let cells = saved.lines().skip(1).flat_map(|it| it.split(',').skip(1));
+        let all = format!("{} saved values equal", cells.filter(|it| !it.is_empty()).count());
+        let said = site.output(&format!("verify --dir {dir}"));
+        let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+        assert!(said.contains(&all), "{said} lacks {all}");
+    }
+    let _restored =
+        site.spawn("run model.lus --placement placement.csv --random-inputs --dir copy");
+    eventually("it runs", || site.pid("copy", "x"));
+    run_on(&site, "copy");
+    assert_values(&site, "copy", &changes);
 }
 
 #[test]

@@ -2,19 +2,21 @@
 
 use crate::support::{Background, Sandbox, eventually};
 use crate::{await_more, column};
+use deploy::api::Action;
 
 const MODEL: &str = "m.lus --placement m.csv";
+const STEP: &str = "(if x = 7 then # else 0)";
 
 /// A run whose plan adds another number to `y` than its model does, at each tick at which `x` is 7.
 fn faulty(memory: &str, options: &str) -> (Sandbox, Background) {
-    let site = Sandbox::new();
-    let model = |step: &str| {
-        format!(
-            "node m(x: int) returns (y: int); let y = {memory} + (if x = 7 then {step} else 0); tel"
-        )
-    };
+    let model = format!("node m(x: int) returns (y: int); let y = {memory} + {STEP}; tel");
+    faulty_run(&model, "", options)
+}
+
+fn faulty_run(model: &str, more_places: &str, options: &str) -> (Sandbox, Background) {
+    let (site, model) = (Sandbox::new(), |step: &str| model.replace('#', step));
     site.write("m.lus", &model("1000003"));
-    site.write("m.csv", "signal,controller\nx,west\ny,west\n");
+    site.write("m.csv", &format!("signal,controller\nx,west\ny,west\n{more_places}"));
     site.ok(&format!("run {MODEL} --dir run --ticks 5"));
     site.forge("run/model.bin", "1000003", "1000004");
     site.list_files_anew("run");
@@ -87,4 +89,37 @@ fn a_wrong_value_outlasts_changes_until_it_is_pruned() {
 #[test]
 fn a_wrong_value_in_a_plans_last_ticks_outlasts_changes_until_it_is_pruned() {
     outlasts_changes_until_it_is_pruned("");
+}
+
+#[test]
+fn a_floor_that_is_past_one_regions_change_stops_at_a_wrong_value_from_before_anothers() {
+    let model =
+        format!("node m(x: int) returns (y, z: int); let y = x + {STEP}; z = 0 -> pre z + 1; tel");
+    let (site, mut run) = faulty_run(&model, "z,east\n", "");
+    // A change goes on over wrong values only if it has met one by the last region's tick.
+    go_wrong(&site);
+    await_more(&site, "run", "z", 50);
+    site.order("run", Action::Pause, "east");
+    await_more(&site, "run", "y", 400);
+    site.order("run", Action::Resume, "east");
+    site.write("m.lus", &format!("-- edited\n{}", model.replace('#', "1000004")));
+    let tick = go_wrong(&site);
+    let first: u64 = site.ok(&format!("change --dir run {MODEL} --yes")).trim().parse().unwrap();
+    site.ok("stop --dir run");
+    run.exit_code();
+    let mut run = site.start(MODEL);
+    await_more(&site, "run", "z", 30);
+    // On a busy machine, the change may take longer than the pause.
+    match first + 10 <= tick {
+        true => site.set_base(&site.store_checkpoint(first + 10)),
+        false => site.set_floor(tick),
+    }
+    site.ok("stop --dir run");
+    run.exit_code();
+
+    let _run = site.spawn(&format!("run {MODEL} --dir run --keep 1s"));
+    while await_more(&site, "run", "z", 50) < tick + 150 {}
+    await_alarm(&site, tick);
+    assert!(site.floor("run").unwrap() <= tick);
+    site.expect(1, &format!("y at tick {tick}: saved 1000010"), "verify --dir run");
 }

@@ -21,12 +21,16 @@ impl Sandbox {
         Cluster::of_host(&self.path("run"), network).unwrap()
     }
 
-    /// Leaves a checkpoint of the model in `run`, as its checker does once a minute.
-    pub fn store_checkpoint(&self, tick: u64) {
+    /// Leaves a checkpoint of the model in `run`, as its checker does once a minute, and gives the base for a floor there.
+    pub fn store_checkpoint(&self, tick: u64) -> Volume {
         let cluster = self.as_host();
         let mut timeline = Timeline::new(&cluster);
         let seal = Seal::Checkpoint(tick, envelope(&mut timeline, tick).bytes());
-        timeline.archive.seal(0..1, &seal).unwrap();
+        // Another recorder's chain may win, and a reader may ask one that has yet to adopt it.
+        eventually("the checkpoint is stored", || {
+            timeline.archive.seal(0..1, &seal).unwrap();
+            base_before(&mut timeline, tick).unwrap().filter(|it| it.name().reach == tick)
+        })
     }
 
     /// Moves that of `run` in one step, as the checker would if it had left a checkpoint at this tick.
@@ -42,6 +46,16 @@ impl Sandbox {
             let settled = (tick, 0_u64, envelope(&mut timeline, tick));
             Volume::base(tick, &postcard::to_stdvec(&settled).unwrap())
         });
+        self.give_base(cluster, dir, &base);
+    }
+
+    /// Moves the floor of `run` to a [checkpoint's](Self::store_checkpoint) base.
+    pub fn set_base(&self, base: &Volume) {
+        self.give_base(&self.as_host(), "run", base);
+    }
+
+    fn give_base(&self, cluster: &Cluster, dir: &str, base: &Volume) {
+        let (mut timeline, tick) = (Timeline::new(cluster), base.name().reach);
         eventually("the floor is set", || {
             let eras = timeline.archive.standings().ok()?.iter().map(|it| it.era).collect();
             timeline

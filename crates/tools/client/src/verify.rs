@@ -95,11 +95,13 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
         timeline.libraries.read_all(&cluster.past)?;
     }
     report.floor = timeline.ask_floor()?;
-    let first = editions.iter().rposition(|it| report.floor > 0 && it.from <= report.floor);
+    let first = (report.floor > 0).then(|| cluster.past.first_edition_at(report.floor));
     for (number, edition) in editions.iter().enumerate().skip(first.unwrap_or(0)) {
+        let is_in_base = first.is_some() && edition.from <= report.floor;
+        before.take_if(|_| is_in_base);
         let last =
             |_: &mut Timeline| Ok(before.take().expect("the first edition has no other before it"));
-        let mut replay = match Some(number) == first {
+        let mut replay = match is_in_base {
             true => Replay::with_properties(&mut timeline, &editions, number, report.floor)?,
             false => Replay::at_first_tick(
                 &mut timeline,
@@ -115,8 +117,9 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
         let known = report.faults.len();
         compare(&mut timeline, &mut replay, (number, end), (&mut report, known, &mut tally))?;
         let chapter = cluster.past.chapters.iter().rfind(|it| it.edition == number);
-        if let Some((tick, bytes)) =
-            chapter.and_then(|it| it.closing.as_ref()).filter(|it| Some(it.0) == end)
+        if let Some((tick, bytes)) = chapter
+            .and_then(|it| it.closing.as_ref())
+            .filter(|it| Some(it.0) == end && it.0 >= report.floor)
         {
             let running = edition.model.load()?;
             let stored = Checkpoint::from_bytes(bytes, &running).ok();
@@ -159,7 +162,7 @@ fn compare(
     }));
     let ends = columns.iter().map(|track| track.end());
     let reach = ends.chain(stops.iter().flatten().map(|stop| stop.tick + 1)).max();
-    let ticks = reference.tick()..end.or(reach).unwrap_or(0);
+    let ticks = reference.tick()..end.or(reach).unwrap_or(0).max(reference.tick());
 
     let length = |track: &crate::timeline::Track| {
         track.pieces.iter().rfind(|it| !it.ticks.is_empty()).map_or(track.end(), |it| it.ticks.end)

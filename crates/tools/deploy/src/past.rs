@@ -192,6 +192,11 @@ impl Past {
         self.editions.last().map_or(0, |it| it.first_tick_of(column))
     }
 
+    /// The first edition that some region still runs at this tick or later.
+    pub fn first_edition_at(&self, tick: u64) -> usize {
+        self.editions.iter().skip(1).take_while(|next| next.whole_from() <= tick).count()
+    }
+
     /// Whether this edition shares some ticks with another, since regions have changed at different ticks.
     pub fn overlaps(&self, edition: usize) -> bool {
         self.editions.iter().skip(edition).take(2).any(|it| it.first_ticks().is_some())

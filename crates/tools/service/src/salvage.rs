@@ -6,7 +6,7 @@
 
 use crate::{Error, Resumption, Tell, WrongValue};
 use client::Libraries;
-use client::replay::{Envelope, INTERVAL, Replay, base_before};
+use client::replay::{Envelope, INTERVAL, Replay, base_before, settled_base};
 use client::timeline::Timeline;
 use deploy::Cluster;
 use deploy::past::{Base, Chapter, Kept};
@@ -73,7 +73,11 @@ fn begin_after(ended: &mut Cluster, lost: Name) -> Result<Option<u64>, Error> {
     let mut base = replayed_base(&mut timeline, lost.reach + 1);
     for tick in (lost.reach..last + INTERVAL).step_by(INTERVAL as usize) {
         if base.is_none() {
-            base = base_before(&mut timeline, tick)?.filter(|it| lost.is_below(it.name().reach));
+            base = match base_before(&mut timeline, tick) {
+                // An earlier model still runs at that tick, and its state needs the lost inputs.
+                Err(client::Error::Volume(volumes::Error::Lost(_))) => None,
+                found => found?.filter(|it| lost.is_below(it.name().reach)),
+            };
         }
     }
     drop(timeline);
@@ -156,8 +160,8 @@ fn begin_at_floor(ended: &mut Cluster, tell: Tell) -> Result<(), Error> {
         }
         tell(&format!("zone {zone} ends before tick {floor}, where the kept history begins"), 0, 0);
     }
-    let envelope = Envelope::of_base(&Timeline::new(ended), base)?;
-    set_base(ended, &envelope.into_base(floor))
+    let settled = settled_base(&Timeline::new(ended), base)?;
+    set_base(ended, &settled)
 }
 
 fn set_base(ended: &mut Cluster, base: &Volume) -> Result<(), Error> {

@@ -1,13 +1,16 @@
 //! The model's whole state at every so many ticks, so that a replay need not begin at tick 0.
 //!
 //! They are in the first zone's volumes. They follow from the inputs, so a missing one only costs time.
-//! The exception is the *base*: the one at the floor, of which each zone has a copy.
+//! The exception is the *base*: the one at the floor, of which each zone has a copy. Where regions have changed
+//! at different ticks, several models run at one tick, and the base has the state of each.
 
+use super::Replay;
 use crate::timeline::Timeline;
 use crate::{Error, at_once};
 use deploy::events::Finding;
 use deploy::past::{Base, FirstState};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use volumes::{Name, Volume};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,13 +36,9 @@ impl Envelope {
         bytes
     }
 
-    /// A base that rests on no volume, for a history that begins anew at its tick.
+    /// A base that rests on no volume, for a history that begins anew at a tick which has only one model.
     pub fn into_base(self, tick: u64) -> Volume {
         Found::settled(tick, self.state, self.findings).base()
-    }
-
-    pub fn of_base(timeline: &Timeline, base: Base) -> Result<Self, Error> {
-        Found::of_base(timeline, base).map(|found| found.envelope)
     }
 
     /// Earlier releases wrote no checksum.
@@ -57,12 +56,19 @@ pub struct Found {
     /// The plan on whose volumes it rests, or 0 if it is settled.
     pub plan: u64,
     pub envelope: Envelope,
+    /// Only in a base: by edition, the state of each earlier model that some region still runs at this tick.
+    #[serde(deserialize_with = "deploy::stored::unless_at_end")]
+    earlier: BTreeMap<usize, Vec<u8>>,
 }
 
 impl Found {
-    /// A checkpoint that was stored with a whole chapter.
+    fn new(tick: u64, plan: u64, envelope: Envelope) -> Self {
+        Self { tick, plan, envelope, earlier: BTreeMap::new() }
+    }
+
+    /// One that was stored with a whole chapter.
     fn settled(tick: u64, state: Vec<u8>, findings: Vec<Finding>) -> Self {
-        Self { tick, plan: 0, envelope: Envelope { state, findings, rests_on: Vec::new() } }
+        Self::new(tick, 0, Envelope { state, findings, rests_on: Vec::new() })
     }
 
     fn base(&self) -> Volume {
@@ -87,7 +93,7 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
     if cluster.has_logs() && edition == cluster.edition().0 {
         let heads = heads(timeline, cluster.manifest.run)?;
         if let Some((tick, envelope)) = in_chains(timeline, &heads, floor..=tick) {
-            return Ok(Some(Found { tick, plan: cluster.manifest.run, envelope }));
+            return Ok(Some(Found::new(tick, cluster.manifest.run, envelope)));
         }
     }
     let mut chapters = cluster.past.chapters.iter().rev().filter(|it| it.edition == edition);
@@ -104,7 +110,15 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
     let from = cluster.past.editions.get(edition).map_or(0, |it| it.from);
     match (found, base) {
         (Some(found), _) => Ok(Some(found)),
-        (None, Some(base)) if from < floor => read_base(timeline, base).map(Some),
+        (None, Some(base)) if from < floor => {
+            let mut found = read_base(timeline, base)?;
+            if cluster.past.editions.get(edition + 1).is_some_and(|next| next.from <= floor) {
+                let state =
+                    found.earlier.remove(&edition).ok_or(Error::Dropped { wanted: from, floor })?;
+                found = Found::settled(floor, state, Vec::new());
+            }
+            Ok(Some(found))
+        }
         (None, _) => Ok(None),
     }
 }
@@ -123,14 +137,19 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
         _ => None,
     };
     let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);
-    // A base has one model's state, so it cannot stand where some regions still run the model before.
-    let overlap = editions
-        .get(edition)
-        .map_or(0..0, |it| it.from..deploy::past::sole_from(editions)[edition]);
-    match found {
-        Some(found) if overlap.contains(&found.tick) => base_before(timeline, overlap.start - 1),
-        found => Ok(found.map(|found| found.base())),
+    let Some(mut found) = found else { return Ok(None) };
+    for number in timeline.cluster.past.first_edition_at(found.tick)..edition {
+        let mut replay = Replay::with_properties(timeline, editions, number, found.tick)?;
+        replay.advance(timeline, found.tick)?;
+        found.earlier.insert(number, replay.partial_checkpoint(timeline)?.to_bytes(&replay.model));
     }
+    Ok(Some(found.base()))
+}
+
+/// The same base, but resting on no volume, for a history that begins anew at its floor.
+pub fn settled_base(timeline: &Timeline, base: Base) -> Result<Volume, Error> {
+    let Found { tick, envelope, earlier, .. } = Found::of_base(timeline, base)?;
+    Ok(Found { earlier, ..Found::settled(tick, envelope.state, envelope.findings) }.base())
 }
 
 /// A zone that has never taken a floor so late may have been put back to before it.

@@ -3,7 +3,7 @@
 mod by_name;
 mod checkpoints;
 
-pub use checkpoints::{Envelope, INTERVAL, base_before};
+pub use checkpoints::{Envelope, INTERVAL, base_before, settled_base};
 
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Detail, Error, rows};
@@ -136,7 +136,8 @@ impl Replay {
         show: Option<&[usize]>,
         tick: u64,
     ) -> Result<Self, Error> {
-        if let Some(Found { tick, plan, envelope }) = checkpoints::latest(timeline, number, tick)?
+        if let Some(Found { tick, plan, envelope, .. }) =
+            checkpoints::latest(timeline, number, tick)?
             && let Ok(state) = Checkpoint::from_bytes(&envelope.state, &model)
         {
             let mut replay =

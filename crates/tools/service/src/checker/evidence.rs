@@ -12,6 +12,7 @@ use deploy::events::{Finding, Flaw};
 use deploy::past::Chapter;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Range;
 
 #[derive(Default)]
 pub struct Evidence {
@@ -31,14 +32,18 @@ impl Evidence {
         present: &[Finding],
     ) -> Result<u64, Error> {
         let (floor, mut start) = (timeline.ask_floor()?, 0);
-        for (number, chapter) in timeline.cluster.past.chapters.iter().enumerate() {
+        let past = &timeline.cluster.past;
+        for (number, chapter) in past.chapters.iter().enumerate() {
             // An earlier release's chapter has none, and was compared whole by its upgrade.
             let Some((end, _)) = chapter.closing else { continue };
+            // Regions that were ahead at a change of model have later ticks in it.
+            let next = past.editions.get(chapter.edition + 1).filter(|it| it.from == end);
+            let last = next.map_or(end, |it| it.whole_from());
             if let Entry::Vacant(place) = self.found.entry(number)
                 && start < to
-                && floor.max(start) < end
+                && floor.max(start) < last
             {
-                place.insert(search(timeline, chapter, end)?);
+                place.insert(search(timeline, chapter, floor.max(end.saturating_sub(1))..last)?);
             }
             start = end;
         }
@@ -61,19 +66,20 @@ impl Evidence {
     }
 }
 
-/// What is wrong in a chapter below `end`, from where the next plan's checker has gone on.
-fn search(timeline: &mut Timeline, chapter: &Chapter, end: u64) -> Result<Vec<Finding>, Error> {
+/// What is wrong in a chapter below the end of `ticks`. It goes on from the last checkpoint before them.
+fn search(
+    timeline: &mut Timeline,
+    chapter: &Chapter,
+    ticks: Range<u64>,
+) -> Result<Vec<Finding>, Error> {
     let editions = &timeline.cluster.past.editions;
-    let mut replay = Replay::at(timeline, editions, chapter.edition, end - 1)?;
+    let mut replay = Replay::at(timeline, editions, chapter.edition, ticks.start)?;
     let mut findings = std::mem::take(&mut replay.earlier_findings);
     let (inputs, streams) = (replay.inputs(timeline)?, replay.model.outputs());
     let mut tracks = [&inputs[..], &timeline.tracks(Side::Streams, &streams)?].concat();
     timeline.confine(&mut tracks, chapter.edition);
-    // Regions that were ahead at a change of model have later ticks in it.
-    let next = editions.get(chapter.edition + 1).filter(|it| it.from == end);
-    let end = next.map_or(end, |it| it.whole_from());
     let mut spans = BTreeMap::new();
-    rows::for_each::<Error>(timeline, &tracks, replay.tick()..end, false, |row| {
+    rows::for_each::<Error>(timeline, &tracks, replay.tick()..ticks.end, false, |row| {
         let (latched, saved) = row.values.split_at(inputs.len());
         for stream in wrong(saved, &replay.step(latched)) {
             spans.entry(stream).or_insert((row.tick, row.tick)).1 = row.tick;
