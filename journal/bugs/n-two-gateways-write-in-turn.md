@@ -40,6 +40,6 @@ And a gateway that stood still just after a send gave its request up without loo
 ## What is left
 
 A lost write and a write whose answer is late look alike, so the safe value must be sent again, and the lamp can blink twice. So it can if a block has no write to spare, or if an epoch begins and its lead is lost
-within a lease and a time-out. The process test still counts those last two as fights.
+within a lease and a time-out. The process test still counts those last two as fights, and `a_lead_that_comes_straight_back_blinks_the_lamp_once_at_most` is expected to fail.
 
 With the fixes and the same random stops, 1 of 18 finished trials had a fight. A gateway repeated a safe value after 6 ms on an old connection, while the device kept its times. That trial was not traced. It fits the repeats of a contested lamp.

@@ -70,7 +70,7 @@ impl Sandbox {
 fn envelope(timeline: &mut Timeline, tick: u64) -> Envelope {
     let editions = timeline.cluster.editions().unwrap();
     let edition = editions.iter().rposition(|it| it.from <= tick).unwrap();
-    let mut replay = Replay::at(timeline, &editions, edition, tick).unwrap();
+    let mut replay = Replay::with_properties(timeline, &editions, edition, tick).unwrap();
     replay.advance(timeline, tick).unwrap();
     let state = replay.checkpoint(timeline).unwrap().to_bytes(&replay.model);
     Envelope { state, ..Envelope::default() }

@@ -138,18 +138,32 @@ fn a_deposed_leader_that_has_not_been_told_undoes_the_new_leaders_write_once_at_
     }
 }
 
-#[test]
-fn a_leader_that_is_deposed_before_it_has_a_value_does_not_keep_putting_the_lamp_out() {
+/// Side 1 has led for 40 ms, and has had no value.
+fn after_a_brief_lead() -> Pair {
     let mut pair = Pair::new(QUICK, &[0]);
     let life = std::mem::take(&mut pair.life);
     pair.take_over(0, 1);
     (pair.life, pair.sides[1].host.instances[0].runs) = (life, false);
     pair.run(40);
     pair.take_over(0, 0);
+    pair
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-two-gateways-write-in-turn.md"]
+fn a_lead_that_comes_straight_back_blinks_the_lamp_once_at_most() {
+    let mut pair = after_a_brief_lead();
+    pair.run(3 * pair.life);
+    assert!(pair.lamps[0].falls.len() <= 1, "{:?}", pair.lamps[0].falls);
+}
+
+#[test]
+fn a_leader_that_is_deposed_before_it_has_a_value_does_not_keep_putting_the_lamp_out() {
+    let mut pair = after_a_brief_lead();
     pair.run(110);
     assert_eq!(pair.lamps[0].changes, [1, 0]);
     // It is repeated once no earlier write of the other gateway can undo it.
-    pair.run(3 * life);
+    pair.run(3 * pair.life);
     assert_eq!(pair.lamps[0].changes, [1, 0, 1, 0]);
 }
 

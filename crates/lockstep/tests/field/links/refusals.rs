@@ -144,3 +144,14 @@ fn a_lamp_that_reads_a_link_through_a_pre_shortens_only_the_limit_of_the_links_o
     site.write("model.lus", &MODEL.replace("if beyond_e", "if (true -> pre beyond_e)"));
     assert!(matches!(limits(), [500, ..440]), "{:?}", limits());
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-flags-pass-trains-back-and-forth.md"]
+fn a_loop_in_which_each_late_train_sends_a_train_back_is_refused() {
+    let site = sandbox();
+    let model = "node main(back, is_back: bool) returns (busy: bool); let busy = true -> pre (not is_back); tel";
+    site.write("model.lus", model);
+    site.write("safe.csv", "signal,value,valid\nback,true,is_back\n");
+    site.write("links.csv", "output,input\nbusy,back\n");
+    site.expect(2, "is_back", &format!("plan model.lus --controllers 1 {DECLARED}"));
+}
