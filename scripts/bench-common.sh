@@ -74,12 +74,22 @@ plan() { "$lockstep" plan "$work/model.lus" --placement "$work/placement.csv" "$
 
 status() { "$lockstep" status --dir "$work/run" --json || true; }
 
-# Waits until a jq condition holds of the status.
+# Waits until a jq condition holds of the status. It gives up after 30 s in which no more nodes have come up, no more
+# streams have begun, and the slowest stream has not moved.
 await() {
-    until status 2>/dev/null | jq -en "input | $1" >/dev/null 2>&1; do
+    local most=-1 moved asked holds progress
+    moved=$(now_ms)
+    while true; do
+        asked=$(now_ms)
+        read -r holds progress < <(status 2>/dev/null | jq -rn "input | [($1),"'
+            ([.nodes[].pid | values] + [.streams[].saved | select(. > 0)] | length) + ([.streams[].saved] | min)
+        ] | @tsv' 2>/dev/null) || { holds=false progress=-1; }
+        [[ $holds != true ]] || return 0
         kill -0 "$run_pid" 2>/dev/null || fail "the run ended early"
-        (($(now_ms) - began < 1500 * seconds + 30000)) || fail "gave up waiting for $1"
-        sleep 0.05
+        ((progress <= most)) || { most=$progress moved=$(now_ms); }
+        (($(now_ms) - moved < 30000)) || fail "no progress for 30 s while waiting for $1"
+        # The status of a large run is dear, so asking takes at most a third of the time.
+        sleep_until $((3 * $(now_ms) - 2 * asked))
     done
 }
 
