@@ -92,8 +92,11 @@ pub fn write(
     run_options: &RunOptions,
     handover: Option<(&Handover, &Cluster)>,
 ) -> Result<(Manifest, Vec<Written>), Error> {
-    let Blueprint { manifest, shares } = Blueprint::new(planned);
     let mut hosts = deployment.hosts();
+    let (Blueprint { manifest, shares }, info) = rayon::join(
+        || Blueprint::new(planned),
+        || crate::arrangement::plan_info(planned, hosts.keys().copied().collect()),
+    );
     check_ports(hosts.values().zip(shares.iter().map(|share| share.ports)))?;
     let mut authority = Authority::new()?;
     authority.link_secret = deployment.link_secret.unwrap_or(authority.link_secret);
@@ -132,7 +135,6 @@ pub fn write(
             files.insert(names::PAST.into(), stored::encode(&handover.past));
         }
         let clients = [names::client_dir(draft), names::reader_dir(draft)];
-        let info = crate::arrangement::plan_info(planned, hosts.keys().copied().collect());
         for (dir, credentials) in clients.iter().zip([authority.client()?, authority.reader()?]) {
             write_common(dir, &settings, credentials, directory.clone())?;
             stored::write(&dir.join(names::PLAN_INFO), &info)?;

@@ -3,6 +3,7 @@
 use super::room::Room;
 use super::{Board, sensors};
 use crate::image::{LogColumns, LogWiring, Logged, RecorderImage};
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::time::Duration;
 use machine::program::Program;
@@ -62,6 +63,7 @@ pub fn wire_log(
     let Room { entry_cells, read_back_cells, limits, longest_snapshot, pieces_per_trigger } =
         Room::of(program, instance.is_some());
 
+    let mut logged = None;
     let links = core::array::from_fn(|seat| {
         let recorder = node(&zone[seat]);
         let control = board.connect_one(writer, recorder, CONTROL_BYTES);
@@ -83,7 +85,7 @@ pub fn wire_log(
             logs.push(columns.clone());
             programs.push(Logged {
                 controller,
-                program: program.clone().into(),
+                program: Arc::clone(logged.get_or_insert_with(|| Arc::new(program.clone()))),
                 start: Default::default(),
             });
         }
