@@ -92,6 +92,7 @@ impl Channel {
             port.raw().warm();
         }
         self.controller.warm();
+        self.ports.iter().for_each(|port| port.raw().warm_contents());
     }
 
     /// How many incoming and outgoing cells a port has.

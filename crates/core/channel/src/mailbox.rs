@@ -42,6 +42,11 @@ impl Copies {
     }
 
     #[inline]
+    fn warm_contents(&self) {
+        (0..self.slots.len()).for_each(|cell| warm(self.get(cell)));
+    }
+
+    #[inline]
     fn get(&self, cell: usize) -> &[u8] {
         let Slot { start, length, .. } = self.slots[cell];
         &self.bytes[start as usize..][..length.into()]
@@ -98,6 +103,13 @@ impl Mailbox {
         warm(&self.incoming.slots);
         warm(&self.outgoing.slots);
         warm(&self.written);
+    }
+
+    /// It waits for what [`Self::warm`] asks for.
+    #[inline]
+    pub fn warm_contents(&self) {
+        self.incoming.warm_contents();
+        self.outgoing.warm_contents();
     }
 
     #[inline]

@@ -28,6 +28,10 @@ pub type Tick = i64;
 
 /// Capacities are rounded up to a multiple of this, so that tables are few.
 const LINES_STEP: u32 = 8;
+/// Delays, tethers and rows that lack an acknowledgement usually reach so far back.
+const WARMED_ROWS: u32 = 3;
+/// The processor fetches the rest of a wider row by itself.
+const WARMED_COLUMNS: usize = 32;
 
 /// Which rows of one buffer are kept, and where.
 #[derive(Clone, Debug)]
@@ -316,15 +320,14 @@ impl Rings {
         }
     }
 
-    /// Asks the cache for each ring's last row and its next.
+    /// Asks the cache for each ring's last rows and its next.
     #[inline]
     pub fn warm_rows(&self) {
         for ring in &self.rings {
-            let last = ring.line_before(1);
-            warm_at(&self.values, ring.values.place(last));
-            warm(&self.values[ring.values.place(ring.line)..][..ring.width()]);
-            warm_at(&self.labels, ring.labels.place(last));
-            warm_at(&self.labels, ring.labels.place(ring.line));
+            for line in (0..=WARMED_ROWS).map(|back| ring.line_before(back)) {
+                warm(&self.values[ring.values.place(line)..][..ring.width().min(WARMED_COLUMNS)]);
+                warm_at(&self.labels, ring.labels.place(line));
+            }
         }
     }
 }

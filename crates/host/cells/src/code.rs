@@ -1,5 +1,6 @@
 //! This process's own machine code, and a check that it stays as it was.
 
+use port::cache::warm_at;
 use std::fs;
 use std::io;
 use xxhash_rust::xxh3::xxh3_64;
@@ -73,6 +74,19 @@ macro_rules! between {
 #[allow(unsafe_code)]
 pub fn of_channels() -> Vec<&'static [u8]> {
     vec![between!(channels_start, channels_end)]
+}
+
+/// Asks the cache for the stack that a trigger uses, and for the page tables of the channels' code. A process wakes
+/// with neither, and would wait for each line in turn.
+#[inline(always)]
+#[allow(unsafe_code)]
+pub fn warm_process() {
+    const STACK_BYTES: usize = 9 << 10;
+    /// One line of a page table maps so much.
+    const MAPPED_BYTES: usize = 8 * 4_096;
+    let (top, code): (_, &[u8]) = ([0u8], between!(channels_start, channels_end));
+    (0..STACK_BYTES).step_by(64).for_each(|depth| warm_at(&top, depth.wrapping_neg()));
+    (0..code.len()).step_by(MAPPED_BYTES).for_each(|at| warm_at(code, at));
 }
 
 /// The library routines that both channels call: a few kilobytes.

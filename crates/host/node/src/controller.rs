@@ -10,6 +10,7 @@ use cells::NodeSide;
 use cells::code::{self, Rotation};
 pub use comparator::Job;
 use comparator::{Boot, Comparator, Copies, Host, Loaded};
+use port::cache::warm;
 use protocol::ROTATION;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
@@ -109,11 +110,14 @@ impl Process {
         } = self;
         loop {
             timer.wait_at(port);
+            warm(std::slice::from_ref(channels));
+            code::warm_process();
+            field_port.warm();
             port.warm();
-            if resigns.swap(false, Ordering::Relaxed) {
+            if take(&resigns) {
                 channels.resign();
             }
-            let is_signalled = must_look.swap(false, Ordering::Relaxed);
+            let is_signalled = take(&must_look);
             if is_signalled || hold.is_on() {
                 channels.hold(hold.restraint(is_signalled));
             }
@@ -136,4 +140,10 @@ impl Process {
             }
         }
     }
+}
+
+/// The load spares a locked instruction, which would hold up all that follows until its cache miss had ended.
+#[inline(always)]
+fn take(flag: &AtomicBool) -> bool {
+    flag.load(Ordering::Relaxed) && flag.swap(false, Ordering::Relaxed)
 }

@@ -60,8 +60,8 @@ use surplus::{Consumer, Surplus};
 
 /// Bounds one trigger's work while a long replay is under way.
 const MAX_SWEEPS: usize = 256;
-/// A program with more buffers would push its beginning out of the cache while it asked for its end.
-const MOST_WARMED: usize = 1_024;
+/// A program with more buffers would push its beginning out of the last cache while it asked for its end.
+const MOST_WARMED: usize = 16_384;
 /// A row that every buffer is past, and one that none reaches.
 const NO_ROW: (usize, Tick) = (0, Tick::MIN);
 const NEXT_TRIGGER: (usize, Tick) = (0, Tick::MAX);
