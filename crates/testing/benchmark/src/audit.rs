@@ -3,10 +3,11 @@
 use crate::observer::is_echo;
 use crate::program::{Process, output};
 use crate::record::{self, Entry, Record, select};
-use crate::sensors::{SCAN_MS, Timetable};
+use crate::sensors::{SCAN_MS, Sensors};
 use crate::trial::{SafeSignals, Trial};
 use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
@@ -55,18 +56,19 @@ pub fn finish(trial: &Trial) -> Result<()> {
 }
 
 /// It leaves out a real train that the leader's own driver had not shown, since that is marked in the same way.
+/// Any input has trains if it sometimes reads its safe value.
 fn count_substitutes(trial: &Trial, from: u64) -> Result<u64> {
     let mut command = trial.client("export");
     command.args(["--inputs", "--times", "--substitutes", &format!("--from={from}")]);
     let (export, inputs) = Process::piped(&mut command)?;
     let (mut inputs, mut row, mut count) = (Reader::from_reader(inputs), ByteRecord::new(), 0);
     let names = inputs.headers()?.clone();
+    let sensors = HashMap::<_, _>::from_iter(Sensors::all(trial)?.0);
     while inputs.read_byte_record(&mut row)? {
         for value in (1..row.len()).step_by(3).filter(|&it| &row[it + 2] == b"true") {
             let scan = str::from_utf8(&row[value + 1])?.parse::<u64>()? / SCAN_MS;
-            let trains = Timetable::of(&names[value], trial.setup.seed);
-            let is_train = names[value].starts_with("track_")
-                && (scan - LATE_TRAIN_SCANS..=scan).any(|it| trains.is_occupied(it));
+            let has_read_it = |it| sensors[&names[value]].at(it).as_bytes() == &row[value];
+            let is_train = (scan - LATE_TRAIN_SCANS..=scan).any(has_read_it);
             count += u64::from(!is_train);
         }
     }

@@ -3,7 +3,7 @@
 use crate::observer::{Observer, is_echo};
 use crate::program::Process;
 use crate::record::{self, Entry, Record, await_multiple, now_ms};
-use crate::sensors::{Readings, SCAN_MS, Sensors, Timetable};
+use crate::sensors::{SCAN_MS, Sensors};
 use crate::trial::{SafeSignals, Trial};
 use crate::usage::Meter;
 use anyhow::{Context, Result, ensure};
@@ -49,18 +49,9 @@ pub fn wire(trial: &Trial, hosts: &[&str]) -> Result<Vec<Wiring>> {
             wirings[place].streams.push((name.clone(), safe.has(name)));
         }
     }
-    let mut trace = csv::Reader::from_path(trial.dir.join("inputs.csv"))?;
-    let rows = trace.records().collect::<Result<Vec<_>, _>>()?;
-    for (column, name) in trace.headers()?.iter().enumerate().skip(1) {
-        for &place in places_of(name)? {
-            let readings = if name.starts_with("track_") {
-                Readings::Track(Timetable::of(name, trial.setup.seed))
-            } else {
-                let mut cells = Vec::from_iter((0..).zip(rows.iter().map(|row| &row[column])));
-                cells.dedup_by_key(|it| it.1);
-                Readings::Trace(cells.into_iter().map(|(tick, it)| (tick, it.into())).collect())
-            };
-            wirings[place].sensors.0.push((name.into(), readings));
+    for (name, readings) in Sensors::all(trial)?.0 {
+        for &place in places_of(&name)? {
+            wirings[place].sensors.0.push((name.clone(), readings.clone()));
         }
     }
     Ok(wirings)

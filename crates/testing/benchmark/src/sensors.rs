@@ -1,6 +1,6 @@
 //! The sensors of one host. A reading depends only on the time of day, so both of its drivers agree.
 
-use crate::trial::TRACE_TICKS;
+use crate::trial::{TRACE_TICKS, Trial};
 use std::fmt::Write;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -34,7 +34,7 @@ pub enum Readings {
 }
 
 impl Readings {
-    fn at(&self, scan: u64) -> &str {
+    pub fn at(&self, scan: u64) -> &str {
         match self {
             Self::Track(trains) if trains.is_occupied(scan) => "true",
             Self::Track(_) => "false",
@@ -49,6 +49,23 @@ impl Readings {
 pub struct Sensors(pub Vec<(String, Readings)>);
 
 impl Sensors {
+    /// Those of the whole railway.
+    pub fn all(trial: &Trial) -> anyhow::Result<Self> {
+        let mut trace = csv::Reader::from_path(trial.dir.join("inputs.csv"))?;
+        let rows = trace.records().collect::<Result<Vec<_>, _>>()?;
+        let sensor = |(column, name): (usize, &str)| {
+            let readings = if name.starts_with("track_") {
+                Readings::Track(Timetable::of(name, trial.setup.seed))
+            } else {
+                let mut cells = Vec::from_iter((0..).zip(rows.iter().map(|row| &row[column])));
+                cells.dedup_by_key(|it| it.1);
+                Readings::Trace(cells.into_iter().map(|(tick, it)| (tick, it.into())).collect())
+            };
+            (name.into(), readings)
+        };
+        Ok(Self(trace.headers()?.iter().enumerate().skip(1).map(sensor).collect()))
+    }
+
     /// A line for `lockstep field`, with the readings that differ from those of the scan before.
     pub fn line(&self, scan: u64, before: Option<u64>) -> String {
         let mut members = String::new();

@@ -53,6 +53,8 @@ fn a_lamp_is_kept_safe_while_its_watchdog_is_too_slow_for_the_limit_of_a_resumed
 #[ignore = "needs an idle machine, since any pause of it drops a lamp"]
 fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
     const HEADS: usize = 16;
+    /// A track clears once the standby has seen the train leave too. The ticks until then are marked, change or no change.
+    const LEAVING_TICKS: usize = 5;
     let size = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (site, controllers, changes) =
         (Sandbox::new(), size("CONTROLLERS", 640), size("CHANGES", 100));
@@ -112,8 +114,14 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
         "export --dir run --inputs --substitutes --from {first}{}",
         each(&|n| format!(" track_{n}"))
     ));
-    let marks = inputs.lines().skip(1).flat_map(|row| row.split(',').skip(2).step_by(2));
-    let substitutes = marks.filter(|&it| it == "true").count();
+    let rows = Vec::from_iter(inputs.lines().skip(1).map(|it| Vec::from_iter(it.split(','))));
+    let count = |head: usize| {
+        let [value, mark] = [1, 2].map(|it| it + 2 * head);
+        let is_train = |row: &Vec<&str>| row[value] == "true" && row[mark] != "true";
+        let spans = rows.windows(LEAVING_TICKS + 1);
+        spans.filter(|it| it[LEAVING_TICKS][mark] == "true" && !it.iter().any(is_train)).count()
+    };
+    let substitutes: usize = (0..HEADS).map(count).sum();
     println!(
         "{changes} changes: {substitutes} substitutes; safe writes by change: {dark_writes:?}"
     );
