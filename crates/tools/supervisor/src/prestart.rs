@@ -24,6 +24,10 @@ use std::path::PathBuf;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
+/// The next plan's nodes start at even intervals over this time, or sooner if they are few. Hundreds that load at
+/// once would make the running controllers late, and their standbys would take over.
+const STARTING: Duration = Duration::from_secs(2);
+const MOST_BETWEEN_STARTS: Duration = Duration::from_millis(25);
 /// The new plan is running by then.
 const RETIREMENT: Duration = Duration::from_secs(1);
 /// Between the ends of two old controllers. Ending hundreds at once would make the new controllers late.
@@ -37,6 +41,8 @@ pub struct Prestart {
     node_files: Option<NodeFiles>,
     gates: Vec<(Role, PipeReader, PipeWriter)>,
     unstarted: Vec<(Role, String)>,
+    between_starts: Duration,
+    next_start: Option<Instant>,
     waiting: HashMap<String, Pid>,
     /// The running plan's children that are no nodes.
     current: Vec<Pid>,
@@ -56,6 +62,9 @@ impl Prestart {
             prestart.gates.push((role, reader, writer));
         }
         prestart.unstarted = nodes.map(|node| (node.role, node.name.clone())).collect();
+        let count = prestart.unstarted.len().max(1) as u32;
+        prestart.between_starts = MOST_BETWEEN_STARTS.min(STARTING / count);
+        prestart.next_start = Some(Instant::now());
         Ok(prestart)
     }
 
@@ -71,12 +80,14 @@ impl Prestart {
     /// Starts one node or ends the old controllers, if that is due, and says when more will be. One that
     /// cannot be started now is started after the switch.
     pub fn step(&mut self) -> Option<Instant> {
-        if let Some((node_files, (role, name))) = self.node_files.as_ref().zip(self.unstarted.pop())
+        if self.next_start.take_if(|it| *it <= Instant::now()).is_some()
+            && let Some((node_files, (role, name))) =
+                self.node_files.as_ref().zip(self.unstarted.pop())
             && let Some((_, gate, _)) = self.gates.iter().find(|it| it.0 == role)
         {
+            self.next_start = Some(Instant::now() + self.between_starts);
             let started = spawn::node(role, &node_files.memory.node_file(&name), Some(gate));
             self.waiting.extend(started.map(|pid| (name, pid)));
-            return Some(Instant::now());
         }
         if let Some((due, _)) = self.retirement.as_mut().filter(|it| it.0 <= Instant::now()) {
             *due = Instant::now() + BETWEEN_ENDS;
@@ -88,7 +99,7 @@ impl Prestart {
                 None => self.retirement = None,
             }
         }
-        self.retirement.as_ref().map(|(due, _)| *due)
+        self.retirement.iter().map(|(due, _)| *due).chain(self.next_start).min()
     }
 
     pub fn forget_reaped(&mut self, pid: Pid) {
