@@ -227,3 +227,12 @@ pub fn founding(logs: usize, plan: u64, absent: Option<(u8, [u32; SEATS])>) -> B
         changes: (0..logs).map(change).collect(),
     }
 }
+
+/// Has the standbys of these logs lead from a [`founding`] on, as if they had just been elected. Like any promise, it
+/// need not be on all three disks.
+pub fn elect_standbys(founding: &mut Batch, logs: impl Iterator<Item = usize>) {
+    for log in logs {
+        let promised = &mut founding.changes[log].meta.promised;
+        promised.nonce = Instance::Standby.mark(promised.nonce);
+    }
+}

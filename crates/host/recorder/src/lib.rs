@@ -158,9 +158,12 @@ fn unix_ms() -> u64 {
 }
 
 /// Makes a recorder's disk for a plan that has never run. It counts as whole, so this is never for a
-/// disk that replaces a lost one. A peer on a host that is `absent` from the change is written off.
-pub fn create(config: &Config, absent: &BTreeSet<u32>) -> Result<(), Error> {
+/// disk that replaces a lost one. A peer on a host that is `absent` from the change is written off. The controllers
+/// that begin `away` are led by their standbys.
+pub fn create(config: &Config, absent: &BTreeSet<u32>, away: &BTreeSet<u32>) -> Result<(), Error> {
     let mut seats = (0..).zip(&config.zones[&config.image.zone]);
     let absent = seats.find_map(|(seat, it)| absent.contains(&it.host).then_some(seat));
-    store::Store::furnish(&config.settings(), absent.map(|seat| (seat, config.machines())))
+    let absent = absent.map(|seat| (seat, config.machines()));
+    let logs = config.image.logs.iter().enumerate().filter(|it| away.contains(&it.1.controller));
+    store::Store::furnish_for_standbys(&config.settings(), absent, logs.map(|it| it.0))
 }

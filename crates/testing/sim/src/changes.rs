@@ -95,10 +95,15 @@ impl Cluster {
     }
 
     /// A disk of a zone, as it was made for a plan.
-    pub(crate) fn founded_disk(&self, zone: u32, plan: usize) -> Disk {
-        let logs = self.wiring.recorders[quorum::SEATS * zone as usize].logs.len();
-        let mut disk = Disk::default();
-        disk.commit(&quorum::founding(logs, plan as u64, None)).expect("it is new");
+    pub(crate) fn founded_disk(&self, zone: u32, plan: usize, away: &BTreeSet<u32>) -> Disk {
+        let logs = &self.wiring.recorders[quorum::SEATS * zone as usize].logs;
+        let (mut disk, mut founding) =
+            (Disk::default(), quorum::founding(logs.len(), plan as u64, None));
+        quorum::elect_standbys(
+            &mut founding,
+            (0..logs.len()).filter(|&it| away.contains(&logs[it].controller)),
+        );
+        disk.commit(&founding).expect("it is new");
         disk
     }
 
@@ -185,7 +190,12 @@ impl Cluster {
     }
 
     /// Starts a node under another plan. A recorder's store may have been made, and its process started, ahead.
-    fn switch(&mut self, node: NodeId, plan: usize, (has_store, is_ahead): (bool, bool)) {
+    fn switch(
+        &mut self,
+        node: NodeId,
+        plan: usize,
+        (store, is_ahead): (Option<BTreeSet<u32>>, bool),
+    ) {
         if plan > self.plans.latest {
             self.plans.earlier.push(std::mem::replace(&mut self.plans.latest, plan) as u64);
             self.noted.fill(Claim::default());
@@ -197,8 +207,12 @@ impl Cluster {
         }
         self.plans.followed.insert(node, plan);
         let NodeId::Recorder { zone, .. } = node else { return self.start(node) };
-        let is_whole = has_store && self.disk(node).disk().is_ok_and(|it| it.whole);
-        *self.disk(node) = if is_whole { self.founded_disk(zone, plan) } else { Disk::default() };
+        let is_whole = store.is_some() && self.disk(node).disk().is_ok_and(|it| it.whole);
+        *self.disk(node) = if is_whole {
+            self.founded_disk(zone, plan, &store.unwrap_or_default())
+        } else {
+            Disk::default()
+        };
         self.start(node);
         if let Some(boot) = self.recorder(node).filter(|_| is_whole && is_ahead) {
             boot.recorder = boot.recorder.clone().founding();

@@ -42,7 +42,7 @@ pub struct Proposal {
     pub newcomers: BTreeSet<u32>,
     pub old_zones: Vec<[Service; SEATS]>,
     pub zones: Vec<[Service; SEATS]>,
-    /// Each controller of the next plan, with the hosts of its instances.
+    /// Each controller of the next plan, with the hosts of its home and of any standby.
     pub controllers: Vec<(String, Vec<u32>)>,
 }
 
@@ -86,8 +86,8 @@ pub enum Event {
     /// A host answers with the last plan that it knows to be decided.
     Reply(RequestId, Result<u64, Failure>),
     Prepared(Volumes),
-    /// With the files for each host of the next plan.
-    Counted(BTreeMap<u32, Files>),
+    /// With the files for each host of the next plan, and the hosts that count as faulty.
+    Counted(BTreeMap<u32, Files>, BTreeSet<u32>),
     /// During [`Task::CatchUp`]: slow the controllers to this rising limit.
     Pace(Limit),
     /// With the limit at which to hold the controllers.
@@ -249,7 +249,7 @@ impl Coordinator {
             // It has given up meanwhile.
             _ if !matches!(self.phase, Phase::Task) => {}
             Event::Prepared(volumes) => self.gather(&volumes),
-            Event::Counted(files) => self.stage(files),
+            Event::Counted(files, faulty) => self.stage(files, self.away(&faulty)),
             Event::Pace(limit) => self.renew(Some(limit)),
             Event::CaughtUp(limit) => {
                 self.renew(Some(limit));
@@ -465,7 +465,18 @@ impl Coordinator {
         self.repeat(probes.collect(), [REMINDER, REMINDER, MEANWHILE]);
     }
 
-    fn stage(&mut self, mut files: BTreeMap<u32, Files>) {
+    /// The controllers whose standbys are to lead first. A home that is down would keep the new plan waiting for an
+    /// election, and a faulty home would lead until its standby had been found fit.
+    fn away(&self, faulty: &BTreeSet<u32>) -> BTreeSet<u32> {
+        let unfitness = |host| (self.down.contains_key(host), faulty.contains(host));
+        let controllers = (0..).zip(&self.proposal.controllers);
+        let away = controllers.filter(
+            |(_, it)| matches!(&it.1[..], [home, standby] if unfitness(home) > unfitness(standby)),
+        );
+        away.map(|it| it.0).collect()
+    }
+
+    fn stage(&mut self, mut files: BTreeMap<u32, Files>, away: BTreeSet<u32>) {
         let Self { proposal: Proposal { hosts, old_zones, zones, turn, .. }, ballot, .. } = &*self;
         let absent = BTreeSet::from_iter(self.down.keys().copied());
         let keepers = zones[0].iter().map(|it| it.endpoint.host).filter(|it| !absent.contains(it));
@@ -482,6 +493,7 @@ impl Coordinator {
                 hosts: if keepers.contains_key(&host) { hosts.clone() } else { keepers.clone() },
                 absent: absent.clone(),
                 newly_seated: newly_seated.clone(),
+                away: away.clone(),
             },
             None => Step::HandOver { turn, ballot, keepers: keepers.clone() },
         });

@@ -342,12 +342,16 @@ impl HostBundle {
 
     /// Gives this host's recorders empty disks that count as whole. Only for a plan that has never run.
     pub fn create_disks(&self) -> Result<(), Error> {
-        self.create_disks_without(&BTreeSet::new())
+        self.create_disks_without(&BTreeSet::new(), &BTreeSet::new())
     }
 
-    /// The same at a change that goes on without these hosts.
-    pub fn create_disks_without(&self, absent: &BTreeSet<u32>) -> Result<(), Error> {
-        in_parallel(self.recorders(), |(_, config)| Ok(recorder::create(&config, absent)?))
+    /// The same at a change that goes on without these hosts, and has these controllers begin on their standbys.
+    pub fn create_disks_without(
+        &self,
+        absent: &BTreeSet<u32>,
+        away: &BTreeSet<u32>,
+    ) -> Result<(), Error> {
+        in_parallel(self.recorders(), |(_, config)| Ok(recorder::create(&config, absent, away)?))
     }
 
     /// Whether it has recorders, and none of them has lost its disk. They must have been ended.

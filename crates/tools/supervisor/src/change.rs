@@ -194,11 +194,11 @@ impl Host {
         *lock(&staging.room) = None;
         let bundle = self.bundle.stage(files)?;
         match stores {
-            Stores::Without(absent) => {
+            Stores::Without { absent, away } => {
                 for gone in absent.iter().filter_map(|&it| self.bundle.network.directory.find(it)) {
                     self.events.note(deploy::events::Fact::Unheard { host: gone.name });
                 }
-                bundle.create_disks_without(absent)?
+                bundle.create_disks_without(absent, away)?
             }
             Stores::IfNoneIsLost if self.bundle.has_disks() => bundle.create_disks()?,
             _ => {}

@@ -147,7 +147,17 @@ impl Store {
     /// Makes the whole, empty store of a plan that has not begun. Any store of an earlier plan may still
     /// be in use. It gives way when this one is first opened.
     pub fn furnish(settings: &Settings, absent: Option<(u8, [u32; quorum::SEATS])>) -> Result<()> {
-        let founding = quorum::founding(settings.columns.len(), settings.identity.run, absent);
+        Self::furnish_for_standbys(settings, absent, std::iter::empty())
+    }
+
+    /// The same, and the standbys of these logs lead first.
+    pub(crate) fn furnish_for_standbys(
+        settings: &Settings,
+        absent: Option<(u8, [u32; quorum::SEATS])>,
+        logs: impl Iterator<Item = usize>,
+    ) -> Result<()> {
+        let mut founding = quorum::founding(settings.columns.len(), settings.identity.run, absent);
+        quorum::elect_standbys(&mut founding, logs);
         directory::furnish(&settings.dir, settings.identity, |dir| fill(dir, settings, &founding))
     }
 

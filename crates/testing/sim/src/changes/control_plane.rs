@@ -31,8 +31,8 @@ pub struct ControlPlane {
     proposers: Vec<(NodeId, usize, RequestId, Succession)>,
     /// By plan, the hosts that its change has gone on without.
     absent: BTreeMap<u64, coordinator::Down>,
-    /// The plans whose stores each host has made.
-    stores: BTreeSet<(NodeId, u64)>,
+    /// The plans whose stores each host has made, each with the controllers whose standbys lead first.
+    stores: BTreeMap<(NodeId, u64), BTreeSet<u32>>,
     /// The boots beside which a node has been started ahead.
     waiting: BTreeSet<usize>,
 }
@@ -198,7 +198,7 @@ impl Cluster {
                 Run(Task::Prepare, _) => self.step_coordinator(Prepared(Volumes::default())),
                 Run(Task::Count, _) => {
                     let files = (0..self.newest.len() as u32).map(|it| (it, BTreeMap::new()));
-                    self.step_coordinator(Counted(files.collect()))
+                    self.step_coordinator(Counted(files.collect(), BTreeSet::new()))
                 }
                 Run(Task::CatchUp, absent) => {
                     let tick = (self.furthest() + notice).min(self.tick_limit.unwrap_or(u64::MAX));
@@ -296,9 +296,12 @@ impl Cluster {
                     }
                     Action::Serve(request, _) => self.reply(request, Ok(0)),
                     Action::Run(Job::Stage { plan, stores, ahead, .. }) => {
-                        control
-                            .stores
-                            .extend((!matches!(stores, Stores::None)).then_some((node, plan)));
+                        let away = match stores {
+                            Stores::None => None,
+                            Stores::Without { away, .. } => Some(away),
+                            Stores::IfNoneIsLost => Some(BTreeSet::new()),
+                        };
+                        control.stores.extend(away.map(|it| ((node, plan), it)));
                         control.waiting.extend(ahead.then_some(boot));
                         events.push(Event::Done(Ok(())));
                     }
@@ -315,8 +318,10 @@ impl Cluster {
                             control.hosts[&node].succession().cloned(),
                             control.hosts[&node].latest_plan(),
                         );
-                        let ahead =
-                            (control.stores.contains(&(node, plan)), control.waiting.remove(&boot));
+                        let ahead = (
+                            control.stores.get(&(node, plan)).cloned(),
+                            control.waiting.remove(&boot),
+                        );
                         self.switch(node, plan as usize, ahead);
                         self.start_host(node, succession, origin);
                         return welcome;

@@ -41,7 +41,10 @@ pub fn run_with_changes(scenario: Scenario, trace: bool) -> Result<Passed, Viola
             None => check::inputs_are_as_given(cluster, model)?,
         }
         check::keeps_pace(cluster)?;
-        let founded = |zone| [(); SEATS].map(|()| cluster.founded_disk(zone, cluster.plans.latest));
+        let founded = |zone| {
+            [(); SEATS]
+                .map(|()| cluster.founded_disk(zone, cluster.plans.latest, &Default::default()))
+        };
         let first = Vec::from_iter((0..cluster.zones()).map(founded));
         let backups = Vec::from_iter((cluster.plans.latest > 0).then_some(first));
         let passed = Passed { faults, changes: cluster.changes_made(), ..storm.saved() };

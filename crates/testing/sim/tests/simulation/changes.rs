@@ -48,10 +48,14 @@ impl Railway {
         }
     }
 
-    /// Returns as soon as the first host has heard of it.
     fn decide(&mut self) {
-        let (made, until_ns) = (self.cluster.changes_made(), self.cluster.now_ns() + 2 * SECOND);
         self.cluster.begin_change(NOTICE);
+        self.await_decision();
+    }
+
+    /// Returns as soon as the first host has heard of it.
+    fn await_decision(&mut self) {
+        let (made, until_ns) = (self.cluster.changes_made(), self.cluster.now_ns() + 2 * SECOND);
         while self.cluster.changes_made() == made {
             assert!(self.cluster.now_ns() < until_ns);
             self.run(10);
@@ -118,17 +122,42 @@ fn a_zone_that_is_put_back_from_before_a_change_never_serves_again() {
 
 #[test]
 fn a_home_that_gets_the_lead_with_a_new_log_repeats_no_train_of_the_old_one() {
-    for seed in 0..12 {
+    for seed in 0..24 {
         let (mut railway, home) = (Railway::new(seed, true), NodeId::Controller(0));
+        // The home leads the new log first only if it dies after the plan has been staged.
+        let is_staged_first = seed >= 12;
+        if is_staged_first {
+            railway.cluster.begin_change(100);
+            railway.run(200);
+        }
         railway.cluster.kill(home);
         railway.run(1_000);
         railway.read(1, 100);
         railway.run(100);
-        railway.decide();
+        if !is_staged_first {
+            railway.cluster.begin_change(NOTICE);
+        }
+        railway.await_decision();
         railway.cluster.start(home);
         railway.run(3_000);
         let ticks = &railway.cluster.saved().inputs[0].values;
         assert_eq!(ticks.windows(2).filter(|it| it[0] < it[1]).count(), 1, "seed {seed}");
         assert!(ticks.len() > 250, "seed {seed}: it stands still at {}", ticks.len());
+    }
+}
+
+#[test]
+fn a_new_plan_waits_for_no_home_that_was_dead_before_the_change() {
+    for seed in 0..12 {
+        let mut railway = Railway::new(seed, true);
+        railway.cluster.kill(NodeId::Controller(seed as u32 % 3));
+        railway.run(1_000);
+        railway.decide();
+        let tick = railway.saved(2);
+        railway.run(200);
+        assert!(railway.saved(2) > tick, "seed {seed}");
+        railway.run(1_000);
+        assert_eq!(railway.cluster.saved().inputs[0].substitutes, [0; 0], "seed {seed}");
+        check::equals_reference(&railway.cluster, &railway.model).unwrap();
     }
 }

@@ -57,8 +57,11 @@ pub enum Job {
 /// Whether a staged plan's recorders get empty stores that count as whole.
 pub enum Stores {
     None,
-    /// They do, with the recorders of these hosts written off.
-    Without(BTreeSet<u32>),
+    /// They do, with the recorders of the `absent` hosts written off, and the standbys of the `away` controllers elected.
+    Without {
+        absent: BTreeSet<u32>,
+        away: BTreeSet<u32>,
+    },
     /// They do if each of the host's present recorders has a whole store.
     IfNoneIsLost,
 }
@@ -351,7 +354,13 @@ impl Host {
         let action = match step {
             // It has vouched for none of their recorders under a later plan, since it knows of no such plan.
             Step::Stage {
-                ballot: Ballot { plan, .. }, files, hosts, absent, newly_seated, ..
+                ballot: Ballot { plan, .. },
+                files,
+                hosts,
+                absent,
+                newly_seated,
+                away,
+                ..
             } => match self.disk.forget_disks(&newly_seated, storage) {
                 Ok(()) => {
                     let own = &mut self.change;
@@ -360,7 +369,7 @@ impl Host {
                     Action::Run(Job::Stage {
                         plan,
                         files,
-                        stores: Stores::Without(absent),
+                        stores: Stores::Without { absent, away },
                         ahead: true,
                     })
                 }
@@ -400,7 +409,9 @@ impl Host {
                 disk.record.succession.as_ref() == Some(decided) && !without!(NoSecondStore);
             let had_no_part = arrival.opening.was_absent && !has_run_it && !own.may_have_run_it;
             let stores = match had_no_part || without!(OnlyAbsentFound) {
-                true if without!(WipedDoNotFound) => Stores::Without(BTreeSet::new()),
+                true if without!(WipedDoNotFound) => {
+                    Stores::Without { absent: BTreeSet::new(), away: BTreeSet::new() }
+                }
                 true => Stores::IfNoneIsLost,
                 false => Stores::None,
             };

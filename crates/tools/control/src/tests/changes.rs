@@ -185,6 +185,7 @@ impl World {
             Task::Count => self.report(id, 1..100, move |world| {
                 Event::Counted(
                     world.plans[next].members.iter().map(|&it| (it, BTreeMap::new())).collect(),
+                    BTreeSet::new(),
                 )
             }),
             Task::CatchUp => {

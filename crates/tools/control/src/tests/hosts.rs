@@ -454,7 +454,7 @@ impl World {
             Job::Stage { plan, stores, ahead, .. } => {
                 let is_whole = |disk| store(disk, own.plan).is_some_and(|it| it.is_whole);
                 let absent = match stores {
-                    Stores::Without(absent) => Some(absent),
+                    Stores::Without { absent, .. } => Some(absent),
                     Stores::IfNoneIsLost => own.recorders.keys().any(is_whole).then(BTreeSet::new),
                     Stores::None => None,
                 };

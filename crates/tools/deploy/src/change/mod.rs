@@ -84,6 +84,8 @@ pub enum Step {
         absent: BTreeSet<u32>,
         /// Those that get a recorder by it, and have none now. Any of them may yet fail this step.
         newly_seated: BTreeSet<u32>,
+        /// The controllers whose standbys lead first.
+        away: BTreeSet<u32>,
     },
     /// Instead of that, for a host that is left out: give its events to these, while they still let it.
     HandOver {

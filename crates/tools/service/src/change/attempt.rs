@@ -164,7 +164,10 @@ impl Attempts<'_, '_> {
             Task::Prepare => self.prepare(hosts).map(Event::Prepared),
             Task::Count => {
                 self.sources.begin(hosts);
-                Ok(Event::Counted(self.next.hosts.clone()))
+                Ok(Event::Counted(
+                    self.next.hosts.clone(),
+                    hosts.faulty(self.change.timeline.cluster)?,
+                ))
             }
             Task::CatchUp => self.catch_up(hosts).map(Event::CaughtUp),
             Task::Close => self.close(hosts),

@@ -9,8 +9,9 @@ use control::coordinator::{
 };
 use deploy::change::{LEASE, Limit, Refusal, Step, crosscheck};
 use deploy::{Cluster, Manifest, Role, api};
+use futures_util::future::join_all;
 use provision::NextPlan;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
@@ -193,6 +194,18 @@ impl<'a> Hosts<'a> {
             let network = self.network.clone();
             self.runtime.spawn(async move { network.send(host, Step::Ask, PROMPTLY).await });
         }
+    }
+
+    /// Those of the running plan that are up, and say that they count as faulty.
+    pub fn faulty(&self, cluster: &Cluster) -> Result<BTreeSet<u32>, Error> {
+        let client = net::Client::new(&cluster.network).map_err(deploy::Error::from)?;
+        let ask = async |&host: &u32| {
+            let status =
+                client.get_json::<api::HostStatus>(api::supervisor(host), api::NODES, PROMPTLY);
+            status.await.ok()?.faults.why_faulty().map(|_| host)
+        };
+        let up = cluster.network.directory.hosts.keys().filter(|it| !self.down.contains_key(it));
+        Ok(self.runtime.block_on(join_all(up.map(&ask))).into_iter().flatten().collect())
     }
 
     /// For the hosts that are up now.
