@@ -16,6 +16,7 @@ mod options;
 mod partition;
 mod placement;
 pub mod predict;
+pub mod regions;
 pub mod report;
 mod ride;
 pub mod routing;

@@ -4,6 +4,7 @@
 //! tick. This file stands in for the coordinator's reading of the logs.
 
 mod control_plane;
+mod regions;
 
 use crate::{Cluster, Disk, Driver, MILLISECOND, Saved};
 use control_plane::ControlPlane;
@@ -32,8 +33,8 @@ pub(crate) struct Plans {
     /// The plans before that.
     earlier: Vec<u64>,
     control: ControlPlane,
-    /// The reference, and the tick that it has reached.
-    replay: Option<(Interpreter, u64)>,
+    model: Option<lustre::Model>,
+    has_own_ticks: bool,
     /// They never fail, and always give these readings.
     drivers: (Vec<Driver>, Vec<u64>),
 }
@@ -48,20 +49,25 @@ impl Plans {
     }
 }
 
-fn carried(program: &Program, state: &[reference::Value]) -> Vec<Value> {
-    let value = |memory: u32| state[memory as usize].map_or(Value::undefined(1), Value::defined);
-    program.clone().initial_values().filter_map(|(_, it)| it.memory()).map(value).collect()
+/// `state` gives a memory's value before a buffer's first tick.
+fn carried(program: &Program, state: impl Fn(usize, usize) -> reference::Value) -> Vec<Value> {
+    let mut program = program.clone();
+    let values = program
+        .initial_values()
+        .filter_map(|(buffer, it)| Some(state(buffer, it.memory()? as usize)));
+    values.map(|it| it.map_or(Value::undefined(1), Value::defined)).collect()
 }
 
 impl Cluster {
     /// Call it before any time has passed, on programs in which every memory is
     /// [carried](flatten::Begins::Carried).
     pub fn allow_changes(&mut self, model: &lustre::Model) {
-        let reference = Interpreter::new(model).expect("a planned model can be run");
+        let state = Interpreter::new(model).expect("a planned model can be run").state();
         let programs = self.wiring.controllers.iter().map(|it| &it.program);
-        let start = |it| Start { carried: carried(it, &reference.state()), ..Start::default() };
+        let start =
+            |it| Start { carried: carried(it, |_, memory| state[memory]), ..Start::default() };
         self.plans.starts = vec![programs.map(start).collect()];
-        self.plans.replay = Some((reference, 0));
+        self.plans.model = Some(model.clone());
         for node in self.nodes() {
             self.kill(node);
             self.start(node);
@@ -81,10 +87,11 @@ impl Cluster {
     pub(crate) fn saved_before_plan(&self) -> Saved {
         let mut saved = Saved::new(self.saved.inputs.len(), self.saved.outputs.len());
         let starts = self.plans.starts.get(self.plans.latest).map_or(&[][..], |it| it);
-        let tick = starts.iter().flat_map(|it| &it.firsts).next().map_or(0, |&it| it as usize);
+        let ticks = self.by_column(&Vec::from_iter(starts.iter().map(|it| it.firsts.clone())));
         let columns = saved.inputs.iter_mut().chain(&mut saved.outputs);
-        for (column, whole) in columns.zip(self.saved.inputs.iter().chain(&self.saved.outputs)) {
-            column.values = whole.values.iter().copied().take(tick).collect();
+        let wholes = self.saved.inputs.iter().chain(&self.saved.outputs);
+        for ((column, whole), tick) in columns.zip(wholes).zip(ticks) {
+            column.values = whole.values.iter().copied().take(tick as usize).collect();
         }
         for (image, start) in self.wiring.controllers.iter().zip(starts) {
             for (stream, committed) in image.program.streams.iter().zip(&start.streams) {
@@ -125,10 +132,12 @@ impl Cluster {
         self.step_control_plane();
     }
 
-    /// By input, once every column has come to this tick, and some recorder knows that of each log.
-    fn last_ledgers(&mut self, tick: u64) -> Option<BTreeMap<u32, Ledger>> {
-        let mut columns = self.saved.inputs.iter().chain(&self.saved.outputs);
-        columns.all(|it| it.stop.is_some() || it.values.len() as u64 >= tick).then_some(())?;
+    /// By input, once every column has come to its own of these ticks, and some recorder knows that of each log.
+    fn last_ledgers(&mut self, ticks: &[u64]) -> Option<BTreeMap<u32, Ledger>> {
+        let mut columns = self.saved.inputs.iter().chain(&self.saved.outputs).zip(ticks);
+        columns
+            .all(|(it, &tick)| it.stop.is_some() || it.values.len() as u64 >= tick)
+            .then_some(())?;
         let (mut ledgers, mut known) = (BTreeMap::new(), BTreeSet::new());
         for node in self.nodes() {
             let NodeId::Recorder { zone, .. } = node else { continue };
@@ -145,7 +154,7 @@ impl Cluster {
                     continue;
                 };
                 let found = image.ledgers(log, &replay).expect("the log is its program's");
-                if found.iter().all(|it| it.1 >= tick) {
+                if found.iter().all(|it| it.1 >= ticks[it.0 as usize]) {
                     known.insert(image.logs[log].controller);
                     ledgers.extend(found.into_iter().map(|(input, _, ledger)| (input, ledger)));
                 }
@@ -154,18 +163,28 @@ impl Cluster {
         (known.len() == self.wiring.controllers.len()).then_some(ledgers)
     }
 
-    /// Works out where a plan begins, once the old one has come to this tick. Returns the old plan's tally.
-    fn close(&mut self, plan: usize, tick: u64) -> Option<u64> {
-        let (ledgers, saved) = (self.last_ledgers(tick)?, &self.saved);
-        let columns = saved.inputs.iter().chain(&saved.outputs);
-        let (reference, next) = self.plans.replay.as_mut().expect("the cluster is changeable");
-        for tick in std::mem::replace(next, tick) as usize..tick as usize {
-            reference.step(&Vec::from_iter(saved.inputs.iter().map(|it| Some(it.values[tick]))));
+    /// Works out where a plan begins, once the old one's buffers have come to these ticks. Returns the old plan's tally.
+    fn close(&mut self, plan: usize, buffers: &[Vec<u64>]) -> Option<u64> {
+        let ticks = self.by_column(buffers);
+        let (ledgers, saved) = (self.last_ledgers(&ticks)?, &self.saved);
+        let columns = saved.inputs.iter().chain(&saved.outputs).zip(&ticks);
+        let model = self.plans.model.as_ref().expect("the cluster is changeable");
+        let mut reference = Interpreter::new(model).expect("a planned model can be run");
+        let (mut states, mut next) = (BTreeMap::new(), 0);
+        for &first in BTreeSet::from_iter(buffers.iter().flatten()) {
+            for tick in std::mem::replace(&mut next, first) as usize..first as usize {
+                reference.step(&Vec::from_iter(
+                    saved.inputs.iter().map(|it| it.values.get(tick).copied()),
+                ));
+            }
+            states.insert(first, reference.state());
         }
-        let state = reference.state();
-        let start = |program: &Program| {
-            let held =
-                |input: u32| saved.inputs[input as usize].values[..tick as usize].last().copied();
+        let start = |program: &Program, firsts: &Vec<u64>| {
+            let held = |input: u32| {
+                saved.inputs[input as usize].values[..ticks[input as usize] as usize]
+                    .last()
+                    .copied()
+            };
             let sensors = program.buffers.iter().filter_map(|it| match it.source {
                 Source::Sensor { input, .. } => Some(Committed {
                     held: held(input),
@@ -176,17 +195,22 @@ impl Cluster {
             });
             let streams = program.streams.iter().map(|it| saved.outputs[it.output as usize].stop);
             Start {
-                firsts: vec![tick; program.buffers.len()],
+                firsts: firsts.clone(),
                 sensors: sensors.collect(),
                 streams: streams
                     .map(|stopped| Committed { stopped, ..Committed::default() })
                     .collect(),
-                carried: carried(program, &state),
+                carried: carried(program, |buffer, memory| states[&firsts[buffer]][memory]),
             }
         };
-        self.plans.starts[plan] =
-            self.wiring.controllers.iter().map(|it| start(&it.program)).collect();
-        Some(protocol::tally(columns.map(|it| (tick, it.stop.is_some()))))
+        self.plans.starts[plan] = self
+            .wiring
+            .controllers
+            .iter()
+            .zip(buffers)
+            .map(|it| start(&it.0.program, it.1))
+            .collect();
+        Some(protocol::tally(columns.map(|(it, &tick)| (tick, it.stop.is_some()))))
     }
 
     /// Starts a node under another plan. A recorder's store may have been made, and its process started, ahead.

@@ -14,7 +14,6 @@ mod change;
 mod checker;
 mod draft;
 mod ends;
-mod regions;
 mod rehearsal;
 mod resume;
 mod salvage;

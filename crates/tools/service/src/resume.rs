@@ -7,7 +7,7 @@
 use crate::draft::{Draft, sensors};
 use crate::ends::{Ends, next_checkpoint};
 use crate::sweep::Sweep;
-use crate::{Error, Tell, WrongValue, regions};
+use crate::{Error, Tell, WrongValue};
 use client::replay::{Envelope, Replay};
 use client::timeline::Timeline;
 use deploy::past::Past;
@@ -204,7 +204,7 @@ impl Resumption {
 
     /// The first row of each buffer of each controller.
     fn firsts(&self, programs: &[Program]) -> Vec<Vec<u64>> {
-        let (regions, mut firsts) = (regions::of(programs), HashMap::new());
+        let (regions, mut firsts) = (planner::regions::of(programs), HashMap::new());
         for (program, regions) in programs.iter().zip(&regions) {
             let inputs = sensors(program).map(|(buffer, input)| (buffer, &self.ends.inputs[input]));
             let streams = (program.streams.iter())

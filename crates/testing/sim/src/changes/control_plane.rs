@@ -2,6 +2,7 @@
 //!
 //! A host answers while its node runs. The faults of its own files are for the simulator in `control`.
 
+use super::regions::LastTicks;
 use crate::Cluster;
 use crate::boot::Machine;
 use control::coordinator::{self, Ending, Failure, Proposal, Task, Volumes};
@@ -10,7 +11,7 @@ use control::host::{
 };
 use control::{Coordinator, Host, RequestId};
 use deploy::api::Welcome;
-use deploy::change::{Arrival, Limit, Refusal, Succession, pack};
+use deploy::change::{Arrival, Refusal, Succession, pack};
 use deploy::disk::{Record, Stamp};
 use deploy::{Error, Opening, Service};
 use port::NodeId;
@@ -44,8 +45,8 @@ struct Attempt {
     succession: Succession,
     eras: Vec<Epoch>,
     notice: u64,
-    /// The last tick, and until when it waits for that.
-    closing: Option<(u64, Duration)>,
+    /// Each buffer's last tick, and until when it waits for those.
+    closing: Option<(Vec<Vec<u64>>, Duration)>,
 }
 
 impl Cluster {
@@ -175,7 +176,9 @@ impl Cluster {
                 && self.random.random_bool(0.5)
             {
                 let hold = host.hold().filter(|it| now < it.until);
-                controller.hold(hold.map(|it| it.limit.last.to));
+                let restraint = hold.map(|it| it.limit.after(now - it.since));
+                controller.hold(restraint.map(|it| it.end));
+                controller.bar(&restraint.unwrap_or_default().barred);
             }
         }
     }
@@ -201,25 +204,20 @@ impl Cluster {
                     self.step_coordinator(Counted(files.collect(), BTreeSet::new()))
                 }
                 Run(Task::CatchUp, absent) => {
-                    let tick = (self.furthest() + notice).min(self.tick_limit.unwrap_or(u64::MAX));
+                    let LastTicks { limit, buffers } = self.last_ticks(notice);
                     self.plans.control.absent.insert(plan, absent);
                     self.plans
                         .control
                         .attempt
                         .iter_mut()
-                        .for_each(|it| it.closing = Some((tick, now + PATIENCE)));
-                    self.step_coordinator(CaughtUp(Limit::at(tick)))
+                        .for_each(|it| it.closing = Some((buffers.clone(), now + PATIENCE)));
+                    self.step_coordinator(CaughtUp(limit))
                 }
                 Run(Task::Confirm, _) => self.step_coordinator(Confirmed),
                 Run(Task::Close, _) | Tell(..) => {}
                 Finish(_) => self.kill_coordinator(),
             }
         }
-    }
-
-    fn furthest(&self) -> u64 {
-        let ends = self.saved.inputs.iter().chain(&self.saved.outputs).map(|it| it.values.len());
-        ends.max().unwrap_or(0) as u64
     }
 
     /// It leaves it to the recorders to notice a column that has gone past the last tick.
@@ -229,8 +227,8 @@ impl Cluster {
             return;
         };
         let Attempt { succession, eras, events, closing, .. } = &mut attempt;
-        let (tick, until) = closing.take().expect("it has just been seen");
-        if let Some(tally) = self.close(succession.plan as usize, tick) {
+        let (ticks, until) = closing.take().expect("it has just been seen");
+        if let Some(tally) = self.close(succession.plan as usize, &ticks) {
             let arrivals = (0..self.newest.len() as u32)
                 .map(|it| (it, self.arrival(it, succession)))
                 .collect();
@@ -242,7 +240,7 @@ impl Cluster {
         } else if self.now() > until {
             events.push(coordinator::Event::TaskFailed);
         } else {
-            *closing = Some((tick, until));
+            *closing = Some((ticks, until));
         }
         self.plans.control.attempt = Some(attempt);
     }

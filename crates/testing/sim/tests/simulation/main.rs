@@ -19,6 +19,7 @@ mod links;
 mod loads;
 mod long_lead;
 mod outage;
+mod own_ticks;
 mod paths;
 mod races;
 mod reaction;

@@ -71,7 +71,7 @@ impl Partition {
         let old_streams = old.columns.iter().rev().zip(old_plan.iter().rev());
         joins.extend(old_streams.map(|(it, &region)| (it.1, number(Label::OldPlan(region)))));
         let (programs, mut buffers) = (&planned.plan.programs, Vec::new());
-        for (program, regions) in programs.iter().zip(crate::regions::of(programs)) {
+        for (program, regions) in programs.iter().zip(planner::regions::of(programs)) {
             let own = Vec::from_iter(regions.into_iter().map(|it| number(Label::NewPlan(it))));
             let streams = (program.streams.iter())
                 .map(|it| (it.buffer as usize, planned.graph.inputs.len() + it.output as usize));
