@@ -228,6 +228,10 @@ impl Link {
         }
     }
 
+    pub fn prepare_handshake(&mut self, own: &Identity) {
+        self.sessions.initiate(own);
+    }
+
     fn greet(&mut self, now_ns: u64, context: &mut Context) {
         if self.greetings >= STALE_GREETINGS {
             self.sessions.forget_handshakes();

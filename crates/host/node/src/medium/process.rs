@@ -32,6 +32,7 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
     let started_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
     let mut medium = Medium::open(&config, Boot { started_ns, nonce: rand::random() })?;
     fault::watch_code()?;
+    medium.prepare_handshakes();
     gate();
     let address = config.listen;
     let failed = |cause| Error::Socket { address, cause };

@@ -116,6 +116,11 @@ impl Medium {
         self.note_constants(self.refreshed_ns.unwrap_or(0));
     }
 
+    /// Makes each link's first message ahead, so that the first refresh can send all of those.
+    pub fn prepare_handshakes(&mut self) {
+        self.links.iter_mut().for_each(|it| it.prepare_handshake(&self.context.identity));
+    }
+
     /// Has it date arrivals by the times that it is given, and not by the machine's clock.
     pub fn use_virtual_time(&mut self) {
         self.context.fabric.clock = std::time::Duration::from_nanos;
