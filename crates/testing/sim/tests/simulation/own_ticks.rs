@@ -20,7 +20,8 @@ const LEAD: usize = 100;
 struct Stations {
     model: lustre::Model,
     cluster: Cluster,
-    drivers: [Driver; 2],
+    /// By input.
+    drivers: [[Driver; 2]; 3],
     random: StdRng,
 }
 
@@ -30,7 +31,7 @@ impl Stations {
         let model = lustre::load_text("stations.lus", MODEL, None).unwrap();
         let graph = flatten::flatten_from(&model, &[Begins::Carried; 12]).unwrap();
         let options = Options { shadows: false, ..Options::default() };
-        let placement = Placement::numbered(2, vec![0, 0, 0, 0, 0, 0, 1, 1, 1]);
+        let placement = Placement::numbered(3, vec![0, 1, 2, 0, 0, 0, 1, 1, 1]);
         let plan = planner::plan(&graph, &placement, &options).unwrap();
         let (inputs, standard) =
             (Inputs::Live(vec![vec![0; 3]]), Setup::standard(seed, Vec::new()));
@@ -39,18 +40,21 @@ impl Stations {
         cluster.allow_changes(&model);
         cluster.allow_own_ticks();
         cluster.declare(|_| Declared { is_field: true, ..Declared::default() });
-        let drivers = [NodeId::Controller(0), NodeId::Standby(0)].map(|it| cluster.driver(it, 0));
+        let pair =
+            |it| [NodeId::Controller(it), NodeId::Standby(it)].map(|it| cluster.driver(it, 0));
+        let drivers = [0, 1, 2].map(pair);
         let mut stations = Self { model, cluster, drivers, random: StdRng::seed_from_u64(seed) };
         (1..=3).for_each(|inputs| stations.run(inputs, 20 * LEAD as u64));
         stations
     }
 
     /// Only the first so many inputs have readings.
-    fn run(&mut self, inputs: u32, ms: u64) {
+    fn run(&mut self, inputs: usize, ms: u64) {
         for _ in 0..ms / 10 {
-            let bits: u64 = self.random.random();
-            let reading = |input| (input < inputs).then_some(bits >> input & 1);
-            self.drivers.iter_mut().for_each(|it| it.scan(self.cluster.now_ns(), reading));
+            for pair in &mut self.drivers[..inputs] {
+                let bits = self.random.random_range(0..2);
+                pair.iter_mut().for_each(|it| it.scan(self.cluster.now_ns(), |_| Some(bits)));
+            }
             self.cluster.run_for(10 * MILLISECOND).unwrap();
         }
     }
