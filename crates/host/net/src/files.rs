@@ -56,3 +56,11 @@ pub fn write_private_with<T: AsRef<[u8]>>(
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
+
+/// Keeps the blocks of all that is in `dir`, even if it is replaced or deleted, until the result is dropped. Freeing
+/// blocks may wait for the disk, as on a file system that discards them.
+pub fn pin(dir: &Path) -> Vec<std::os::fd::OwnedFd> {
+    use rustix::fs::{Mode, OFlags, open};
+    let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.flat_map(|it| open(it.path(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())).collect()
+}

@@ -12,6 +12,7 @@ use control::RequestId;
 use control::host::{Chore, Event, Job, JobFailure, PlanStatus, Stores};
 use deploy::change::{self, Arrival, Files, LEASE, MAX_STEP_BYTES, Refusal, Step, Succession};
 use deploy::{HostBundle, api};
+use net::files::pin;
 use quorum::Setback;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -28,6 +29,8 @@ pub struct Staging {
     pub bundle: Mutex<Option<HostBundle>>,
     /// Takes up the room on the disk that the switch will need.
     room: Mutex<Option<std::fs::File>>,
+    /// The files that are replaced in the gap. They are freed with the old plan's controllers.
+    replaced: Mutex<Vec<std::os::fd::OwnedFd>>,
 }
 
 pub fn authorize(host: &Host, token: &str) -> Result<(), (StatusCode, String)> {
@@ -216,6 +219,7 @@ impl Host {
 
     pub(super) fn unstage(&self) {
         *lock(&self.driver.staging.room) = None;
+        lock(&self.driver.staging.replaced).clear();
         self.processes().prestart.replace(Prestart::default());
     }
 
@@ -224,6 +228,9 @@ impl Host {
         let mut staged = lock(&self.driver.staging.bundle);
         let bundle = staged.as_mut().expect("only a staged plan is primed");
         let ports = self.processes().prestart.ports().context("its nodes have ended")?;
+        let next = bundle.data.join(deploy::names::NEXT);
+        let dirs = [next.join(deploy::names::CLIENT), next];
+        *lock(&self.driver.staging.replaced) = dirs.iter().flat_map(|it| pin(it)).collect();
         bundle.complete(arrival)?;
         node_files::open(&ports, bundle)?;
         // No other nodes are staged during this job, so any that still wait have those files.
@@ -240,6 +247,9 @@ impl Host {
         *lock(&self.driver.staging.room) = None;
         if !is_primed {
             bundle.complete(arrival)?;
+        } else {
+            // Only a plan that was staged ahead has had room set aside for its start.
+            lock(&self.driver.staging.replaced).extend(pin(&bundle.data));
         }
         let ports = self.memory().take();
         let mut processes = self.processes();
