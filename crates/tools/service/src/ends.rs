@@ -152,6 +152,22 @@ impl Ends {
         self.replay(timeline, replay, to, |tick, saved, step| self.compare(tick, saved, &step))
     }
 
+    /// Runs a replay on past the last column, and compares the values of the regions that are ahead.
+    pub fn look_ahead(
+        &self,
+        timeline: &mut Timeline,
+        replay: &mut Replay,
+        to: u64,
+    ) -> Result<(), Error> {
+        self.replay(timeline, replay, to, |tick, saved, step| {
+            match self.compare(tick, saved, &step) {
+                // One zone may have told of a stream's last tick, and another not yet of that tick's inputs.
+                Err(Error::Unfounded { .. }) => Ok(()),
+                outcome => outcome,
+            }
+        })
+    }
+
     pub fn compare(&self, tick: u64, saved: &[Option<u64>], step: &Step) -> Result<(), Error> {
         for stream in wrong(saved, step) {
             let is_unfounded = step.outputs[stream] == Err(Undefined::Unknown);

@@ -122,6 +122,21 @@ fn read(
     Ok((eras, ends, old))
 }
 
+/// Has `ends` note a wrong value in a region that is far ahead, so that `change` can tell of it before it begins.
+fn search_ahead(timeline: &mut Timeline, ends: &Ends, tell: Tell) -> Result<(), Error> {
+    let (cluster, least, most) = (timeline.cluster, ends.least(), ends.most());
+    if most - least <= NOTICE_TICKS {
+        return Ok(());
+    }
+    let mut replay = Replay::at(timeline, &cluster.editions()?, cluster.edition().0, least)?;
+    while replay.tick() < most && ends.wrong_value().is_none() {
+        tell("replaying", replay.tick(), most);
+        let to = most.min(next_checkpoint(replay.tick()));
+        ends.look_ahead(timeline, &mut replay, to)?;
+    }
+    Ok(())
+}
+
 fn catch_up(timeline: &mut Timeline, ends: &mut Ends, old: &mut Replay) -> Result<(), Error> {
     ends.refresh(timeline)?;
     ends.follow(timeline, old, ends.least())
@@ -142,6 +157,7 @@ impl<'a> Change<'a> {
         let mut judge = if keeps_state { None } else { Judge::new(&model)? };
         let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
             let (eras, ends, mut old) = read(timeline, true, &idle, tell)?;
+            search_ahead(timeline, &ends, tell)?;
             judge.iter_mut().for_each(Judge::forget);
             judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))?;
             match old.recent_state(timeline).map_err(Error::from) {
