@@ -2,10 +2,11 @@
 
 use crate::error::{At, Error};
 use crate::events::Logbook;
-use crate::fingerprints::Fingerprints;
+use crate::notes::fingerprints::Fingerprints;
+use crate::plan::field;
 use crate::share::{Job, Member, Share};
 use crate::{Cluster, InputMode, Node, Opening, Role, Settings, Witness};
-use crate::{field, inventory, names, stored};
+use crate::{inventory, names, stored};
 use net::{Endpoint, Host, Network};
 use node::clock::Clock;
 use node::{controller, feeder, medium};

@@ -2,7 +2,7 @@
 
 use super::{Arrival, Succession, Takeover, sources, unpack};
 use crate::error::{At, Error};
-use crate::fingerprints::Fingerprints;
+use crate::notes::fingerprints::Fingerprints;
 use crate::past::Past;
 use crate::share::Share;
 use crate::{DirLock, HostBundle, api, handover, inventory, names, stored};

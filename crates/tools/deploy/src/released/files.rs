@@ -4,10 +4,9 @@ use crate::past::{Edition, Ended, FirstState, Kept};
 use crate::{Error, Input, Manifest, ModelText, Node, Role, Service, Site, Stream, names, stored};
 use lustre::{Dialect, Prover, Reading, Rules};
 use net::Endpoint;
+use released::chapters::{OldChapter, OldColumn, OldKept, column};
 use serde::Deserialize;
-use std::ops::Range;
 use std::path::Path;
-use trace::Column;
 
 /// The last format of a release's binary files.
 pub const FORMAT: u32 = 3;
@@ -38,15 +37,6 @@ struct OldManifest {
 type OldService = (String, u32, u16);
 /// File, line and cause.
 type OldSite = (String, u32, String);
-type OldColumn = (String, OldKind);
-
-#[derive(Deserialize)]
-enum OldKind {
-    Bool,
-    Int(i128, i128),
-    Real,
-    Enum(Vec<String>),
-}
 
 #[derive(Deserialize)]
 enum OldRole {
@@ -55,16 +45,6 @@ enum OldRole {
     Recorder,
     Feeder,
     Standby,
-}
-
-fn column((name, kind): OldColumn) -> Column {
-    let kind = match kind {
-        OldKind::Bool => trace::Kind::Bool,
-        OldKind::Int(min, max) => trace::Kind::Int { min, max },
-        OldKind::Real => trace::Kind::Real,
-        OldKind::Enum(constructors) => trace::Kind::Enum(constructors.into()),
-    };
-    Column { name, kind }
 }
 
 fn site((file, line, cause): OldSite) -> Site {
@@ -153,23 +133,6 @@ pub struct OldPast {
     sites: Vec<OldSite>,
 }
 
-#[derive(Deserialize)]
-pub struct OldChapter {
-    pub edition: usize,
-    pub inputs: Vec<OldKept>,
-    pub streams: Vec<OldKept>,
-    /// The ticks of each file, and where its index is.
-    pub files: Vec<(Range<u64>, super::pages::Extent)>,
-}
-
-#[derive(Deserialize)]
-pub struct OldKept {
-    column: OldColumn,
-    pub ticks: Range<u64>,
-    stop: Option<(u64, Option<u32>)>,
-    pub substitutes: Vec<Range<u64>>,
-}
-
 impl OldPast {
     pub fn read(dir: &Path) -> Result<Self, Error> {
         let path = dir.join(names::PAST);
@@ -203,7 +166,7 @@ pub fn witnessed(data: &Path, plan: u64) -> Vec<(u32, u64)> {
         if format == 1 {
             return postcard::from_bytes(body);
         }
-        let (plan, ranks): (u64, Vec<(u32, super::store::Rank)>) = postcard::from_bytes(body)?;
+        let (plan, ranks): (u64, Vec<(u32, released::store::Rank)>) = postcard::from_bytes(body)?;
         Ok((plan, ranks.into_iter().map(|(of, rank)| (of, rank.length)).collect()))
     };
     let note = |half| stored::read_up_to(&data.join(names::WITNESS).join(half), 2, decode).ok();

@@ -1,18 +1,15 @@
 //! What releases up to 0.3.0 stored: runs, deployments and backups, with stores of formats 2 to 4.
 //!
-//! Their plans cannot be run. All that they saved is copied into [`volumes`], which makes it a past like
+//! Their plans cannot be run. The crate `released` copies all that they saved into [`volumes`], which makes it a past like
 //! a backup's, and no file of theirs is changed. The types here give those releases' bytes, for good.
 #![allow(clippy::type_complexity, reason = "tuples stand for types of which little is used")]
 
-mod blocks;
 pub(crate) mod files;
-mod pages;
-mod store;
-mod zone;
 
 use crate::past::{Chapter, Edition, FirstState, Past};
 use crate::{Cluster, Error, Role, names};
 use files::OldPast;
+use released::{pages, store, zone};
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use volumes::Shelf;
@@ -28,6 +25,16 @@ pub fn refusal(dir: &Path) -> Error {
         "an earlier release made {}; stop it, and bring it forward with `lockstep run`, or a deployment with `lockstep bundle --from`, as docs/guides/installing.md shows",
         dir.display()
     ))
+}
+
+impl From<released::Error> for Error {
+    fn from(error: released::Error) -> Self {
+        match error {
+            released::Error::Damaged { path, cause } => Self::Damaged { path, cause },
+            released::Error::Volume(error) => error.into(),
+            released::Error::Recorder(error) => error.into(),
+        }
+    }
 }
 
 /// Puts all that a stopped cluster has saved on `shelf`, as far as it is not there yet.
@@ -49,7 +56,7 @@ pub(crate) fn bring_forward(cluster: &Cluster, shelf: &Shelf) -> Result<Past, Er
         let edition = chapter.edition;
         past.chapters.push(Chapter { plan, edition, inputs, streams, heads, closing: None });
     }
-    if !crate::cluster::is_backup(&cluster.dir, &cluster.manifest) {
+    if !crate::client::cluster::is_backup(&cluster.dir, &cluster.manifest) {
         close_logs(cluster, &roots, shelf, &mut past)?;
     }
     Ok(past)

@@ -4,8 +4,8 @@
 
 use crate::error::{At, Error};
 use crate::links::Links;
+use crate::plan::steps::Steps;
 use crate::share::Job;
-use crate::steps::Steps;
 use crate::{HostBundle, InputMode};
 use field::catalogue::{self, Catalogue, Signal};
 use field::owners;

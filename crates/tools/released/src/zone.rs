@@ -1,8 +1,8 @@
 //! What a stopped zone had saved: the best copy of each log, among the disks that are of one history.
 
-use super::blocks;
-use super::store::{Disk, Epoch};
 use crate::Error;
+use crate::blocks;
+use crate::store::{Disk, Epoch};
 use protocol::entry::{Record, decode};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -3,8 +3,8 @@
 //! A file is pages and then their index. A page has the same ticks of every input and then of every
 //! stream, as runs of equal steps. Up to three copies lie in `past/a`, `past/b` and `past/c`.
 
-use super::files::{OldChapter, OldKept};
 use crate::Error;
+use crate::chapters::{OldChapter, OldKept};
 use serde::Deserialize;
 use std::ops::Range;
 use std::path::PathBuf;

@@ -1,0 +1,4 @@
+//! What earlier plans have saved.
+
+pub mod outline;
+pub mod past;

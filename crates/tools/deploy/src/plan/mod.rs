@@ -1,0 +1,12 @@
+//! What a plan says, to its clients and to each of its hosts.
+
+pub mod areas;
+pub mod field;
+pub mod links;
+pub mod manifest;
+pub mod model_text;
+pub mod opening;
+pub mod plan_info;
+pub mod settings;
+pub mod share;
+pub mod steps;
