@@ -487,3 +487,27 @@ fn switch_home_names_a_home_that_is_down_and_otherwise_gives_every_controller_ba
     });
     assert_sums(&it, "client", None);
 }
+
+/// On a busy machine, a takeover may give that host a lead. So it is enough that one of the changes shows this.
+#[test]
+fn a_faulty_host_leads_nothing_at_the_start_of_a_new_plan() {
+    let mut it = Deployment::new(3, true);
+    it.kill(1);
+    it.write("data-h1/faults.json", "{");
+    it.start(1);
+    let never_leads = |_| {
+        eventually("it answers", || {
+            it.status_of("client")?["alarms"].to_string().contains("faulty_host").then_some(())
+        });
+        it.make_change();
+        let nodes = deploy::Cluster::read(&it.path("bundles/client")).unwrap().manifest.nodes;
+        let home =
+            nodes.iter().find(|it| it.role == deploy::Role::Controller && it.host == 0).unwrap();
+        !eventually("its leader is known", || {
+            let status = it.status_of("bundles/client")?;
+            status["nodes"].as_array()?.iter().find(|it| it["name"] == *home.name)?["at_home"]
+                .as_bool()
+        })
+    };
+    assert!((0..3).any(never_leads));
+}

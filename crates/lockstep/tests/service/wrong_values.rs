@@ -58,6 +58,24 @@ fn a_run_with_a_wrong_state_is_backed_up_and_a_change_or_a_restore_mends_it() {
     }
 }
 
+#[test]
+fn a_change_mends_a_wrong_state_in_a_region_that_is_far_ahead() {
+    let model = format!(
+        "node m(x: int) returns (y, n: int); let y = (0 -> pre y) + {STEP}; n = 0 -> pre n + 1; tel"
+    );
+    let (site, _run) = faulty_run(&model, "n,east\n", "");
+    site.order("run", Action::Pause, "east");
+    await_more(&site, "run", "y", 400);
+    let tick = go_wrong(&site);
+    site.order("run", Action::Resume, "east");
+    let warning = format!("warning: y at tick {tick} differs from the reference");
+    site.expect(0, &warning, &format!("change --dir run {MODEL} --yes"));
+    let from = await_more(&site, "run", "y", 20) + 10;
+    let [saved, right] = ["export", "replay"]
+        .map(|it| site.ok(&format!("{it} --dir run y --from {from} --to {}", from + 10)));
+    assert_eq!(saved, right);
+}
+
 /// With `keep` from the start, the wrong value is in a checkpoint's findings. Without, it is in none.
 fn outlasts_changes_until_it_is_pruned(keep: &str) {
     let (site, mut run) = faulty("x", keep);
