@@ -26,10 +26,21 @@ Only the chosen design was built. The others fell to cases on paper.
 - A second change can come before the last region has reached the first change's latest tick. The whole replay then has the other region still in its first state, and the test saw a true property refused as broken.
   Such a region is now taken after its own first tick, whose inputs are in the log.
 
+## A second reader's trial
+
+Three stations ran on six hosts. Each of four seeded walks had 15 steps: a station's outage, changes that edited, added, dropped or joined stations, a change round a stalled station, a restart of all hosts, and a backup and restore.
+During some changes, `change` or a host was killed, or a host was frozen for up to 7 s. After each step a script ran `verify`, compared `export` with every earlier export and with `replay`, and recomputed each value.
+
+Those walks found nothing. Both bugs were first seen by reading:
+
+- [A station that was dropped and brought back](bugs/n-dropped-region-comes-back.md) gave saved ticks second values. The walks had used no name twice.
+- A wrong value in a region that was ahead made every change fail. `change` goes on over a wrong value only if it has warned of that, and it had looked only as far as the least tick. It now replays to the furthest tick
+  first, which costs one more replay of the lead. To pass the value when it turns up would be cheaper, but `repair` and a change without `--yes` must know beforehand.
+
 ## Not done
 
 - `--keep` still has one floor, for [the reasons in A4](bugs/a4-checker-stands-still.md#why---keep-still-counts-by-the-slowest-stream). Memories that are held still give a base with a tick for each region. A volume's name, a recorder's floor
   and every reader's first tick would still need a reach for each region. Changes that come more often than the regions' lead keep the floor where it is.
 - `verify` checks the state from which a model was carried only at the least tick. For later regions, only the cross-check has compared it.
-- The simulators hold all regions at one tick. Only tests on real processes cover several.
+- The control plane's own simulator has one count of ticks, since it passes a limit on unread. The cluster's simulator runs the same coordinator and hosts over real controllers, and has regions.
 - With several groups, their last ticks are read one after another in the gap. That has not been measured.
