@@ -63,6 +63,7 @@ fn assert_values(site: &Sandbox, dir: &str, changes: &[[usize; 2]]) -> [Vec<i64>
     let replayed = site.ok(&format!("replay --dir {dir}"));
     let inputs = site.ok(&format!("export --dir {dir} --inputs"));
     let floor: usize = column(&saved, "tick")[0].parse().unwrap();
+    assert_eq!(floor as u64, eventually("the floor is known", || site.floor(dir)));
     [0, 1].map(|station| {
         let cells = |trace, suffix| {
             let cells = column(trace, &format!("{}{suffix}", STATIONS[station]));
