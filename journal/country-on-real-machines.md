@@ -64,3 +64,23 @@ No process was short of CPU: the largest interlocking took 54% of a core. But th
 ## Fourth question
 
 A stall is made up only if the windows have room beyond the round trip. Do wider windows or a deeper bank bring back the rate, and at what cost in age? The simulator gives 46.3 Hz with three bad hosts, where the machines gave 41.7, so it cannot say.
+
+They do not. These runs took 16 s each, on one set of machines, with a limit of 900 ms. The code is on the branch `country-margins`.
+"Tolerant" links ignore a queue of up to 120 ms even after a loss. We suspected that rule because at 0.1% loss a link has always had a recent loss.
+
+| Added margin where rows age, and elsewhere, ms | Links | Hz | Age p50, ms |
+|---|---|---|---|
+| none | usual | 45.6, 42.4 | 343, 371 |
+| none | tolerant | 45.8, 41.9 | 329, 375 |
+| 0, 60 | tolerant | 45.2 | 344 |
+| 40, 60 | usual | 44.1 | 358 |
+| 40, 60 | tolerant | 46.1, 46.8 | 342, 309 |
+| 40, 60, with a bank of 12 | tolerant | 45.6 | 335 |
+| 100, 120 | tolerant | 44.75 | 360 |
+
+A rate that no window changes is set by a cycle of data. The plan had one left: two hops between two interlockings, with three delays. The planner gave each hop 17 ms, and forgot that an interlocking computes for 12 ms before its rows leave,
+or for twice that when it makes up a tick. At 30 ms a hop the cycle has no slack, and at 37 it gives 40 Hz.
+
+## Fifth question
+
+A centre can copy more of its neighbour, so that the cycle has five or seven delays. Does that bring back the rate?
