@@ -29,7 +29,7 @@ and after that change. The cursor went on at its next tick. The backup was read,
 |---|---|
 | A number for each kind of file | Each writer and reader needs its own constant, and the next addition is as easily forgotten. |
 | A new number only in a file that uses the addition | `past.bin` did that for changes at different ticks. It gains nothing, since the release refuses the recorders' stores anyway. |
-| **Format 6 for all of a plan's files, with format 4 read as it is** | Chosen. It also removed that special case. |
+| **Format 7 for all of a plan's files, with format 4 read as it is** | Chosen. It also removed that special case. We first took 6, and a test showed that one flipped bit turns that into 4 unnoticed. |
 
 ## Recording this release
 

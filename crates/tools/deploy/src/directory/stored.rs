@@ -9,7 +9,8 @@ use trace::checked;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Format 5 is that of [an outline](crate::outline).
-pub(crate) const FORMAT: u32 = 6;
+/// No checksum covers the number, so 6 is left out: one flipped bit would make it [`EARLIER_FORMAT`].
+pub(crate) const FORMAT: u32 = 7;
 /// That of 0.4.0. [`FORMAT`] has only added variants and last fields, so both decode alike.
 /// Lower ones are [`crate::released`].
 pub(crate) const EARLIER_FORMAT: u32 = 4;
