@@ -38,6 +38,15 @@ impl History {
         Some(self.entries.iter().rfind(|it| is_fit(it.saved))?.saved.tick)
     }
 
+    /// Takes a value from another linker. After a gap, one whose readings may be older than the last tick's may be of a
+    /// history that a restore has abandoned.
+    pub fn hear(&mut self, entry @ Entry { saved, .. }: Entry, now: Duration) {
+        let has_gap = self.entries.back().is_some_and(|last| saved.tick > last.saved.tick + 1);
+        if !has_gap || saved.born >= self.latest_birth {
+            self.take(entry, now);
+        }
+    }
+
     /// Takes a value from any instance of the output's controller. `now` is a time after it was sampled.
     pub fn take(&mut self, Entry { saved, mut since }: Entry, now: Duration) {
         self.latest_birth = self.latest_birth.max(saved.born);
@@ -55,10 +64,6 @@ impl History {
                 {
                     *known = saved;
                 }
-                return;
-            }
-            // It may be of a history that a restore has abandoned.
-            Some(last) if saved.tick > last.saved.tick + 1 && saved.born < self.latest_birth => {
                 return;
             }
             Some(last) if since <= last.saved.tick + 1 && saved.bits == last.saved.bits => {
@@ -80,7 +85,7 @@ mod tests {
 
     fn take(history: &mut History, (tick, bits): (u64, u64), born_ms: u64, now_ms: u64) {
         let saved = Saved { tick, bits, born: Some(Duration::from_millis(born_ms)), lag_ms: 0 };
-        history.take(Entry { saved, since: tick }, Duration::from_millis(now_ms));
+        history.hear(Entry { saved, since: tick }, Duration::from_millis(now_ms));
     }
 
     fn last(history: &History) -> (u64, u64) {

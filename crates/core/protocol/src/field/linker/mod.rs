@@ -165,7 +165,7 @@ impl Linker {
                 |code| dial.stamp(code, Stamp::at(now)).time().filter(|_| code <= dial.at(now));
             let link = take_values(&mut bytes, time_of, |link, entry| {
                 let Some(history) = self.heard.get_mut(&link) else { return };
-                history.take(entry, now);
+                history.hear(entry, now);
                 let last = history.entries.back().map(|it| it.saved.tick);
                 if kind == VALUES && last == Some(entry.saved.tick) {
                     history.confirmed = now;

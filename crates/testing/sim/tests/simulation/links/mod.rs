@@ -7,6 +7,10 @@ use rand::Rng;
 
 const HOME: port::NodeId = INSTANCES[0];
 
+fn seeds() -> u64 {
+    std::env::var("LINK_STORMS").map_or(16, |it| it.parse().unwrap())
+}
+
 fn trains(rows: &[Row]) -> u64 {
     rows.windows(2).filter(|it| !it[0].has_train && it[1].has_train).count() as u64
 }
@@ -50,6 +54,20 @@ fn a_link_latches_each_train_once_and_never_falls_although_a_third_of_its_cells_
 fn a_link_rides_through_a_takeover_at_either_end() {
     for seed in 0..32 {
         assert_rides_through(seed, |it| it.areas[seed as usize % 2].kill(HOME));
+    }
+}
+
+#[test]
+fn a_link_rides_through_a_takeover_by_an_instance_that_has_led_before() {
+    for seed in 0..seeds() {
+        assert_rides_through(seed, |it| {
+            for leader in INSTANCES.into_iter().cycle().take(4) {
+                it.areas[SOURCE].kill(leader);
+                it.run(600);
+                it.areas[SOURCE].start(leader);
+                it.run(1_000 + 4 * seed % 20);
+            }
+        });
     }
 }
 
@@ -210,7 +228,6 @@ fn calm(boundary: &mut Boundary, host: usize) {
 
 #[test]
 fn no_storm_of_faults_makes_a_link_show_a_false_an_older_or_an_expired_value() {
-    let seeds = std::env::var("LINK_STORMS").map_or(16, |it| it.parse().unwrap());
-    (0..seeds)
+    (0..seeds())
         .for_each(|seed| [false, true].into_iter().for_each(|has_cuts| storm(seed, has_cuts)));
 }
