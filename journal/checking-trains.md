@@ -67,6 +67,17 @@ That slack remains.
 The judge now asks only the old drivers until 500 ms before the last tick whose stamp is of a retiring host. It cannot do so if the leader's host stays in the plan, or if the move's fault struck an old host.
 It also lets no pulse stand for three trains. Both made-up records with a lost train now fail. A real record of 14,913 watched trains and 17 moves has the same counts as before, and no violation.
 
+### Drivers that scan too seldom
+
+A later trial at a load of 200 had 3 violations in 23,480 watched trains. In each, both drivers had gaps of 70 to 180 ms between scans, where the guide asks for 50 ms.
+
+| Violations | What the scans show | Verdict |
+|---|---|---|
+| 2 trains missed | Each driver had slept through one short train that the other saw, and no alignment lay between. | A stated limit. The guide gave its window as 100 ms, but that time counts in scans that the leader has heard, so the guide was corrected. |
+| 1 train repeated | The standby's driver missed the gap before a train. While the leader's driver was silent, an alignment found the standby's reading safe and owed a train. The leader's driver then counted that train too. | The design lets a train on which sensors disagree show again, and the guide now says so. |
+
+An alignment could force one safe tick without owing a train, which would end that repeat. But a train that only a new driver sees in a stall would then merge with the next, which is the worse error. The judge is unchanged, so it still reports all three.
+
 ## Speed, against the release
 
 Optimised builds ran alternately, three times each, before the two bugs were mended.

@@ -79,18 +79,18 @@ Showing only ticks within the limit left 1 seed of 300, in which a value of 395 
 These runs had 640 controllers in 16 areas, as 51 hosts on one idle machine with 32 cores of an AMD EPYC, with drivers and trains. Three areas were lost at once: one killed, one frozen and one cut off. Meanwhile a fourth was changed,
 stopped, started, backed up and restored, and a fifth lost two recorders' hosts with a repair between. `verify` passed in every area.
 
-| Length of the outage, s | 50 | 48 | 600 |
-|---|---|---|---|
-| Time for which the processors waited for their host, s | 42 | 0.9 | 6.9 |
-| Slowest lamp of an undisturbed area, Hz | 49.94 | 49.93 | 49.98 |
-| Longest gap at such a lamp, ms | 80 | 84 | 96 |
-| Falls of such lamps | 0 | 0 | 0 |
-| Ticks of fallen links between undisturbed areas | 0 | 0 | **116** |
-| Signals that were Red for that | 0 | 0 | **6** |
-| Links back after the kill, the freeze and the cut, ms | 505, 251, 212 | 406, 159, 164 | 458, 392, 562 |
-| Links back after `stop` and a start, ms | 423 | 318 | 336 |
-| Gap at the change, which dropped no lamp or link, ms | 207 | 197 | 196 |
-| Valid link values, and violations | 243,712, 0 | 229,926, 0 | 2,218,379, 0 |
+| Length of the outage, s | 50 | 48 | 600 | 600, mended |
+|---|---|---|---|---|
+| Time for which the processors waited for their host, s | 42 | 0.9 | 6.9 | 148 |
+| Slowest lamp of an undisturbed area, Hz | 49.94 | 49.93 | 49.98 | 49.95 |
+| Longest gap at such a lamp, ms | 80 | 84 | 96 | 78 |
+| Falls of such lamps | 0 | 0 | 0 | 0 |
+| Ticks of fallen links between undisturbed areas | 0 | 0 | **116** | 0 |
+| Signals that were Red for that | 0 | 0 | **6** | 0 |
+| Links back after the kill, the freeze and the cut, ms | 505, 251, 212 | 406, 159, 164 | 458, 392, 562 | 443, 363, 269 |
+| Links back after `stop` and a start, ms | 423 | 318 | 336 | 423 |
+| Gap at the change, which dropped no lamp or link, ms | 207 | 197 | 196 | 204 |
+| Valid link values, and violations | 243,712, 0 | 229,926, 0 | 2,218,379, 0 | 2,216,683, 0 |
 
-Signals of sections with trains are not checked for Red, which leaves out one side of each boundary. The needless falls are [an open bug](bugs/n-links-fall-between-sound-areas.md).
-`status` took 0.7 s during the outage, and `events` 3.3 s.
+Signals of sections with trains are not checked for Red, which leaves out one side of each boundary. The needless falls had [three causes](bugs/n-links-fall-between-sound-areas.md), and the last run is from after the first two were mended.
+`status` took 0.7 s during the outage, and `events` 3.3 s. In the last run, a host's death left a gap of 129 ms and the repair a gap of 324 ms, and neither dropped a lamp or a link.

@@ -10,3 +10,12 @@
 
 All three keep their scenarios and are as strict. The first still fails on an alarm from the deposed leader's waits, and the second still names every pair. The third allows one more outcome, an exact
 trade of roles where the home is silent, and adds an assertion for every controller.
+
+## With the two age limits and the moving floor
+
+| Test or helper | What differs |
+|---|---|
+| The simulator's `Boundary` | Its links have limits of 400 and 500 ms. Its values have no `pre` in their age, so the check of 400 ms stands. |
+| `scripts/check-areas` | It judges a stamp's age by the lower of the two limits, which equals the old limit. |
+| `assert_values` in `service/regions.rs` | It begins at the floor. With no floor it checks what it did before. |
+| `Sandbox::store_checkpoint` | It waits until a reader finds the checkpoint, and stores the properties' memories as the checker does. |
