@@ -57,6 +57,12 @@ pub(crate) fn admit<B>(
     let is_of_any = OF_ANY_PLAN.iter().any(|prefix| request.uri().path().starts_with(prefix));
     let plan = request.headers().get(PLAN).filter(|_| !is_of_any);
     let admitted = identify(wardens, caller, request)?;
+    // Its warden refuses a revoked bundle, which would otherwise wait for a plan that it may not fetch.
+    if let Admitted::Operator(operator, wardens) = &admitted
+        && wardens.iter().any(|it| it.is_revoked(operator))
+    {
+        return Ok(admitted);
+    }
     match plan.is_some_and(|plan| *plan != wardens[0].network.directory.plan.to_string()) {
         true => Err((StatusCode::MISDIRECTED_REQUEST, "the plan has been changed")),
         false => Ok(admitted),

@@ -91,6 +91,16 @@ fn a_bundle_that_is_issued_after_a_change_reads_the_ticks_of_both_plans() {
 }
 
 #[test]
+fn a_revoked_bundle_that_has_missed_a_change_is_told_of_its_revocation() {
+    let it = deployment(3);
+    issue(&it, "desk", "--set on");
+    it.ok("revoke desk --bundles bundles");
+    it.make_change();
+    it.await_more(10);
+    it.expect(1, "has been revoked", "set --dir desk on true");
+}
+
+#[test]
 fn a_set_whose_client_never_reports_it_is_an_event_with_its_operators_name() {
     let it = deployment(3);
     issue(&it, "desk", "--set on");
