@@ -94,3 +94,10 @@ stopped, started, backed up and restored, and a fifth lost two recorders' hosts 
 
 Signals of sections with trains are not checked for Red, which leaves out one side of each boundary. The needless falls had [three causes](bugs/n-links-fall-between-sound-areas.md), and the last run is from after the first two were mended.
 `status` took 0.7 s during the outage, and `events` 3.3 s. In the last run, a host's death left a gap of 129 ms and the repair a gap of 324 ms, and neither dropped a lamp or a link.
+
+## A storm on an overloaded machine
+
+After the last fix, a storm of 180 s at a load of about 380 had 66,189 valid link values, and **the judge reported one as 391 ms old, against a limit of 387**.
+
+The judge dates a link's tick by the reader's stamp of the same tick. But the linker and the stamp's driver have separate scans, and their rows of one tick can be latched at different triggers. Four ticks earlier, the link's row was stored
+35 ms before that tick's stamp was even made. With that lead the value was about 356 ms old, so we take the judge to be wrong. The exports cannot prove it, and the judge is unchanged. The simulator, which latches both in one scan, has no such value in 400 storms.

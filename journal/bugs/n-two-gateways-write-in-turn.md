@@ -43,3 +43,5 @@ A lost write and a write whose answer is late look alike, so the safe value must
 within a lease and a time-out. The process test still counts those last two as fights, and `a_lead_that_comes_straight_back_blinks_the_lamp_once_at_most` is expected to fail.
 
 With the fixes and the same random stops, 1 of 18 finished trials had a fight. A gateway repeated a safe value after 6 ms on an old connection, while the device kept its times. That trial was not traced. It fits the repeats of a contested lamp.
+
+`chaos` on a line of 120 controllers with standbys, seed 77 and a network of 8 ms also had a fight, at a load of 100 to 270. It was not traced.
