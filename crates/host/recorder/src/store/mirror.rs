@@ -58,6 +58,8 @@ pub struct Mirror {
     pub readiness: Readiness,
     pub views: Vec<View>,
     pub sealed: Arc<Sealed>,
+    /// How often a peer's answer has changed its times, or has come too late to be used.
+    pub revisions: u64,
     seat: u8,
 }
 
@@ -102,7 +104,7 @@ impl Mirror {
         let views = Vec::from_iter((0..state.logs.len()).map(|log| View::at(&sealed, log, seat)));
         let phase = Phase::Starting { why: "opening its store".into() };
         let readiness = Readiness { phase, era: None, logs: vec![Reach::default(); views.len()] };
-        Self { updates, state, readiness, views, sealed, seat }
+        Self { updates, state, readiness, views, sealed, revisions: 0, seat }
     }
 
     pub fn refresh(&mut self) {

@@ -303,8 +303,7 @@ impl Reader {
     /// A volume with all that is settled and in no other. It is not stored.
     pub fn rest(&self) -> Result<Volume> {
         drop(self.serving()?);
-        self.check_times()?;
-        self.unsealed().ok_or_else(copying)?.bind(Marks::default())
+        self.with_true_times(|| self.unsealed())?.ok_or_else(copying)?.bind(Marks::default())
     }
 
     /// Stores such a volume, and returns the chain's head.
@@ -374,10 +373,9 @@ impl api::History for Reader {
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {
-        if request.times {
-            self.check_times()?;
-        }
-        let mut batch = self.finish(self.draft(request, api::MAX_VALUES)?)?;
+        let draft = || self.draft(request, api::MAX_VALUES);
+        let draft = if request.times { self.with_true_times(draft)? } else { draft() };
+        let mut batch = self.finish(draft?)?;
         if request.pedigrees {
             self.trace(batch.series.iter_mut())?;
         }

@@ -91,7 +91,9 @@ impl Mirror {
     fn correct(&mut self, &Question { log, from, end }: &Question, times_ms: &[u64]) {
         let (view, entries) = (&self.views[log], &mut self.state.logs[log]);
         // Otherwise the chain has moved on meanwhile, and the question is asked anew.
-        if view.jumps.first != Some(from) || times_ms.len() as u64 != end.length - from {
+        let is_open = view.jumps.first == Some(from);
+        self.revisions += u64::from(!is_open);
+        if !is_open || times_ms.len() as u64 != end.length - from {
             return;
         }
         let mut pairs = entries.entries(from..end.length).zip(times_ms);
@@ -105,6 +107,7 @@ impl Mirror {
         (jumps.compared, jumps.first) =
             (end.length, jumps.last.filter(is_later).map(|_| end.length));
         if was_late {
+            self.revisions += 1;
             self.recount(log);
         }
     }
@@ -142,7 +145,21 @@ impl Reader {
         has_all
     }
 
-    /// Comes before it gives out times or seals them. It waits for the peers only after a jump.
+    /// Gives what `copy` takes from the mirror, once the peers have confirmed the times in it.
+    ///
+    /// The check follows the copy, since a catch-up adds entries while the peers are being asked.
+    pub(super) fn with_true_times<T>(&self, copy: impl Fn() -> T) -> Result<T> {
+        loop {
+            let revisions = self.mirror().revisions;
+            let copied = copy();
+            self.check_times()?;
+            if self.mirror().revisions == revisions {
+                return Ok(copied);
+            }
+        }
+    }
+
+    /// Corrects the times of all that it has counted. It waits for the peers only after a jump.
     pub fn check_times(&self) -> Result<()> {
         let Some(ask) = self.witnesses.ask.get() else { return Ok(()) };
         let mut unanswered = self.witnesses.unanswered.lock().expect("nothing panics with it");
