@@ -55,6 +55,9 @@ struct Args {
     /// Then cuts this many domains off, for two seconds each.
     #[arg(long, default_value_t = 0)]
     cuts: u32,
+    /// Makes each cut last so many seconds more, and measures each of them.
+    #[arg(long, default_value_t = 0)]
+    away: u64,
     /// Then measures for so many seconds more, in which the leads go home by themselves.
     #[arg(long, default_value_t = 0)]
     healed: u64,
@@ -145,6 +148,7 @@ fn simulate(site: &mut Site, field: &mut Field, args: &Args) -> Result<()> {
     for domain in 0..args.cuts {
         site.cut_off(Some(domain));
         measure(&format!("without domain {domain}"), site, field, 2)?;
+        (0..args.away).try_for_each(|_| measure("a second more", site, field, 1).map(drop))?;
         site.cut_off(None);
         if domain + 1 < args.cuts {
             go_home(site, field)?;
