@@ -104,6 +104,9 @@ impl ProcessIo {
 
     /// Call it for each new engine, before [`Self::sample`].
     pub fn start(&mut self, engine: &mut Engine, log: &Writer, now: Duration) {
+        if self.outputs.has_drivers() {
+            engine.expect_drivers();
+        }
         self.inputs.connect(engine, &self.field, log, self.offset + now.as_micros() as u64);
         (self.sampled, self.unleased) = (false, 0);
         self.unoffered.fill(0);

@@ -85,6 +85,11 @@ impl Saved {
 }
 
 impl Engine {
+    /// Keeps the ages of the first trigger's values too, for drivers that have asked before the start.
+    pub fn expect_drivers(&mut self) {
+        self.streams.iter_mut().for_each(|stream| stream.has_drivers = true);
+    }
+
     /// Hands over each value of a stream that has been logged since the first call, once it is committed.
     #[inline]
     pub fn take_saved(&mut self, stream: usize, committed: u64, mut take: impl FnMut(Saved)) {

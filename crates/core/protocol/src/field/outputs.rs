@@ -73,6 +73,10 @@ impl Outputs {
         self.falls.is_some()
     }
 
+    pub fn has_drivers(&self) -> bool {
+        self.falls.is_some()
+    }
+
     /// How often the drivers have seen a lamp fall to its safe value.
     pub fn falls(&self) -> u64 {
         self.falls.unwrap_or(0)

@@ -81,8 +81,9 @@ fn number(epoch: Epoch) -> u64 {
 /// The controller's end.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lead {
-    /// Each recorder's last echo of a beat, and a time before it came.
+    /// Each recorder's last echo of a beat, and a time before that or its promise came.
     echoes: [(u8, Duration); SEATS],
+    have_promised: [bool; SEATS],
     heartbeats: [Heard; SEATS],
     last_trigger: Duration,
     /// Its epoch is 0 while the instance does not run.
@@ -95,8 +96,9 @@ impl Lead {
     pub fn sample(&mut self, pulses: &Pulses, log: &Writer, now: Duration) {
         // An echo may have waited through a pause, so it is no younger than the last look for it.
         let last_trigger = core::mem::replace(&mut self.last_trigger, now);
-        for (last, echo) in self.echoes.iter_mut().zip(log.echoes()) {
-            if last.0 != echo {
+        let had_promised = core::mem::replace(&mut self.have_promised, log.have_promised());
+        for (seat, (last, echo)) in self.echoes.iter_mut().zip(log.echoes()).enumerate() {
+            if last.0 != echo || self.have_promised[seat] && !had_promised[seat] {
                 *last = (echo, last_trigger);
             }
         }
@@ -108,7 +110,7 @@ impl Lead {
         self.led = self.led.max(epoch);
     }
 
-    /// An instance counts as leading for a `lease` from when two recorders last echoed it.
+    /// An instance counts as leading for a `lease` from when two recorders last echoed it, or promised its epoch.
     pub fn role(&self, pulses: &Pulses, log: &Writer, lease: Duration) -> Role {
         let mut heard = self.echoes.map(|(_, time)| time);
         heard.sort_unstable();

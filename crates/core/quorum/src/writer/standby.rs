@@ -44,6 +44,12 @@ impl Writer {
         self.statuses.map(|status| status.is_some_and(calls))
     }
 
+    /// Whether each recorder's latest status has promised this writer's epoch.
+    #[inline]
+    pub fn have_promised(&self) -> [bool; SEATS] {
+        self.statuses.each_ref().map(|it| it.as_ref().is_some_and(|it| it.promised() == self.epoch))
+    }
+
     /// Whether the other instance was the last to write the log that this one has adopted.
     pub fn has_taken_over(&self) -> bool {
         let last = self.adopted.rank.epoch;

@@ -156,6 +156,31 @@ fn a_switch_or_a_restart_hands_the_lamp_over_with_no_blink() {
 }
 
 #[test]
+fn the_first_value_that_a_new_leader_saves_lights_the_lamp_however_long_the_time_out_is() {
+    for seed in 0..20 {
+        let mut station = Station::paired(seed);
+        if seed % 2 == 1 {
+            for stall_ns in [SCAN_NS * 2, SCAN_NS * 3, SCAN_NS * 4] {
+                station.cluster.pause(INSTANCES[HOME], true);
+                station.run(stall_ns);
+                station.cluster.wake_all();
+                station.run(SECOND);
+            }
+        }
+        let [(leader, GREEN)] = station.run(SECOND)[..] else { panic!("seed {seed}") };
+        station.cluster.kill(INSTANCES[leader]);
+        station.run(3 * SCAN_NS);
+        let first = station.cluster.saved().made_ns(0).len() as u64;
+        let lit = (0..30).find_map(|_| {
+            station.run(SCAN_NS);
+            let Gateway { driver, lamp, .. } = station.gateways[1 - leader].as_ref()?;
+            lamp.value(driver.clock(station.cluster.now_ns()))
+        });
+        assert!(lit.unwrap().tick <= first, "seed {seed}: {lit:?} after {first} ticks");
+    }
+}
+
+#[test]
 fn a_calm_pair_passes_no_news_of_its_lamp() {
     let mut station = Station::paired(1);
     let told = |station: &Station| station.gateways[STANDBY].as_ref().unwrap().role;
