@@ -419,7 +419,7 @@ impl Controller {
         let (writer, note) = (&mut self.log.writer, self.io.note());
         let (stands_by, others) = (writer.stands_by(), writer.other_note());
         let is_home = self.image.instance() == Some(Instance::Home);
-        self.punctuality.observe(count);
+        self.punctuality.observe(count, stands_by);
         self.homing.observe(stands_by, || {
             let lacks_no_more = others.is_some_and(|it| note.lacks <= it.lacks);
             is_home && lacks_no_more && self.punctuality.is_sound() && !self.summary.is_kept_away
