@@ -195,7 +195,8 @@ impl Cells {
         let Some(last) = &mut self.elected_at else { return };
         let elapsed = now.saturating_sub(core::mem::replace(last, now));
         let era = ledger.lineage().opened;
-        let (allowance, mut was_late) = (self.unrest.allowance(), false);
+        let (allowance, reprieve) = (self.unrest.allowance(), self.unrest.reprieve());
+        let mut was_late = false;
         for (log, cells) in self.logs.iter_mut().enumerate() {
             let Some(election) = &mut cells.election else { continue };
             was_late |= election.share(allowance);
@@ -203,7 +204,8 @@ impl Cells {
             let promised = ledger.replicas[log].meta().promised;
             cells.revisit |= election.follow(promised, era, &mut cells.link);
             let suspected = election.suspects();
-            cells.revisit |= election.count((port, &cells.link), peers, elapsed);
+            cells.revisit |= election.count((port, &cells.link), peers, elapsed, reprieve);
+            election.review_takeover(elapsed, &mut self.unrest);
             if election.suspects() && !suspected {
                 catch_up.hurry(log);
             }

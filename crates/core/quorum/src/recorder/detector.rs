@@ -13,7 +13,8 @@
 //! writers is late, as the [`Unrest`]. Where that is common, every writer gets the cap. And a plan has cells wait only where machines
 //! are small or busy, so such a wait counts as a late beat from the start.
 //!
-//! No cap suits every machine. So the time-out also doubles with each leader that does not last,
+//! No cap suits every machine. Where deposed leaders keep turning out to be alive, takeovers only add to the load that
+//! has delayed them, so the zone grants its late writers a *reprieve* beyond the cap. The time-out also doubles with each leader that does not last,
 //! until one does. A leader that keeps restarting is gone whatever the time-out, which its pauses might never reach.
 
 use core::time::Duration;
@@ -27,6 +28,8 @@ const BLUR: Duration = Duration::from_millis(5);
 /// So many seconds with a late beat, of the last 64, may be one mishap. Each further one adds a share of the cap.
 const MISHAP_SECONDS: u32 = 2;
 const SHARES: u32 = 4;
+/// The longest reprieve. A lamp does not outlast a longer silence, so a takeover is then worth trying.
+const LONGEST_REPRIEVE: Duration = Duration::from_millis(200);
 /// Stalls have a long tail: of those over some length, about one in 30 is four times as long.
 const TIMES_THE_EXCESS: u32 = 4;
 /// A silence counts for at least this long, and at most twice as long.
@@ -45,7 +48,7 @@ const SLOWEST_STEP: Duration = Duration::from_millis(100);
 
 /// The longest that a writer which was running can be silent and not count as gone, if its beats
 /// come at most `gap` apart. Only a leader that has just taken over, or whose standby lacks some of
-/// its inputs, gets longer.
+/// its inputs, gets longer. So does a zone in which takeovers keep proving needless.
 pub fn longest_time_out(gap: Duration) -> Duration {
     gap + MOST_LEARNT + GRACE
 }
@@ -71,18 +74,22 @@ pub(super) enum Expecting {
     Replay,
 }
 
-/// In which of the last 64 seconds a recorder has heard a late beat, from any writer.
+/// In which of the last 64 seconds a recorder has heard a late beat from any writer, and in which it has found a takeover needless.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Unrest {
     /// The lowest bit is for the present second.
     late_seconds: u64,
+    mistaken_seconds: u64,
     in_second: Duration,
 }
 
 impl Unrest {
     /// For the first seconds of a plan, in which every machine starts and ends all its processes.
-    pub const AT_A_CHANGE: Self =
-        Self { late_seconds: !(u64::MAX >> (MISHAP_SECONDS + SHARES)), in_second: Duration::ZERO };
+    pub const AT_A_CHANGE: Self = Self {
+        late_seconds: !(u64::MAX >> (MISHAP_SECONDS + SHARES)),
+        mistaken_seconds: 0,
+        in_second: Duration::ZERO,
+    };
 
     /// Takes the time since the last call, and whether a beat was late in it.
     #[inline]
@@ -90,6 +97,7 @@ impl Unrest {
         self.in_second += elapsed;
         if self.in_second >= Duration::from_secs(1) {
             (self.late_seconds, self.in_second) = (self.late_seconds << 1, Duration::ZERO);
+            self.mistaken_seconds <<= 1;
         }
         self.late_seconds |= u64::from(was_late);
     }
@@ -97,8 +105,22 @@ impl Unrest {
     /// The least that patience grows by.
     #[inline]
     pub fn allowance(self) -> Duration {
-        MOST_LEARNT * self.late_seconds.count_ones().saturating_sub(MISHAP_SECONDS).min(SHARES)
-            / SHARES
+        Self::share(MOST_LEARNT, self.late_seconds)
+    }
+
+    pub fn note_needless_takeover(&mut self) {
+        self.mistaken_seconds |= 1;
+    }
+
+    /// The most that a writer's own lateness adds to the cap.
+    #[inline]
+    pub fn reprieve(self) -> Duration {
+        Self::share(LONGEST_REPRIEVE, self.mistaken_seconds)
+    }
+
+    #[inline]
+    fn share(whole: Duration, seconds: u64) -> Duration {
+        whole * seconds.count_ones().saturating_sub(MISHAP_SECONDS).min(SHARES) / SHARES
     }
 }
 
@@ -226,9 +248,19 @@ impl Detector {
         self.reboots = 0;
     }
 
+    /// A silence that outlasted the time-out has proved to be a stall.
+    pub fn note_long_stall(&mut self) {
+        self.recent.longest = self.recent.longest.max(longest_time_out(self.gap));
+    }
+
+    /// It takes the [`Unrest::reprieve`].
     #[inline]
-    pub fn verdict(&self, expecting: Expecting) -> Verdict {
-        self.judge(self.silence, expecting)
+    pub fn verdict(&self, expecting: Expecting, reprieve: Duration) -> Verdict {
+        if reprieve.is_zero() {
+            return self.judge(self.silence, expecting);
+        }
+        let beyond_cap = (TIMES_THE_EXCESS * self.excess()).saturating_sub(self.cap());
+        self.judge(self.silence.saturating_sub(reprieve.min(beyond_cap)), expecting)
     }
 
     /// What a silence of this length would mean.
@@ -252,8 +284,12 @@ impl Detector {
         }
     }
 
+    fn excess(&self) -> Duration {
+        self.earlier.max(self.recent.longest).saturating_sub(self.gap)
+    }
+
     fn learnt(&self) -> Duration {
-        let excess = self.earlier.max(self.recent.longest).saturating_sub(self.gap);
+        let excess = self.excess();
         let excess = if self.route_wait > BLUR { excess.max(self.route_wait) } else { excess };
         self.gap + (TIMES_THE_EXCESS * excess).max(self.allowance).min(self.cap())
     }
@@ -328,12 +364,22 @@ mod tests {
     }
 
     #[test]
+    fn only_a_writer_that_has_been_very_late_itself_gets_its_zones_reprieve() {
+        for (gap_ms, expected) in [(44, Verdict::Gone), (100, Verdict::Alive)] {
+            let mut detector = detector();
+            beat(&mut detector, 1, gap_ms);
+            (0..64).for_each(|_| detector.look(STEP, false));
+            assert_eq!(detector.verdict(Expecting::Beat, LONGEST_REPRIEVE), expected);
+        }
+    }
+
+    #[test]
     fn an_observer_that_stalls_neither_blames_the_writer_nor_forgets_its_silence() {
         let mut detector = detector();
         detector.look(Duration::from_millis(180), false);
-        assert_eq!(detector.verdict(Expecting::Beat), Verdict::Alive);
+        assert_eq!(detector.verdict(Expecting::Beat, Duration::ZERO), Verdict::Alive);
         (0..4).for_each(|_| detector.look(Duration::from_millis(180), false));
-        assert_eq!(detector.verdict(Expecting::Beat), Verdict::Gone);
+        assert_eq!(detector.verdict(Expecting::Beat, Duration::ZERO), Verdict::Gone);
     }
 
     #[test]

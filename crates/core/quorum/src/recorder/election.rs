@@ -22,7 +22,7 @@
 //! All of this only chooses which samples go unread, and the log is safe under any such loss. A
 //! wrong suspicion costs a gap, and never a value.
 
-use super::detector::{Detector, Expecting, Verdict};
+use super::detector::{Detector, Expecting, Unrest, Verdict};
 use crate::beat::Beat;
 use crate::epoch::{Epoch, Instance, Starts};
 use crate::frames::{Control, Holding, Run, decode};
@@ -33,6 +33,8 @@ use port::Port;
 
 /// A leader that resigns runs on for this long after the other instance's echo. That one's neighbours then have their rows ready, with ages.
 const PREPARATION: Duration = Duration::from_millis(60);
+/// A takeover costs about so much more than its time-out. It was needless if the deposed leader is heard again sooner.
+const SOON_BACK: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Election {
@@ -60,6 +62,8 @@ pub(super) struct Election {
     suspects: bool,
     /// The highest epoch that is known to have won.
     winner: Epoch,
+    /// The epoch of a leader that has just been deposed for its silence, and the time since.
+    deposed: Option<(Epoch, Duration)>,
 }
 
 /// Asks the other instance for a sign of life.
@@ -105,6 +109,7 @@ impl Election {
             alert: Alert::default(),
             suspects: false,
             winner: Epoch::default(),
+            deposed: None,
         }
     }
 
@@ -135,7 +140,10 @@ impl Election {
             core::mem::swap(link, &mut self.other);
             (self.leader, self.asked) = (promised.instance(), None);
             let is_for_era = is_for_era && !without!(EraDeposesNobody);
-            self.detector.change_leader(!matches!(self.beat, Beat::Resign(_)) && !is_for_era);
+            let was_silent = !matches!(self.beat, Beat::Resign(_)) && !is_for_era;
+            self.detector.change_leader(was_silent);
+            self.deposed =
+                (was_silent && self.outdone.is_zero()).then_some((self.promised, Duration::ZERO));
         } else if promised.nonce != self.promised.nonce && !is_for_era {
             self.detector.reboot();
         }
@@ -144,6 +152,20 @@ impl Election {
         (self.suspects, self.alert.is_raised) = (false, false);
         self.detector.begin_epoch();
         true
+    }
+
+    /// Takes the time since the last step, and notes if the last takeover has proved needless.
+    #[inline]
+    pub fn review_takeover(&mut self, elapsed: Duration, unrest: &mut Unrest) {
+        let Some((old, since)) = self.deposed else { return };
+        let is_back = self.asked.is_some_and(|it| it.nonce == old.nonce && it > old);
+        self.deposed = Some((old, since + elapsed)).filter(|it| !is_back && it.1 < SOON_BACK);
+        if is_back {
+            unrest.note_needless_takeover();
+            if !unrest.reprieve().is_zero() {
+                self.detector.note_long_stall();
+            }
+        }
     }
 
     /// Returns whether the leader has a new beat.
@@ -221,6 +243,7 @@ impl Election {
         (port, link): (&mut impl Port, &Link),
         peers: [Holding; 2],
         elapsed: Duration,
+        reprieve: Duration,
     ) -> bool {
         let shown = |it: &Self| (it.alert(), it.suspects, it.others_note());
         let before = shown(self);
@@ -236,7 +259,7 @@ impl Election {
         let has_arrived = port.changed(link.entries.start);
         let has_beaten = (has_arrived || self.beat == Beat::None) && self.hear(port, link);
         self.detector.look(elapsed, has_beaten);
-        let verdict = self.judge();
+        let verdict = self.judge(reprieve);
         let is_supported = peers.iter().any(|it| it.suspects);
         self.suspect(verdict >= Verdict::Overdue, is_supported);
         // A promise is never below the epoch of the log, so this word cannot be an old one.
@@ -250,7 +273,7 @@ impl Election {
     }
 
     #[inline]
-    fn judge(&mut self) -> Verdict {
+    fn judge(&mut self, reprieve: Duration) -> Verdict {
         let (own, others) = (self.notes[self.leader as usize], self.others_note());
         let is_outdone = others.outdoes(&own);
         self.outdone =
@@ -267,7 +290,8 @@ impl Election {
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,
         };
-        self.detector.verdict(expecting).max(self.detector.judge(self.outdone, Expecting::Beat))
+        let by_notes = self.detector.judge(self.outdone, Expecting::Beat);
+        self.detector.verdict(expecting, reprieve).max(by_notes)
     }
 
     /// An echo grows old. A recorder that is alone in its suspicion then asks for no other.

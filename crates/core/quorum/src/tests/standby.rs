@@ -404,3 +404,32 @@ fn a_new_leader_whose_replay_takes_400_ms_keeps_the_lead() {
         assert_eq!(events(&zone, STANDBY), [Event::Started]);
     }
 }
+
+/// Pauses whichever instance leads, in every other second. Returns how often the lead has moved.
+fn takeovers_in_ten_pauses(zone: &mut Zone, triggers: usize) -> usize {
+    let moves = (0..10).filter(|_| {
+        let leader = if leads(zone, HOME) { HOME } else { STANDBY };
+        pause(zone, leader, triggers);
+        zone.run(100);
+        !leads(zone, leader)
+    });
+    moves.count()
+}
+
+#[test]
+fn stalls_that_end_just_after_each_takeover_stop_moving_the_lead_and_a_death_still_moves_it() {
+    let mut zone = running();
+    let takeovers = takeovers_in_ten_pauses(&mut zone, 8);
+    assert!(takeovers <= 6, "{takeovers}");
+    let (leader, other) = if leads(&zone, HOME) { (HOME, STANDBY) } else { (STANDBY, HOME) };
+    zone.controllers[leader] = None;
+    zone.run_until(20, |zone| leads(zone, other));
+}
+
+#[test]
+fn stalls_that_outlast_their_takeovers_never_lengthen_the_time_out() {
+    let mut zone = running();
+    assert_eq!(takeovers_in_ten_pauses(&mut zone, 25), 10);
+    zone.controllers[HOME] = None;
+    assert_eq!(zone.run_until(100, |zone| leads(zone, STANDBY)), 3);
+}

@@ -101,8 +101,7 @@ impl Work {
 
     /// Returns the head, unless a log has a gap, or times that may be late, or no peer agrees with the volume.
     fn seal(&mut self, seal: &Seal, is_needed: bool) -> Result<Option<Name>> {
-        let Ok(Some(rest)) = self.reader.with_true_times(|| self.reader.unsealed())
-        else {
+        let Ok(Some(rest)) = self.reader.with_true_times(|| self.reader.unsealed()) else {
             let sealed = self.reader.mirror().sealed.clone();
             return self.write(sealed).map(|()| None);
         };
