@@ -382,13 +382,16 @@ impl Log {
         self.heads.iter().try_fold((0, self.first.digest), follow).is_some()
     }
 
-    /// Gives the entries from `from` on these times, where that is earlier and keeps them in order.
-    pub fn backdate(&mut self, from: u64, times_ms: &[u64]) {
+    /// Gives the entries from `from` on these times, where that is earlier, but no time before `least`. Earlier entries
+    /// move as far as keeps all in order.
+    pub fn backdate(&mut self, from: u64, times_ms: &[u64], least: u64) {
         let (before, heads) = self.heads.split_at_mut((from - self.first.length) as usize);
-        let least = before.last().map_or(0, |head| head.time_ms);
         for (head, &time_ms) in heads.iter_mut().zip(times_ms) {
             head.time_ms = head.time_ms.min(time_ms.max(least));
         }
+        let first_ms = heads.first().map_or(u64::MAX, |head| head.time_ms);
+        let later = before.iter_mut().rev().take_while(|head| head.time_ms > first_ms);
+        later.for_each(|head| head.time_ms = first_ms);
     }
 
     /// Its first `length` entries, unless that is outside of what it has.

@@ -6,7 +6,9 @@
 
 use super::Reader;
 use super::mirror::{Mirror, View};
+use super::tally::value_of;
 use crate::error::{Error, Result};
+use protocol::entry::decode;
 use quorum::Prefix;
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, OnceLock};
@@ -100,7 +102,13 @@ impl Mirror {
         let was_late = pairs.any(|(own, &theirs)| own.time_ms >= theirs + JUMP_MS / 2);
         drop(pairs);
         if was_late {
-            entries.backdate(from, times_ms);
+            // Entries without values, and those that are in the chain, may have come with the catch-up too.
+            let before = entries.entries(self.sealed.cuts[log].length..from).rev().find(|it| {
+                decode(it.entry.payload).map_while(|it| it.ok()).any(|it| value_of(it).is_some())
+            });
+            let sealed = self.sealed.tallies[log].extents.iter().filter_map(|it| it.last_ms);
+            let last_values_ms = before.map(|it| it.time_ms).or(sealed.max());
+            entries.backdate(from, times_ms, last_values_ms.unwrap_or(0));
         }
         let jumps = &mut self.views[log].jumps;
         let is_later = |last: &u64| *last >= end.length;

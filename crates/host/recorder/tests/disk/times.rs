@@ -3,9 +3,21 @@
 use crate::traffic::*;
 use protocol::entry::{Encoder, Record};
 use recorder::api::{Column, History, Read, Seal, Span};
-use recorder::store::{Settings, Store};
+use recorder::store::{Reader, Settings, Store};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+
+const PEERS_TIME_MS: u64 = 1_000;
+
+fn one_stream(root: &std::path::Path) -> Store {
+    let columns = vec![vec![Column::Output(0)], Vec::new(), Vec::new()];
+    created(&Settings { columns, ..settings(root, 0) })
+}
+
+fn times_ms(reader: &Reader) -> Vec<u64> {
+    let spans = vec![Span { column: Column::Output(0), from: 0, to: None }];
+    reader.read(&Read { spans, times: true, pedigrees: false }).unwrap().series.remove(0).times_ms
+}
 
 fn save(store: &mut Store, tick: u64) {
     let mut entry = Encoder::default();
@@ -16,8 +28,7 @@ fn save(store: &mut Store, tick: u64) {
 #[test]
 fn a_recorder_that_gave_up_on_its_peers_in_a_cut_waits_for_them_again_after_its_catch_up() {
     let root = tempfile::tempdir().unwrap();
-    let columns = vec![vec![Column::Output(0)], Vec::new(), Vec::new()];
-    let mut store = created(&Settings { columns, ..settings(root.path(), 0) });
+    let mut store = one_stream(root.path());
     let reader = store.reader().clone();
     reader.consult(|_| Vec::new());
     save(&mut store, 0);
@@ -30,11 +41,9 @@ fn a_recorder_that_gave_up_on_its_peers_in_a_cut_waits_for_them_again_after_its_
 
 #[test]
 fn entries_that_a_catch_up_adds_while_the_peers_are_asked_are_not_given_out_with_its_time() {
-    const PEERS_TIME_MS: u64 = 1_000;
     for seals in [false, true] {
         let root = tempfile::tempdir().unwrap();
-        let columns = vec![vec![Column::Output(0)], Vec::new(), Vec::new()];
-        let store = created(&Settings { columns, ..settings(root.path(), 0) });
+        let store = one_stream(root.path());
         let (reader, store) = (store.reader().clone(), Arc::new(Mutex::new(store)));
         save(&mut store.lock().unwrap(), 0);
         let catch_up = Mutex::new(Some(store.clone()));
@@ -45,8 +54,16 @@ fn entries_that_a_catch_up_adds_while_the_peers_are_asked_are_not_given_out_with
         if seals {
             reader.seal(Seal::Plain).unwrap();
         }
-        let spans = vec![Span { column: Column::Output(0), from: 0, to: None }];
-        let batch = reader.read(&Read { spans, times: true, pedigrees: false }).unwrap();
-        assert_eq!(batch.series[0].times_ms.iter().max(), Some(&PEERS_TIME_MS), "seals: {seals}");
+        assert_eq!(times_ms(&reader).iter().max(), Some(&PEERS_TIME_MS), "seals: {seals}");
     }
+}
+
+#[test]
+fn a_catch_up_that_begins_with_an_entry_without_values_gets_the_peers_times() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = one_stream(root.path());
+    append(&mut store, 0, &[&[]]);
+    save(&mut store, 0);
+    store.reader().consult(|_| vec![vec![Some(vec![PEERS_TIME_MS])]]);
+    assert_eq!(times_ms(store.reader()), [PEERS_TIME_MS]);
 }
