@@ -14,10 +14,19 @@ pub struct Args {
 }
 
 pub fn run(Args { run, node: name }: Args) -> anyhow::Result<()> {
-    let cluster = Cluster::open_for_zone(&run.dir, |manifest| {
+    let mut cluster = Cluster::open_for_zone(&run.dir, |manifest| {
         manifest.nodes.iter().find(|node| node.name == name)?.zone
     })?;
-    let status = match net::runtime()?.block_on(cluster.order(Action::Restart, &name)) {
+    let runtime = net::runtime()?;
+    let mut outcome = runtime.block_on(cluster.order(Action::Restart, &name));
+    if let Err(deploy::Error::Net(net::Error::Unreachable { .. })) = outcome
+        && !cluster.manifest.local
+    {
+        // The order was never sent. Its host may have moved, and the others have been too slow to say so.
+        deploy::moves::follow(&mut cluster, deploy::moves::Whom::All)?;
+        outcome = runtime.block_on(cluster.order(Action::Restart, &name));
+    }
+    let status = match outcome {
         Err(deploy::Error::Net(_) | deploy::Error::Stopped) if cluster.is_stopped() => {
             bail!(deploy::Error::Stopped)
         }

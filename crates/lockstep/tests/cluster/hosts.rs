@@ -148,7 +148,7 @@ fn an_input_file_is_shared_out_and_gives_the_reference() {
 fn set_and_restart_find_a_moved_host_from_a_client_bundle_that_never_heard_of_it() {
     let deployment = Deployment::new("");
     let site = &deployment.site;
-    let [east, _north, _west] = deployment.begin();
+    let [east, north, west] = deployment.begin();
     site.await_more(CLIENT, 5);
     for stale in ["one", "two"] {
         copy(&site.path(CLIENT), &site.path(stale));
@@ -159,7 +159,13 @@ fn set_and_restart_find_a_moved_host_from_a_client_bundle_that_never_heard_of_it
     deployment.await_recorders();
 
     site.ok("set --dir one step 7");
-    site.ok("restart --dir two c0");
+    // The hosts that know of the move are too late for the client's first questions.
+    let tell = |what| [&north, &west].map(|it| signal(it.pid(), what));
+    tell(Signal::STOP);
+    let restart = site.spawn("restart --dir two c0");
+    std::thread::sleep(std::time::Duration::from_millis(600));
+    tell(Signal::CONT);
+    restart.expect(0, "is running");
     for stale in ["one", "two"] {
         assert!(fs::read_to_string(site.path(stale).join("moves.json")).unwrap().contains("east"));
     }
