@@ -16,6 +16,8 @@ const FEWEST_SATELLITES: usize = 4;
 /// A stage of a satellite or of another centre, on a way from a centre back to it.
 pub struct Answer {
     pub centre: u32,
+    /// The satellite or the other centre. A centre's answers include its own satellites' stages.
+    pub answerer: u32,
     pub stage: StageId,
     /// The fewest on such a round trip.
     pub delays: u32,
@@ -38,20 +40,26 @@ pub fn answers(homes: &StageGraph) -> Vec<Answer> {
         readers[channel.from as usize].push((to, channel.delay));
         sources[to as usize].push((channel.from, channel.delay));
     }
+    let centres_of = |it| links.of_controller(it).iter().filter(|&&it| is_centre[it as usize]);
+    let is_satellite =
+        |it: u32| !is_centre[it as usize] && centres_of(it).count() == links.links(it);
     let mut answers = Vec::new();
-    for (own, home) in own.iter().zip(0..) {
-        let centres = links.of_controller(home).iter().filter(|&&it| is_centre[it as usize]);
-        let is_central = is_centre[home as usize];
-        if !is_central && centres.clone().count() < links.links(home) {
+    for answerer in 0..homes.controllers {
+        let is_central = is_centre[answerer as usize];
+        if !is_central && !is_satellite(answerer) {
             continue;
         }
-        for &centre in centres {
+        let satellites = links.of_controller(answerer).iter().filter(|&&it| is_satellite(it));
+        let members = satellites.chain([&answerer]);
+        let mut stages = Vec::from_iter(members.flat_map(|&it| &own[it as usize]).copied());
+        stages.sort_unstable();
+        for &centre in centres_of(answerer) {
             let is_there = |id| controller(id) == centre;
-            let out = least_delays(own, &sources, &readers, is_there);
-            let back = least_delays(own, &readers, &sources, is_there);
-            let trips = own.iter().zip(out).zip(back);
+            let out = least_delays(&stages, &sources, &readers, is_there);
+            let back = least_delays(&stages, &readers, &sources, is_there);
+            let trips = stages.iter().zip(out).zip(back);
             answers.extend(trips.filter_map(|((&stage, out), back)| {
-                Some(Answer { centre, stage, delays: out? + back?, is_central })
+                Some(Answer { centre, answerer, stage, delays: out? + back?, is_central })
             }));
         }
     }

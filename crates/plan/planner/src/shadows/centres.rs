@@ -10,25 +10,32 @@ use crate::{Conditions, Options, windows};
 use rustc_hash::FxHashSet;
 use trace::TICK_MS;
 
-/// The stages of one other controller that a centre is to copy.
+/// A centre may compute for most of a tick before its rows leave. A round trip between two centres needs a
+/// further delay for each (journal/country-on-real-machines.md).
+const COMPUTING_DELAYS: u32 = 2;
+
+/// The answers of one other controller that a centre is to copy.
 pub struct Claim {
     centre: u32,
+    home: u32,
     stages: Vec<StageId>,
     is_of_satellite: bool,
 }
 
 /// The cheapest come first, in case a centre cannot afford all.
 pub fn claims(homes: &StageGraph, conditions: &Conditions) -> Vec<Claim> {
-    let ends = |it: &Answer| (it.centre, homes.stage(it.stage).controller);
+    let ends = |it: &Answer| (it.centre, it.answerer);
     let claim = |answers: &[Answer]| {
         let (centre, home) = ends(&answers[0]);
         let [a, b] = [centre, home].map(|it| homes.topology.segment_of[it as usize]);
         let enough =
-            halos::delays_for_round_trip(homes.network_between(a, b, conditions), conditions);
+            halos::delays_for_round_trip(homes.network_between(a, b, conditions), conditions)
+                + if answers[0].is_central { COMPUTING_DELAYS } else { 0 };
         let stages =
             Vec::from_iter(answers.iter().filter(|it| it.delays < enough).map(|it| it.stage));
         (!stages.is_empty()).then_some(Claim {
             centre,
+            home,
             stages,
             is_of_satellite: !answers[0].is_central,
         })
@@ -42,8 +49,7 @@ pub fn claims(homes: &StageGraph, conditions: &Conditions) -> Vec<Claim> {
 
 pub fn hold(copies: &mut Copies, claims: &[Claim]) {
     let mut granted = FxHashSet::default();
-    for &Claim { centre, ref stages, is_of_satellite } in claims {
-        let home = copies.layout.home_of(stages[0]);
+    for &Claim { centre, home, ref stages, is_of_satellite } in claims {
         if !granted.contains(&(home, centre)) && copies.try_hold(centre, stages, u32::MAX) {
             granted.insert((centre, home));
             // A third controller gets a satellite's answer sooner from the centre.
@@ -57,7 +63,7 @@ pub fn hold(copies: &mut Copies, claims: &[Claim]) {
 /// The routed graph with no other shadows, if nearly all controllers are satellites and no cycle is left
 /// that is slower than the clocks. Trials are slow at that size, and could only move whole centres.
 pub fn if_enough(layout: &Layout, options: &Options) -> Option<StageGraph> {
-    let ends = layout.claims.iter().flat_map(|it| [it.centre, layout.home_of(it.stages[0])]);
+    let ends = layout.claims.iter().flat_map(|it| [it.centre, it.home]);
     let is_centralised =
         FxHashSet::from_iter(ends).len() * 10 >= layout.homes.controllers as usize * 9;
     if !is_centralised || options.shadow_recipe.is_some() {

@@ -95,6 +95,21 @@ fn no_cycle_passes_a_field_controller_and_its_sensors_travel_as_one_row() {
 }
 
 #[test]
+fn a_cycle_between_interlockings_has_two_delays_for_each_hop() {
+    let mut crossing = 0;
+    for seed in 1..=4 {
+        let (graph, placement) = railway(Kind::Country, 400, seed);
+        let stages = plan(&graph, &placement, &Options::default()).unwrap().stages;
+        for critical in critical_cycles(stages.stages.len(), &stages.hop_arcs()) {
+            let (hops, delays) = (critical.cycle.cost, critical.cycle.delays);
+            assert!(delays >= 2 * hops, "seed {seed}: {hops} hops have {delays} delays");
+            crossing += usize::from(hops > 0);
+        }
+    }
+    assert!(crossing > 0, "no cycle passes two interlockings");
+}
+
+#[test]
 fn every_recipe_can_be_laid_over_the_shadows_of_centres() {
     let (graph, placement) = railway(Kind::Country, 50, 1);
     for recipe in RECIPES.concat() {
