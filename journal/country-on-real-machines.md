@@ -84,3 +84,21 @@ or for twice that when it makes up a tick. At 30 ms a hop the cycle has no slack
 ## Fifth question
 
 A centre can copy more of its neighbour, so that the cycle has five or seven delays. Does that bring back the rate?
+
+It brings back about a third of the loss. Raising the number of delays alone changed nothing, since the short cycle passed through the neighbour's satellites, which the search did not follow.
+These runs took 20 s each, on one set of machines, at the default limit. The trial's code is on the branch `centre-cycles`. Every value equalled the reference.
+
+| Order | Delays on the cycle | Other changes | Hz | Age p50, ms | Calm falls | Worst machine's steal, cores |
+|---|---|---|---|---|---|---|
+| 2, 5 | 3, as before | | 43.75, 43.3 | 349, 360 | 2,487, 3,651 | 2.5, 1.9 |
+| 3, 6 | **5** | | 46.1, 45.9 | 333, 334 | 1, 77 | 1.5, 1.3 |
+| 1, 4, 9 | 7 | | 44.4, 45.2, 34.1 | 353, 344, 467 | 2,983, 542, 33,750 | 1.6, 2.0, 4.2 |
+| 8, 11 | 7 | margins of 40 and 60 ms | 46.25, 41.75 | 326, 386 | 3,011, 12,419 | 3.6, 3.1 |
+| 7, 10 | 7 | the same, and tolerant links | 47.8, 45.05 | 308, 358 | 0, 438 | 2.2, 3.2 |
+
+We chose five delays, which cost 76 more shadows and no work on the largest interlocking. The noise is as large as the gain, and the chosen plan's two runs had the least steal, so the gain of 2.5 Hz is not certain.
+
+With the cycle gone, wider windows and tolerant links both seem to help. Tolerant links won four of five pairs in the two rentals, by 1.5 Hz on average. Neither was adopted.
+The windows add 29 ms to the planned age, which a whole country cannot spare. The rule about queues protects narrow lines, and we had no trial of those without it. Both are the next things to try.
+
+No variant reached 48.5 Hz, so the whole country was not run.
