@@ -23,7 +23,6 @@ waited for over 220 ms in that time. The restarted recorder had [dated values by
 
 | Change | What it gained by itself |
 |---|---|
-| **A producer pages through a backlog** without waiting for acknowledgements. | In one simulated cut of a quarter country, the saved gap went from 292 to 265 ms, and the lamp gap from 342 to 324. Other cuts without paging gave saved gaps of 268 and 282, so this is within the noise. |
 | **The first trigger's values keep their ages.** The engine dropped them, since no driver had asked it yet. | Over twelve simulated switches of `line`, the mean lamp gap went from 85 to 65 ms on one machine, and from 121 to 107 at three sites. At twelve cuts it went from 206 to 198. Deaths on one machine gained nothing. |
 | **A promise counts as an echo** for the driver's lease. After a long time-out, a driver dropped the first value, because it did not yet know that its instance led. | Not timed apart. The simulator's drivers take any value with an age. |
 | **A standby's punctuality counts only after 5 s**, and not for ten minutes after it was a late leader. | Not timed. Twice in one run, a busy interlocking lost its lead about half a second after its standby's host had started. We infer that this rule was the cause. |
@@ -33,7 +32,7 @@ The first version of the last rule gave every leader of the zone longer. A few b
 
 ## One idle machine
 
-`lockstep-bench` ran release builds on 32 cores, before and after all five changes, in turn, with three seeds. Every value equalled the reference, and no lamp fell. Each cell has the median and the worst, in ms.
+`lockstep-bench` ran release builds on 32 cores, before and after these changes, in turn, with three seeds. The later build still had the paging that is rejected below. Every value equalled the reference, and no lamp fell. Each cell has the median and the worst, in ms.
 
 | | Saved gap before | After | Lamp gap before | After |
 |---|---|---|---|---|
@@ -42,13 +41,14 @@ The first version of the last rule gave every leader of the zone longer. A few b
 | `country`, 640 controllers: three deaths of a data centre | 265, 265 | 225, 240 | 262, 290 | 242, 249 |
 
 The aim for a death was 110 and 150. The saved streams nearly meet it, and the lamps do not. The slowest lamp's leader probably dies between a beat and that beat's commit, so its last value is a tick older than its last beat.
-The country had no network delay here, and one run before the changes gave 185 ms, so its gain is not proved.
+The country had no network delay here, and one run before the changes gave 185 ms, so its gain is not proved. Saved gaps of 535 and 1,861 ms as that data centre returned were false, since these builds had only one of the two fixes for times.
 
 ## Rejected
 
 | Option | Why |
 |---|---|
 | Let a new leader make one row before its readers have opened their windows (branch `rejected/first-row-without-window`). | Over twelve simulated cuts, the mean saved gap went from 180 to 175 ms, and the lamp gap from 198 to 197. It also breaks the bound on a buffer's lead. |
+| Page through a backlog without waiting for acknowledgements, with each page shown at two triggers (branch `rejected/paged-backlog`). | In one simulated cut of a quarter country, the saved gap was 265 ms, against 268 to 292 in three cuts without it. With 20 reals over a round trip of 80 ms and a snapshot every 60 ticks, the mean of ten gaps went from 582 to 550 ms, but one went from 809 to 909. We infer that pages turn too early: a mirror holds only a window of rows, and cannot take more while its reader waits for another mirror. More cells for a backlog would avoid that. |
 | Build the engine while standing by. | Not built, since the profile showed little to gain. |
 | Let an alerted standby replay the settled log, and show its rows to neighbours that are alerted too. | Not built. It would save a trigger, but those rows would need ages before any promise has vouched for the standby's clock. |
 | A shorter time-out on small machines. | Not built. Their networks fall silent for 130 to 520 ms now and then, so it would trade gap for more needless takeovers. |

@@ -14,7 +14,6 @@
 //! short, and the room that they leave goes to catching up.
 
 pub(crate) mod ages;
-mod pager;
 
 use crate::age::{Arrival, Code, Peer};
 use crate::appender::Appender;
@@ -34,7 +33,6 @@ use core::ops::Range;
 use core::time::Duration;
 use machine::Value;
 use machine::program::MAX_EXPORT_WIDTH;
-use pager::Pager;
 use port::bytes::{MAX_VARINT, Pen, Put, Take};
 use port::cache::warm;
 use port::{MAX_PAYLOAD, Port};
@@ -53,8 +51,6 @@ const CHECK_BYTES: usize = size_of::<u32>();
 const MOST_GATED_CELLS: usize = 32;
 /// What the runs leave free in a cell, even if it has no instalments.
 const LEAST_ENDING: usize = gate::COUNTS_BYTES + port::annex::room(Arrival::BYTES);
-/// A cell holds nearly any backlog of narrower rows, and most links have only those.
-const LEAST_PAGED_WIDTH: usize = 3;
 const MEMO_BYTES: usize = 32;
 pub const ACK_BYTES: usize = 4 * MAX_VARINT;
 
@@ -113,7 +109,6 @@ pub struct Senders {
     runs: Lists<Run>,
     /// For each choice, that of its committed rows and that of an instalment.
     memos: Box<[[Memo; 2]]>,
-    pagers: Box<[Pager]>,
     has_instalments: bool,
     scratch: Box<[u8]>,
 }
@@ -190,13 +185,10 @@ struct Run {
     choice: u32,
     /// The reserved bytes of this run and of those after it in the cell.
     reserved: u32,
-    /// A position in `Senders::pagers`, if its rows are wide enough.
-    pager: u32,
 }
 
 impl Senders {
     pub fn new(links: &[Outgoing], choices: &Choices) -> Self {
-        let pagers = core::cell::Cell::new(0);
         let run = |link: &Outgoing, index: usize| {
             let (at, columns) = &link.runs[index];
             let reserved = link.runs[index..].iter().map(|run| reserved_bytes(run.1.len()));
@@ -205,7 +197,6 @@ impl Senders {
                 export: at.export as u32,
                 choice: choices.position(at.buffer, columns) as u32,
                 reserved: reserved.sum::<usize>() as u32,
-                pager: pagers.replace(pagers.get() + u32::from(columns.len() >= LEAST_PAGED_WIDTH)),
             }
         };
         let mirrors = links.iter().flat_map(|link| &link.acks).map(|&mirror| mirror as u32);
@@ -216,7 +207,6 @@ impl Senders {
             acks: links.iter().map(|link| link.acks.iter().map(position)).collect(),
             encoded: Acks::new(mirrors),
             runs: links.iter().map(|link| (0..link.runs.len()).map(|it| run(link, it))).collect(),
-            pagers: vec![Pager::default(); pagers.get() as usize].into(),
             memos: vec![Default::default(); choices.len()].into(),
             has_instalments: links.iter().filter(|it| !it.runs.is_empty()).count()
                 <= MOST_GATED_CELLS,
@@ -250,7 +240,7 @@ impl Senders {
     ) {
         for link in 0..self.cells.len() {
             let cell = self.cells[link].0 as usize;
-            self.show_link((link, port.pongs(cell), false), engine, log, ages, (port, cell));
+            self.show_link((link, port.pongs(cell)), engine, log, ages, (port, cell));
         }
     }
 
@@ -268,20 +258,14 @@ impl Senders {
             let link = self.cells.iter().position(|it| it.0 as usize == pair[0]);
             let link = link.expect("it is a link's");
             ages.renew_clock(link);
-            self.show_link(
-                (link, None, true),
-                engine,
-                log,
-                ages,
-                (port, pair[guest.instance as usize]),
-            );
+            self.show_link((link, None), engine, log, ages, (port, pair[guest.instance as usize]));
         }
     }
 
     #[inline(always)]
     fn show_link(
         &mut self,
-        (link, pongs, is_for_guest): (usize, Option<Pongs>, bool),
+        (link, pongs): (usize, Option<Pongs>),
         engine: &mut Engine,
         log: &Appender,
         ages: &mut LinkAges,
@@ -297,8 +281,6 @@ impl Senders {
         let mut runs = Runs {
             runs: &self.runs[link],
             memos: &mut self.memos,
-            pagers: &mut self.pagers,
-            is_for_guest,
             engine,
             ages,
             link,
@@ -319,8 +301,6 @@ impl Senders {
 struct Runs<'a> {
     runs: &'a [Run],
     memos: &'a mut [[Memo; 2]],
-    pagers: &'a mut [Pager],
-    is_for_guest: bool,
     engine: &'a mut Engine,
     ages: &'a LinkAges,
     link: usize,
@@ -336,20 +316,15 @@ impl Runs<'_> {
             let [buffer, export, choice] =
                 [run.buffer, run.export, run.choice].map(|it| it as usize);
             let (rings, wanted) = (engine.rings(), engine.wanted(buffer, export));
-            let has_forgotten = from.is_none() && engine.has_forgotten(buffer, export);
-            let columns = engine.choices().columns(choice);
-            let is_paged = columns.len() >= LEAST_PAGED_WIDTH && from.is_none() && !has_forgotten;
-            let mut pager = is_paged.then(|| &mut self.pagers[run.pager as usize]);
-            let first = match pager.as_mut().filter(|_| !self.is_for_guest) {
-                Some(pager) => pager.first(wanted, || !engine.shares_last_row(buffer, export)),
-                None => from.map_or(wanted, |from| rings.committed_end(buffer, from).max(wanted)),
-            };
+            let first = from.map_or(wanted, |from| rings.committed_end(buffer, from).max(wanted));
             let committed = rings.committed_end(buffer, to);
             let rows = first..committed.max(first);
             if rows.end < rings[buffer].head() {
                 next_needs = next_needs.min(rings.label(buffer, rows.end).needs);
             }
+            let has_forgotten = from.is_none() && engine.has_forgotten(buffer, export);
             let (memo, start) = (&mut self.memos[choice][usize::from(from.is_some())], out.at);
+            let columns = engine.choices().columns(choice);
             let (width, mut shown) = (columns.len(), rows.clone());
             let (own, trailer) = (reserved_bytes(width), trailer_bytes(width));
             let share = (end - start) * own / run.reserved as usize;
@@ -377,13 +352,6 @@ impl Runs<'_> {
                         (rows, has_forgotten, out.at - start);
                     memo.bytes.copy_from_slice(&out.bytes[start..][..MEMO_BYTES]);
                 }
-            }
-            match pager {
-                Some(it) if self.is_for_guest => {
-                    it.note_guest(shown.clone(), shown.end < committed)
-                }
-                Some(it) => it.note(wanted, shown.clone(), shown.end < committed),
-                None => {}
             }
             // A reader that is further on has its rows from another replica or boot.
             if width > 0
