@@ -9,7 +9,7 @@ use port::NodeId;
 use provision::Planned;
 use railway::{Kind, Railway};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Field, Figures, Hardware, Site, Timeline, Trial};
+use small_machines::{Field, Figures, Hardware, Reactions, Site, Timeline, Trial};
 use std::cmp::Reverse;
 use std::fs::read_to_string;
 use std::path::PathBuf;
@@ -180,6 +180,8 @@ fn measure(
         rates[0].0,
         site.planned.plan.stages.hosts.hosts[rates[0].1].name,
     );
+    let reactions = Reactions::new(site, field, &span);
+    println!("    reaction median {}, p99 {} ms", reactions.ms(50), reactions.ms(99));
     println!("    {timeline}");
     Ok((figures, rates.into_iter().map(|it| it.1).collect()))
 }

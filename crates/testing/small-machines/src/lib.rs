@@ -8,11 +8,13 @@ mod field;
 mod figures;
 mod machines;
 mod processor;
+mod reactions;
 mod station;
 mod timeline;
 
 pub use field::Field;
 pub use figures::{Breakdown, Figures};
+pub use reactions::Reactions;
 pub use timeline::Timeline;
 
 use anyhow::Result;

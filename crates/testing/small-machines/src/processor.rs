@@ -68,6 +68,8 @@ pub struct Processor {
     span_end_ns: u64,
     in_span: u64,
     random: SmallRng,
+    /// Apart from `random`, so that two designs meet the same stalls.
+    stall_random: SmallRng,
     /// Sent and received.
     pub datagrams: u64,
     pub longest_stall_ns: u64,
@@ -84,6 +86,7 @@ impl Processor {
             span_end_ns: 0,
             in_span: 0,
             random: SmallRng::seed_from_u64(seed),
+            stall_random: SmallRng::seed_from_u64(!seed),
             datagrams: 0,
             longest_stall_ns: 0,
         }
@@ -135,7 +138,7 @@ impl Processor {
         let from_ns = from_ns.max(self.overloaded_until_ns);
         while let Some(last) = self.coming.back().filter(|last| last.end <= from_ns) {
             let Stalls { mean_gap_ms, shortest_ms, shape, are_also_common } = self.stalls;
-            let [gap, length]: [f64; 2] = [(); 2].map(|()| 1.0 - self.random.random::<f64>());
+            let [gap, length]: [f64; 2] = [(); 2].map(|()| 1.0 - self.stall_random.random::<f64>());
             let length_ms = (shortest_ms * length.powf(-1.0 / shape)).min(LONGEST_STALL_MS);
             let start_ns = last.end + 1 + (-mean_gap_ms * gap.ln() * 1e6) as u64;
             let common_ns = (last.end + 1).next_multiple_of(COMMON_EVERY_NS);
