@@ -95,7 +95,7 @@ pub enum Role {
     Data,
     /// From a home to its shadow. The windows pass chooses its delay.
     Tether,
-    /// From a sensor to an output's stage. It carries nothing: its window keeps the two close.
+    /// It carries nothing. Its window keeps a sensor close to an output's stage, or its reader is a leveller.
     #[serde(rename = "leash")]
     Throttle,
 }
@@ -276,6 +276,12 @@ impl StageGraph {
 
     pub fn is_shadow(&self, id: StageId) -> bool {
         self.stage(id).home != id
+    }
+
+    /// A *leveller* is a concentrator that passes nothing on. It only shows a core's sensors which of them are ahead.
+    pub fn is_leveller(&self, id: StageId) -> bool {
+        let stage = self.stage(id);
+        stage.is_concentrator && stage.inputs.iter().all(|it| it.role == Role::Throttle)
     }
 
     pub fn is_sensor(&self, id: StageId) -> bool {

@@ -85,6 +85,23 @@ fn at_three_sites_values_are_fresh_at_the_full_rate_and_about_as_old_as_planned(
     }
 }
 
+/// A scan of `telemetry` also has sensors whose readers pass nothing on, and so take each row at once.
+#[test]
+fn the_sensors_of_a_line_at_three_sites_come_level_after_some_have_started_late() {
+    for kind in [Kind::Line, Kind::Telemetry] {
+        let (mut site, mut field) = three_sites(kind, 2, None);
+        field.run(&mut site, 7 * SECOND).unwrap();
+        let span = field.run(&mut site, 3 * SECOND).unwrap();
+        let figures = Figures::new(&field, &span);
+        assert!(figures.hertz >= 48.5 && figures.age_ms(50) <= 140, "{kind}: {figures}");
+        site.power_off(2);
+        let span = field.run(&mut site, 1_500 * MILLISECOND).unwrap();
+        let figures = Figures::new(&field, &span);
+        assert!(figures.hertz > 35.0, "{kind} without a host: {figures}");
+        assert_right(&site);
+    }
+}
+
 #[test]
 fn hubs_beside_every_core_and_their_concentrators_give_right_values_while_sites_are_cut_off() {
     let of_hubs = Recipe::BESIDE_EVERY_CORE;

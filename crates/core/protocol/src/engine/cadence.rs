@@ -7,6 +7,7 @@
 //! Round a cycle, a tick that is not made up may be lost. So a stage makes up all that a stall has cost it. The journal
 //! has the numbers for each constant (journal/even-ticks.md).
 
+use super::surplus::Consumer;
 use super::{Engine, Source};
 use crate::ring::Tick;
 
@@ -66,11 +67,13 @@ impl Cadence {
 }
 
 impl Engine {
-    /// Gives a cadence to each paced stage that reads a mirror. Any other stage follows what it reads. In a
-    /// region that takes several triggers for a tick, a missed trigger matters little.
-    pub(super) fn with_cadences(mut self) -> Self {
+    /// Gives a cadence to each paced stage that reads a mirror and whose values go on to another controller. Any other
+    /// stage follows what it reads. In a region that takes several triggers for a tick, a missed trigger matters little.
+    pub(super) fn with_cadences(mut self, kinds: &[Consumer]) -> Self {
         for buffer in (0..self.sources.len()).filter(|_| self.pacing.triggers_per_tick == 1) {
-            let is_kept = self.flows[buffer].is_paced() && self.lacks_mirror_row(buffer, Tick::MAX);
+            let is_kept = kinds[buffer] != Consumer::Final
+                && self.flows[buffer].is_paced()
+                && self.lacks_mirror_row(buffer, Tick::MAX);
             if let Source::Stage(stage) = &mut self.sources[buffer] {
                 stage.cadence = is_kept.then(Cadence::default);
             }

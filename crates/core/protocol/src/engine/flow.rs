@@ -12,15 +12,23 @@ use crate::health::Wait;
 use crate::lists::Lists;
 use crate::ring::Tick;
 use alloc::boxed::Box;
+use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
 use machine::program::{self, BufferRef, Pacing, Program};
 use port::cache::warm;
 use smallvec::SmallVec;
 
-/// A controller with more mirrors is often late for one of them, so its sensors always take their
-/// spare rows.
-const FEW_MIRRORS: usize = 16;
+const FEW_NEIGHBOURS: usize = 16;
+
+/// A controller that reads many others is often late for one of them, so its sensors always take their spare rows.
+pub fn reads_few_neighbours(program: &Program) -> bool {
+    let neighbours = program.buffers.iter().filter_map(|it| match it.source {
+        program::Source::Mirror(of) => Some(of.controller),
+        _ => None,
+    });
+    BTreeSet::from_iter(neighbours).len() <= FEW_NEIGHBOURS
+}
 
 /// What a mirror shows the buffer that it copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -279,20 +287,23 @@ impl Engine {
             let (mut remote, mut local) = (Spare::MOST, Spare::MOST);
             for sensor in self.surplus.groups[group].sensors.iter().map(|&it| it as usize) {
                 remote = remote.min(self.remote_spare(sensor));
+                let lead = self.is_ahead_of_level(sensor).into();
                 for reader in &self.readers[sensor] {
                     // What other controllers wait for must not wait for a commit here, so that takes one row.
                     let is_awaited = reader.kind == Consumer::Passage || self.surplus.has_shadows;
                     let least = if is_awaited { &mut remote } else { &mut local };
-                    *least = self.spare_of(sensor, reader, is_awaited.into()).min(*least);
+                    let spare = self.spare_of(sensor, reader, is_awaited.into());
+                    *least = spare.at_least(lead).min(*least);
                 }
             }
             self.surplus.groups[group].measure(remote, local);
         }
         let of_scans =
-            self.surplus.groups.iter().filter(|it| it.is_scanned).map(|it| it.rows).min();
+            self.surplus.groups.iter().filter(|it| it.is_scanned).map(|it| it.spare).min();
         for group in &mut self.surplus.groups {
-            let rows = of_scans.filter(|_| group.is_scanned).unwrap_or(group.rows);
-            if group.sensors.iter().any(|&it| self.flows[it as usize].has_fired) && group.note(rows)
+            let spare = of_scans.filter(|_| group.is_scanned).unwrap_or(group.spare);
+            if group.sensors.iter().any(|&it| self.flows[it as usize].has_fired)
+                && group.note(spare)
             {
                 for &sensor in &group.sensors {
                     let flow = &mut self.flows[sensor as usize];
@@ -313,6 +324,14 @@ impl Engine {
             .iter()
             .map(|it| self.spare_of(buffer, it, 0))
             .fold(Spare::MOST, Spare::min)
+            .at_least(self.is_ahead_of_level(buffer).into())
+    }
+
+    /// Whether it has [levellers](Consumer::Leveller), and a row waits at each.
+    #[inline(always)]
+    fn is_ahead_of_level(&self, buffer: usize) -> bool {
+        let levellers = self.readers[buffer].iter().filter(|it| it.kind == Consumer::Leveller);
+        levellers.map(|it| self.next_row(it)).max().is_some_and(|it| it < self.rings[buffer].head())
     }
 
     /// The rows that wait for a reader, but for some that it `needs`.
@@ -467,7 +486,7 @@ impl Engine {
                 && (self.rests(stage) || self.lacks_mirror_row(stage, self.rings[stage].head()))
         };
         matches!(&self.sources[buffer], Source::Sensor(it) if it.commits_are_prompt())
-            && self.rings.len() - self.makers.len() <= FEW_MIRRORS
+            && self.reads_few_neighbours
             && row >= flow.replay_to
             && !flow.rides_to(row, &self.pacing)
             && self.readers[buffer].iter().any(is_on_time)

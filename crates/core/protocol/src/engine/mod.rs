@@ -95,6 +95,7 @@ pub struct Engine {
     streams: Vec<Stream>,
     scans: Scans,
     surplus: Surplus,
+    reads_few_neighbours: bool,
     commands: Commands,
     registers: Registers,
     /// The head at the last health report, and the triggers for which it has been there.
@@ -174,6 +175,7 @@ impl Engine {
             streams: program.streams.iter().map(Stream::new).collect(),
             scans: Scans::default(),
             surplus: Surplus::new(program, &consumers),
+            reads_few_neighbours: flow::reads_few_neighbours(program),
             commands: Commands::new(),
             awaited: vec![NO_ROW; sources.len()].into(),
             idle: vec![(0, 0); sources.len()].into(),
@@ -185,7 +187,7 @@ impl Engine {
             moved: false,
             fork: None,
         }
-        .with_cadences()
+        .with_cadences(&consumers)
     }
 
     /// As [`Registers::has_dispute`].

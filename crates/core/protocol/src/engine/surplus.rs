@@ -10,7 +10,6 @@
 use crate::ring::Tick;
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
-use alloc::vec;
 use alloc::vec::Vec;
 use machine::program::{Program, Source};
 
@@ -44,6 +43,11 @@ impl Spare {
     }
 
     #[inline]
+    pub fn at_least(self, rows: u8) -> Self {
+        Self { rows: self.rows.max(rows), ..self }
+    }
+
+    #[inline]
     pub fn plus(self, rows: Tick) -> Self {
         Self { rows: (Tick::from(self.rows) + rows.max(0)).min(MOST_ROWS.into()) as u8, ..self }
     }
@@ -56,6 +60,9 @@ pub enum Consumer {
     Final,
     /// It only repeats rows, or reads only this controller's sensors. Its own consumers' queues count too.
     Passage,
+    /// It only waits for all the sensors of a core. A sensor that has a row there is ahead of the slowest, and has
+    /// that row to spare however soon the others use it (journal/levellers.md).
+    Leveller,
     Other,
 }
 
@@ -68,7 +75,11 @@ impl Consumer {
         };
         let reads = |buffer| stage(buffer).into_iter().flat_map(|it| &it.reads);
         let is_exported = |&buffer: &usize| !program.buffers[buffer].exports.is_empty();
-        let mut kinds = vec![Self::Final; program.buffers.len()];
+        let unread = |buffer| match stage(buffer) {
+            Some(it) if it.is_repeater() && it.row.is_empty() => Self::Leveller,
+            _ => Self::Final,
+        };
+        let mut kinds = Vec::from_iter((0..program.buffers.len()).map(unread));
         let mut found = Vec::from_iter((0..kinds.len()).filter(is_exported));
         while let Some(buffer) = found.pop() {
             if kinds[buffer] == Self::Final {
@@ -88,6 +99,7 @@ impl Consumer {
     pub fn spare(self, rows: Tick, onward: impl FnOnce() -> Spare) -> Spare {
         match self {
             Self::Passage => onward(),
+            Self::Leveller => Spare::MOST,
             _ => Spare { is_final: self == Self::Final, rows: 0 },
         }
         .plus(rows)
@@ -111,7 +123,7 @@ pub struct Group {
     /// Whether a driver reads one of them.
     pub is_scanned: bool,
     /// What they had to spare at the last trigger.
-    pub rows: u8,
+    pub spare: Spare,
     counts: [u32; MOST_ROWS as usize],
 }
 
@@ -158,16 +170,15 @@ impl Group {
     /// Takes what the consumers on other controllers have to spare, and those on this one.
     #[inline]
     pub fn measure(&mut self, remote: Spare, local: Spare) {
-        self.rows = if local.is_final && !remote.is_final {
-            remote.rows
-        } else {
-            remote.rows.min(local.rows)
+        self.spare = match local.is_final && !remote.is_final {
+            true => remote,
+            false => Spare { rows: remote.rows.min(local.rows), ..remote.min(local) },
         };
     }
 
     /// For each row that it has made. Returns whether its sensors are now to skip a tick's time.
     #[inline]
-    pub fn note(&mut self, rows: u8) -> bool {
+    pub fn note(&mut self, Spare { rows, .. }: Spare) -> bool {
         for (count, least) in self.counts.iter_mut().zip(1..) {
             *count = if rows >= least { *count + 1 } else { 0 };
         }

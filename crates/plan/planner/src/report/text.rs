@@ -156,7 +156,10 @@ impl Report<'_> {
         let reads = counted(self.windows.len(), "read");
         writeln!(out, "\nWindows of {reads}")?;
         if throttles > 0 {
-            writeln!(out, "  throttles  {throttles}, which keep a sensor close to an output")?;
+            writeln!(
+                out,
+                "  throttles  {throttles}, which keep a sensor close to an output or to other sensors"
+            )?;
         }
         let sizes = by_size
             .iter()

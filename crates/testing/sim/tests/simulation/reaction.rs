@@ -84,3 +84,58 @@ fn in_calm_running_under_two_ticks_in_a_hundred_come_a_trigger_late() {
         assert!(late < 24 * 500 / 50, "{kind}: {late}");
     }
 }
+
+/// Runs `count` controllers for 16 s, with an early restart that fills the windows. Each has the inputs `x` and `wide`, and an
+/// output `y` with this equation, in which `#` stands for its own number and `@` for its partner's. Returns the times
+/// from the latch of an `x`, its own or its partner's, to the firing of each `y`.
+fn waits_ns(count: usize, equation: &str, sensor_of: fn(usize) -> usize) -> Vec<u64> {
+    let each = |text: &str, between| {
+        let own =
+            |it: usize| text.replace('#', &it.to_string()).replace('@', &(it ^ 1).to_string());
+        Vec::from_iter((0..count).map(own)).join(between)
+    };
+    let (inputs, outputs) = (each("x#: int; wide#: bool^20", "; "), each("y#: int", "; "));
+    let text = format!("node main({inputs}) returns ({outputs}); let {} tel", each(equation, " "));
+    let graph = flatten::flatten(&lustre::load_text("pairs.lus", &text, None).unwrap()).unwrap();
+    let rows = format!("signal,controller\n{}", each("x#,c#\nwide#,c#\ny#,c#", "\n"));
+    let rows = trace::read_placement(rows.as_bytes(), "placement.csv".as_ref()).unwrap();
+    let placement = Placement::from_rows(&graph, &rows).unwrap();
+    let options = Options { shadows: false, ..Options::default() };
+    let plan = planner::plan(&graph, &placement, &options).unwrap();
+    let setup = Setup::standard(7, vec![vec![0; graph.inputs.len()]; 1_000]);
+    let mut cluster = Cluster::new(plan.programs, setup);
+    cluster.run_for(SECOND).unwrap();
+    for node in (0..count as u32).map(NodeId::Controller) {
+        cluster.kill(node);
+        cluster.start(node);
+        cluster.run_for(100 * MILLISECOND).unwrap();
+    }
+    cluster.run_to(800, SECOND).unwrap();
+    let waits = (0..count).flat_map(|own| {
+        let name = format!("x{}", sensor_of(own));
+        let input = graph.inputs.iter().position(|it| it.column.name == name).unwrap();
+        let made =
+            cluster.saved().made_ns(crate::support::stream(&graph, &format!("y{own}")) as u32);
+        let latched = &cluster.saved().inputs[input].latched_ns;
+        (400..800).map(move |tick| made[tick] - latched[tick])
+    });
+    waits.collect()
+}
+
+#[test]
+fn a_stage_that_reads_many_sensors_of_one_neighbour_follows_its_own_by_one_trigger() {
+    let equation = "y# = x# + (0 -> if pre wide@ = true^20 then 1 else pre y@);";
+    let waits = waits_ns(8, equation, |own| own);
+    let long = waits.iter().filter(|&&it| it > 30 * MILLISECOND).count();
+    assert!(long < waits.len() / 50, "{long} of {} readings waited for two triggers", waits.len());
+}
+
+#[test]
+fn a_stage_that_passes_nothing_on_follows_a_neighbour_sooner_than_one_that_keeps_a_cadence() {
+    let equations = ["y# = x@ + 1;", "y# = x@ + (0 -> pre (0 -> pre (0 -> pre y@)));"];
+    let [last, passed_on] = equations.map(|equation| {
+        let waits = waits_ns(24, equation, |own| own ^ 1);
+        waits.iter().filter(|&&it| it > 28 * MILLISECOND).count()
+    });
+    assert!(3 * last < 2 * passed_on, "{last} and {passed_on} readings waited for over 28 ms");
+}
