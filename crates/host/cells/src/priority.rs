@@ -3,6 +3,7 @@
 //! A priority only decides who gets a core first. It moves no timer, and no value depends on it.
 
 use nix::libc;
+use rustix::process::Pid;
 
 /// A higher rank takes the core from a lower rank at once.
 #[derive(Clone, Copy)]
@@ -29,4 +30,14 @@ pub fn raise(rank: Rank) {
         // SAFETY: the call only reads `param`.
         unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &param) };
     }
+}
+
+/// Has a process wait for its turn when it wakes, instead of interrupting another, and gives it this niceness.
+/// It needs no privilege, and a refusal by the kernel only costs time.
+#[allow(unsafe_code)]
+pub fn lower(process: Pid, niceness: i32) {
+    let _ = rustix::process::setpriority_process(Some(process), niceness);
+    let param = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads `param`.
+    unsafe { libc::sched_setscheduler(process.as_raw_pid(), libc::SCHED_BATCH, &param) };
 }

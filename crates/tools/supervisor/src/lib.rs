@@ -8,6 +8,7 @@ mod addressing;
 mod change;
 pub mod checker;
 pub mod crosscheck;
+mod crowding;
 mod doubts;
 mod driver;
 mod events;

@@ -4,6 +4,7 @@
 //! ever reaches a stranger. A node costs no file descriptor.
 
 use super::prestart::Prestart;
+use crate::crowding::{self, CROWDED};
 use crate::spawn;
 use anyhow::bail;
 use deploy::Role;
@@ -12,9 +13,7 @@ use deploy::events::{Fact, Mishap, unix_ms};
 use deploy::faults::{Fault, Found};
 use deploy::share::{Job, Member};
 use node::fault::LastTick;
-use rustix::process::{
-    Pid, Signal, WaitOptions, WaitStatus, kill_process, setpriority_process, wait, waitpid,
-};
+use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, kill_process, wait, waitpid};
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -32,9 +31,6 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const TAKEOVER: Duration = Duration::from_millis(300);
 /// A node that has never been sound and fails this often in a row cannot start.
 const HOPELESS: u32 = 7;
-/// With more controllers to a core, their timers starve the media and recorders that they wait for.
-const CROWDED: isize = 160;
-const LOWEST_PRIORITY: i32 = 19;
 
 #[derive(Clone, Copy)]
 pub struct Policy {
@@ -118,7 +114,7 @@ impl Processes {
         self.room -= isize::from(node.role.fires());
         if self.room == -1 && node.role.fires() {
             tracing::warn!(
-                "note: over {CROWDED} controllers to a core, so the rate will be low; no value is affected"
+                "note: over {CROWDED} controllers to a core, so the rate may be low; no value is affected"
             );
         }
         let status = NodeStatus::down(node, data_dir);
@@ -333,8 +329,7 @@ impl Processes {
 impl Process {
     fn runs_as(&mut self, pid: Pid, is_crowded: bool) {
         if is_crowded && self.status.role.fires() {
-            // It only helps the rate, so a refusal is no failure.
-            let _ = setpriority_process(Some(pid), LOWEST_PRIORITY);
+            crowding::make_way(pid, &self.file);
         }
         self.pid = Some(pid);
     }
