@@ -11,7 +11,8 @@ use crate::hosts::Hosts;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) const ZONE_SIZE: usize = 240;
+/// With more, the usual commit would no longer fit one page (journal/commits-of-one-page.md).
+pub(super) const ZONE_SIZE: usize = SEGMENT_SIZE;
 /// On one machine all zones fail together, and each costs its three recorders' fsyncs. This many
 /// keep a recorder's threads under half a core each (journal/one-zone-a-machine.md).
 pub(super) const LONE_ZONE_SIZE: usize = 3 * SEGMENT_SIZE;
