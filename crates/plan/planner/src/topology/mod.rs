@@ -224,6 +224,15 @@ mod tests {
     }
 
     #[test]
+    fn eight_hosts_of_80_controllers_form_four_equal_zones() {
+        let line = Adjacency::from_links(640, (1..640).map(|to| (to - 1, to)));
+        let topology = topology(&line, &sized(&[(80, true); 8]));
+        let mut sizes = vec![0; topology.seats.len()];
+        (0..640).for_each(|controller| sizes[topology.zone_of(controller) as usize] += 1);
+        assert_eq!(sizes, [160; 4]);
+    }
+
+    #[test]
     fn a_zone_has_no_more_hosts_than_a_small_machine_can_hear() {
         let line = Adjacency::from_links(640, (1..640).map(|to| (to - 1, to)));
         for (hosts, zones) in [(16, 5), (64, 21), (320, 36), (640, 36)] {
