@@ -31,7 +31,7 @@ static CORES: LazyLock<u64> =
 static PAID_NS: AtomicU64 = AtomicU64::new(0);
 static RESTED_NS: AtomicU64 = AtomicU64::new(0);
 
-pub(crate) fn is_small_machine() -> bool {
+pub fn is_small_machine() -> bool {
     *CORES < PARTS
 }
 

@@ -7,13 +7,16 @@
 use rustix::process::Pid;
 use std::path::Path;
 
-/// So many controllers take about half of a core, with their part of the media and recorders.
-pub const CROWDED: isize = 64;
 /// The file of a controller with one stage and a few neighbours.
 const ORDINARY_BYTES: f64 = 2_000.0;
 const MOST_NICENESS: f64 = 19.0;
 /// By this factor a process's share grows with each step down in niceness.
 const STEP: f64 = 1.25;
+
+/// A machine with more controllers to a core is crowded. A small one bears more, at real-time priority.
+pub fn most_to_a_core() -> isize {
+    if cells::ration::is_small_machine() { 160 } else { 80 }
+}
 
 /// For a controller that has just been started from `file`.
 pub fn make_way(controller: Pid, file: &Path) {

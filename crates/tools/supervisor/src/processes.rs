@@ -4,7 +4,7 @@
 //! ever reaches a stranger. A node costs no file descriptor.
 
 use super::prestart::Prestart;
-use crate::crowding::{self, CROWDED};
+use crate::crowding;
 use crate::spawn;
 use anyhow::bail;
 use deploy::Role;
@@ -88,7 +88,8 @@ impl Processes {
             policy,
             halted: false,
             is_superseded: false,
-            room: CROWDED * std::thread::available_parallelism().map_or(1, usize::from) as isize,
+            room: crowding::most_to_a_core()
+                * std::thread::available_parallelism().map_or(1, usize::from) as isize,
             all: Vec::new(),
             by_name: HashMap::new(),
             by_pid: HashMap::new(),
@@ -114,7 +115,8 @@ impl Processes {
         self.room -= isize::from(node.role.fires());
         if self.room == -1 && node.role.fires() {
             tracing::warn!(
-                "note: over {CROWDED} controllers to a core, so the rate may be low; no value is affected"
+                "note: over {} controllers to a core, so the rate may be low; no value is affected",
+                crowding::most_to_a_core()
             );
         }
         let status = NodeStatus::down(node, data_dir);

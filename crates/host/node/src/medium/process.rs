@@ -20,6 +20,10 @@ const MAX_BACKLOG: usize = 1_024;
 /// A timer that is only this late has kept nothing waiting.
 const LATE_NS: u64 = super::MILLISECOND_NS / 2;
 
+/// The kernel moves a medium towards the core of the one that wakes it. So many on one machine would queue for a few
+/// cores while others idle (journal/crowded-machines.md).
+const MANY_PEERS: usize = 12;
+
 const SECOND_NS: u64 = 1_000 * super::MILLISECOND_NS;
 
 /// Serves the segment until the process is ended or the host is replaced.
@@ -43,6 +47,7 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
     let located = locator::spawn(&config).map_err(Error::Thread)?;
     // Within one host, a hop is so short that a dense group's rate would show any wait.
     let is_networked = config.peers.iter().any(|it| it.endpoint.host != config.endpoint.host);
+    let may_gather = is_networked || config.peers.len() >= MANY_PEERS;
     drop(config);
     let mut outlets = Outlets::new(address.ip());
     // One byte more, so that a longer datagram is not cut down to an authentic one.
@@ -57,7 +62,7 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
         }
         let mut wire = |to, datagram: &[u8]| outlets.send(to, datagram);
         let due = timer.next_ns(now.max(rest.until_ns));
-        let gather_ns = throng.gather_ns(now).filter(|_| is_networked);
+        let gather_ns = throng.gather_ns(now).filter(|_| may_gather);
         let mut take = |now| {
             let arrival = socket.recv(&mut datagram).inspect(|_| throng.note_arrival());
             arrival.map(|length| medium.receive(now, &datagram[..length], &mut wire)).is_ok()
