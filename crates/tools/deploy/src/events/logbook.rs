@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-/// The file with the name of the page that the host last wrote to.
+/// The file with the names of the last two pages that the host has begun, one to a line.
 const OWN_PAGE: &str = "own-page";
 
 /// Names a file with consecutive observations that one process wrote down on one day.
@@ -126,9 +126,9 @@ impl Logbook {
 
     /// The last observation that a host has itself written here. Copies that came back from its keepers do not count.
     pub fn last_of(&self, host: &str) -> Option<Observation> {
-        let own = fs::read_to_string(self.0.join(OWN_PAGE)).ok().and_then(|it| Page::parse(&it));
         // A backup and the logbook of an earlier release name no page.
-        let pages = own.map_or_else(|| self.pages().into_keys().collect(), |page| vec![page]);
+        let pages =
+            self.own_page().map_or_else(|| self.pages().into_keys().collect(), |page| vec![page]);
         pages.chunk_by(|a, b| a.day == b.day).rev().find_map(|day| {
             let texts = Vec::from_iter(day.iter().map(|&page| self.read(page)));
             let all = texts.iter().flat_map(|text| Observation::all_in(text)).collect();
@@ -136,10 +136,21 @@ impl Logbook {
         })
     }
 
-    /// Names the page that the host itself now writes to, once that page exists.
+    /// The last page that the host has written to. It may have died just after it named another.
+    fn own_page(&self) -> Option<Page> {
+        let names = fs::read_to_string(self.0.join(OWN_PAGE)).ok()?;
+        let is_written = |&page: &Page| Observation::all_in(&self.read(page)).next().is_some();
+        let mut pages = names.lines().filter_map(Page::parse);
+        pages.clone().rfind(is_written).or(pages.next())
+    }
+
+    /// Names the page that the host itself is about to write to.
     pub fn mark_as_own(&self, page: Page) -> Result<(), Error> {
         let path = self.0.join(OWN_PAGE);
-        net::files::write_private(&path, page.name().as_bytes()).at(&path)
+        let pages = self.own_page().into_iter().chain([page]);
+        let names = String::from_iter(pages.map(|it| it.name() + "\n"));
+        net::files::create_private_dir(&self.0).at(&self.0)?;
+        net::files::write_private(&path, names.as_bytes()).at(&path)
     }
 
     /// Gives some [lone](Observation::lone) observations a page of their own.
@@ -226,6 +237,21 @@ mod tests {
             }
         }
         assert!(logbook.merge(page, &whole).unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_host_that_dies_at_any_step_of_beginning_a_page_finds_its_last_observation() {
+        let dir = tempfile::tempdir().unwrap();
+        let logbook = Logbook::within(dir.path());
+        let last = || logbook.last_of("north").map(|it| it.time_ms);
+        for time_ms in 0..3 {
+            for writer in [10 + time_ms, time_ms] {
+                logbook.mark_as_own(Page { day: 0, writer }).unwrap();
+                assert_eq!(last(), time_ms.checked_sub(1));
+            }
+            logbook.append(Page { day: 0, writer: time_ms }, &line(time_ms)).unwrap();
+            assert_eq!(last(), Some(time_ms));
+        }
     }
 
     #[test]

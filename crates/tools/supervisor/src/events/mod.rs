@@ -226,12 +226,12 @@ impl EventLog {
             }
             if !unwritten.is_empty() {
                 let mut write = |(page, lines): &mut (Page, Vec<u8>)| {
-                    self.logbook.append(*page, lines)?;
-                    lines.clear();
                     if marked != Some(*page) {
                         self.logbook.mark_as_own(*page)?;
                     }
                     marked = Some(*page);
+                    self.logbook.append(*page, lines)?;
+                    lines.clear();
                     Ok::<_, deploy::Error>(())
                 };
                 let failure = unwritten.iter_mut().try_for_each(&mut write).err();
