@@ -1,8 +1,9 @@
 //! `lockstep upgrade`, on three hosts that each have a binary of their own.
 
-use crate::support::{Background, Sandbox, eventually, is_alive};
+use crate::support::{Background, Sandbox, eventually, is_alive, signal};
 use crate::{CLEAR, DECLARED, Field, is_live, is_safe, sandbox};
 use deploy::upgrade::{Build, Builds, ROUTE, Restart};
+use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -196,4 +197,25 @@ fn what_would_drop_a_lamp_is_refused_by_name_and_a_stop_restarts_all_hosts() {
     let saved = site.count("b/client");
     driver.until(|line| line["tick"].as_u64() > Some(saved) && is_live("Green")(line));
     site.ok("verify --dir b/client");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/n-fault-during-an-upgrade.md"]
+fn a_host_that_falls_silent_while_another_restarts_stalls_no_stream_for_a_second() {
+    let railway = Railway::with_standbys();
+    let (site, _drivers) = (&railway.site, ["main", "spare"].map(|it| railway.drive(it)));
+    railway.await_redundancy();
+    let (first_tick, third) = (site.count("b/client"), &railway.hosts[2]);
+    let processes = [vec![third.pid()], third.children()].concat();
+    railway.shell("ln -sf new main.bin");
+    let upgrade = site.spawn(UPGRADE);
+    eventually("it restarts a host", || upgrade.stderr().contains("restarting main").then_some(()));
+    processes.iter().for_each(|&it| signal(it, Signal::STOP));
+    site.await_more("b/client", 25);
+    processes.iter().for_each(|&it| signal(it, Signal::CONT));
+    let saved = site.ok(&format!("export --dir b/client aspect --times --from {first_tick}"));
+    let times = saved.lines().filter_map(|it| it.rsplit(',').next()?.parse::<u64>().ok());
+    let gap_ms =
+        Vec::from_iter(times).windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap();
+    assert!(gap_ms < 1_000, "{gap_ms} ms");
 }
