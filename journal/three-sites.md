@@ -135,3 +135,8 @@ The worst machine's steal was 14 to 46%. The bare probes are not independent of 
 The longest fsync was 21 to 94 ms against 51 to 174. So our own load or priority causes part of the stalls, and CPU is still the lever.
 
 Cutting off a site from `line` left a saved gap of 331 ms and a lamp gap of 375, with 18 falls and 110 blinks. With clients that export, verify and back up, 17 lamps fell in 25 s.
+
+## Sixth question
+
+Since then, the sensors of a line keep level, a lamp takes a new leader's first value, and late leaders get a longer time-out. All three aim at these machines, and none has run on them.
+What does 0.5.0 give in turn with the release, when a site is cut off, and over ten minutes with clients?
