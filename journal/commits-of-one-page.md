@@ -80,3 +80,16 @@ After each of the other 90 kills, one journal was changed as below, and a copy w
 | the last page, a bit in the middle, a bit in each of the last records, zeros to the end, or a cut | 52 | refused |
 
 Torn and reordered sectors and a failed fsync are simulated on real files, in `recorder/tests/power_cuts.rs`.
+
+## Zones of 220
+
+A page has room for the usual record of 220 controllers, so a zone now ends there instead of at 240. Eight hosts of 80 controllers then form four zones of 160, where they had 240, 240 and 160.
+These are release builds on an idle machine, for 20 s each. They did not run in turn with the builds above.
+
+| Seed | The busiest recorder, GB a day | Reaction p99 on one controller, ms | Through a stage that neighbours read | Recorders' CPU, us a controller-tick |
+|---|---|---|---|---|
+| 1 | 93 | 31 | 88 | 74 |
+| 2 | 87 | 30 | 64 | 60 |
+
+That meets 100 GB for a recorder, but it saves no bytes. There are twelve recorders instead of nine, so four hosts have two, and should write up to about 180 GB a day where two wrote 228.
+The 88 ms is worse than before. The planner's windows had changed too, and we do not know the cause.

@@ -35,3 +35,11 @@ narrow ones, and woke threads for each: it took twice as long. Now a narrow grap
 share a cache of recent triggers, though, so that went, and a ring pays for it. Side by side on a loaded machine the
 loss with shadows seemed gone. In turn on an idle one it was not: 17.0 s (15.4-17.2) at `d059d9e`, and 23.4 s (20.4-23.6) at
 `51ac003`. The cache should come back for narrow graphs.
+
+## A country's bundles
+
+`bundle` of a country of 5,000 controllers should take 20 s and 2 GB. A release build took 21 and 28 s, and 2.06 and 2.13 GB, with seed 99 on a loaded machine.
+It predicted the rates for 3 s while nothing else ran, and kept a copy of each program for each of three recorders. It now predicts while it wires, and the recorders share one copy.
+
+On an idle machine with 32 cores, seed 99 then took 14.0 s and 1.94 GB, and seed 100 took 12.2 s and 1.79 GB. The older build did not run there, so most of the gain in time may be the idle machine.
+The two changes were not timed apart. Another seed may pass 2 GB.
