@@ -11,3 +11,10 @@ A model that wrote none of these changes read every line that was removed from a
 | `scripts/check-areas` | It takes the lesser of the two limits from `plan`. | As strict. |
 | `.ci/run` | It runs one more deep check, and the tests of real processes no longer run beside the calm trial. | No test is dropped. Those tests now meet less load. |
 | `scripts/bench` | It waits for a start as long as that makes progress, and measures for the whole time after the start. | Looser for a slow start, which no longer fails the script. The comparison of values is the same. |
+| `changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms`, which needs an idle machine | It no longer counts a substitute in the five ticks after a real train. | Looser, and rightly so: the manual says that a train's last ticks may be substitutes. A break in just those ticks would now be missed. |
+| The substitutes that `lockstep-bench --changes` counts | A substitute is excused on any input whose sensor has read that value in the last 500 ms, and not only on a track. | Looser. It cannot see a break on an input that usually reads its safe value. A break hits all of a driver's inputs, so the tracks still show it. |
+| `set_and_restart_find_a_moved_host_from_a_client_bundle_that_never_heard_of_it` | The hosts that know of the move are paused for 600 ms. | Stricter. |
+| `a_home_that_gets_the_lead_with_a_new_log_repeats_no_train_of_the_old_one` | A dead home no longer leads a new plan first, so twelve more seeds kill it after the plan is staged. | As strict. The new seeds keep the scenario. |
+| `a_recorder_that_gave_up_on_its_peers_in_a_cut_waits_for_them_again_after_its_catch_up` | Its set-up is shared with two new tests. | The same assertion. |
+| The simulator of small machines | Its stalls have a random generator of their own. | The same distribution and limits, but each seed now meets other stalls. |
+| Three tests of the paging of a backlog | They were deleted with that code, which was in no release. | No scenario is lost. |
