@@ -66,7 +66,7 @@ CPU for each controller-tick was 4%, 2%, -2% and 4% higher in four pairs of runs
 tell the two apart: they differed by half among themselves.
 
 Bytes on the loopback rose by a quarter, from 17.1 to 21.4 MB/s on `line` and from 21.8 to 27.0 on `junctions`. Most of that is the rows between recorders.
-Nothing was added to a reaction. [A cold start](../docs/performance.md#a-cold-start) takes 1.2 to 1.4 s.
+Nothing was added to a reaction. [A cold start](figures-of-0.4.md#a-cold-start) takes 1.2 to 1.4 s.
 
 After a power cut, each of 108 recorders canvassed all the others, which makes 11,556 connections. They now ask the first zone who is first, and 321 pairs talk. In the simulator
 an era opens 51 ms after all recorders start, 65 with a disk lost, and 255 if one zone starts among running ones, of which 200 is the wait for its turn.

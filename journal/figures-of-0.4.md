@@ -1,6 +1,6 @@
 # Each timed run of 0.4.0
 
-[Performance](../docs/performance.md) has the summary.
+[The last section](#the-performance-page-of-040) has the summary. [Performance](../docs/performance.md) has the current figures.
 
 ## Separate machines
 
@@ -250,3 +250,223 @@ Fat LTO with one codegen unit gained nothing (`4c87d74`; `line` 63.3 61.1 59.1 a
 | `wide` | 49.68 49.69 49.74 | 49.96 49.96 49.96 | 63.8 60.4 64.1 | 40 40 40 | 633 609 528 |
 | `junctions 1000` | 49.59 49.52 49.62 | 49.92 49.98 49.96 | 79.4 79.9 85.2 | 65 65 65 | 1112 1239 1060 |
 | `line`, with `FSYNC_MS=100` | 48.27 48.88 49.67 | 49.96 49.96 49.96 | 43.0 48.5 41.1 | 330 331 330 | 563 616 551 |
+
+## The performance page of 0.4.0
+
+This is that release's page, kept whole. Some of its scripts have since been replaced by `lockstep-bench`.
+
+Unless a section says otherwise, figures are from real processes on an idle virtual machine with 32 AMD EPYC cores, with 640 controllers,
+3,200 blocks, real fsync and default settings. Each run had a fresh seed, and **every saved value equalled the reference**.
+A cell is the median of three runs, then the worst. A rate is the slowest stream's, in Hz; the clocks run at 50. CPU is in
+microseconds a controller-tick, for all processes together. A gap is the longest wait between two ticks of any stream.
+
+The figures are of 0.4.0. [Models](../docs/reference/models.md) describes the kinds and the scripts. The journal has [each run with its commit](figures-of-0.4.md).
+
+### Targets
+
+| On one machine | Result |
+|---|---|
+| 48.5 Hz on every kind, at 640 and 1,000 | Met by every run of 17 kinds at 640, and of `junctions` at 1,000. **Missed** by `slips` on two of six seeds: 43.6 and 46.5. |
+| `plan` predicts the rate within 5% | Met, but **missed** on those two seeds, where it says 47.1 and 49.1 |
+| 45 Hz when an fsync takes 100 ms | Met: 48.9 (48.3) |
+| Rate and reaction no worse than in 0.3.0 | Met, within 0.1 Hz and 1.5 ms |
+| CPU no higher than in 0.3.0 | **Missed**: 20% more on `line`, 22% on `junctions` and 30% on `mesh` |
+| 10,000 live inputs at 48.5 Hz, none torn | Met: 49.75 |
+| From a driver's write to its output, p99: 70 ms on one controller, 110 ms over a hop | Met: 44 and 83. **Missed** by an output of a stage that neighbours read: 73. |
+| A dead host leaves a gap of 120 ms at the median and 200 at worst | **Missed** by 18 deaths: 195 and 225 |
+| A planned switch leaves no gap over 100 ms | **Missed**: up to 125 |
+| 48.5 Hz while a host stays dead | Met: 49.3 at least |
+| A change of the model leaves no gap over 1 s | Met: 0.48 s at worst on random inputs, and 0.7 to 0.9 s with standbys and a driver |
+| `plan` in 5 s | Met, barely by `clique`: 4.96 s at worst. `slips` takes up to 2.8 s, and the others 1.4. |
+
+| On [640 machines of one core](#separate-machines-1) | Result |
+|---|---|
+| 48.5 Hz for five minutes on `line`, `junctions`, `stations` and `circles` | Met: 49.9 or more on each |
+| The same under default settings | **Missed** by `junctions` and `stations`, whose lamps need a `--max-age-ms` over 500 |
+| A deployment begins within 10 s | Met: 3 to 8.5 s |
+| No host has over 3,000 datagrams a second | Met on `line`, `circles` and one `junctions`. **Missed** on another, at 4,400 packets, and on `stations`, at 3,200. |
+| From driver to driver over a hop, p99: 150 ms | Met: 87 |
+| A death leaves a gap of 120 ms at the median and 200 at worst, and no lamp falls | **Missed** narrowly by 12 deaths: 123 and 160, with one fall among 640 lamps |
+
+| On 64 machines of one core | Result |
+|---|---|
+| 48.5 Hz on every kind, or else once the hosts that `plan` names are larger | Met by 14 of 21 kinds as they are, and by four with larger hosts. **Missed** by `centre`, `fan-in` and `clique`, which were not tried with larger ones, and by some runs on noisy machines, down to 46.7. |
+| 45 Hz with a 20 ms round trip and 1% loss | Met by 13 kinds as they are, and by three with larger hosts. **Missed** by `irregular`, `slips`, `wide`, `fan-in` and `clique`, which were not tried so. |
+| `plan` is within 10% | Met where it predicts the full rate, but for `irregular` at 20 ms. **Missed** by up to a factor of two where a host is several times too small. |
+| From driver to driver over a hop, p99: 150 ms | **Missed**: 180 to 196 |
+| A death leaves a gap of 120 ms at the median and 200 at worst, and no lamp falls | **Missed** by 30 deaths: 285 and 480, with 205 falls |
+| No takeover from a machine that never stood still | Not established. A calm minute has up to 100 takeovers, mostly when machines stall together; 0.3.0 has about 500. |
+
+| Over [an hour](#an-hour) | Result |
+|---|---|
+| No restart; level memory, and level disks with `--keep` | Met |
+| No gap over 200 ms, and no lamp falls | **Missed**: three lamps fell, at two takeovers. Gaps were not judged. |
+| A change, a replay and a repeated backup cost the same at any age | Met from 5 to 60 minutes by a change and a replay. **Missed** by a backup, which reads all that it holds. |
+| A change in 15 s, a replay of ten seconds in 2, and a stop for an upgrade under 10 | **Missed** by the first two on a machine that was too small: 16 and 4 to 5 s. The stop took 4 to 9. |
+| A change drops no lamp, and leaves no gap over 1 s on 64 small machines | **Missed**: lamps fall, and the gap is 1.0 to 1.2 s |
+| A recorder writes under 100 GB a day | **Missed**: about 370 on one machine, and 130 to 170 on eight, before its journal was written twice |
+
+### Rate and CPU
+
+`SECONDS_TO_RUN=8 scripts/bench KIND`, in turn with 0.3.0 on the same seeds. The [baseline](baseline.md) is the textbook design, timed in
+a series of its own, in turn with this version. *Lag* is the p99 in ms from a sensor's sample being saved to its section's aspect being saved.
+
+| Kind | Rate | 0.3.0 | Baseline | CPU | 0.3.0 | Baseline | Lag |
+|---|---|---|---|---|---|---|---|
+| `line` | **49.7** (49.6) | 49.7 (49.7) | 26.4 (26.3) | 60 (62) | 50 (51) | 160 (197) | 40 (40) |
+| `junctions` | **49.8** (49.6) | 49.5 (49.5) | 24.8 (24.8) | 68 (68) | 55 (61) | 225 (251) | 65 (65) |
+| `mesh` | **49.6** (49.6) | 49.7 (49.7) | | 91 (92) | 70 (73) | | 60 (65) |
+| `slips` | **46.5** (43.6) | 8.4 (8.0) | | 93 (95) | 236 (293) | | 180 (220) |
+
+The rate of `slips` depends on the grid: three other seeds gave 49.0 to 49.4. Of the 10 us more that `line` costs, controllers take 3, recorders 3,
+media 1.5 and the checker 1.6. [No one function accounts for it](figures-of-0.4.md#where-the-cpu-went).
+
+The next rows ran two at a time, on 16 cores each. `plan` predicted 49.9 to 50.0 Hz for each, and for the first three above.
+
+| Kind | Rate | CPU | Lag |
+|---|---|---|---|
+| `centre` | **49.8** (49.7) | 68 (77) | 65 (65) |
+| `circles` | **49.6** (49.5) | 72 (83) | 100 (100) |
+| `clique` | **49.2** (49.1) | 174 (182) | 80 (80) |
+| `emergency` | **49.6** (49.4) | 80 (82) | 60 (60) |
+| `fan-in` | **49.6** (49.5) | 78 (84) | 45 (45) |
+| `hubs` | **49.6** (49.4) | 72 (77) | 80 (80) |
+| `irregular` | **49.6** (49.6) | 70 (88) | 101 (105) |
+| `reconvergent` | **49.6** (49.5) | 70 (89) | 115 (119) |
+| `ring` | **49.6** (49.6) | 72 (94) | 105 (105) |
+| `routes` | **49.6** (49.6) | 73 (76) | 80 (81) |
+| `stations` | **49.6** (49.3) | 78 (87) | 120 (120) |
+| `table` | **49.7** (49.6) | 63 (65) | 40 (40) |
+| `wide` | **49.7** (49.7) | 64 (64) | 40 (40) |
+| `junctions 1000` | **49.6** (49.5) | 80 (85) | 65 (65) |
+| `line`, with `FSYNC_MS=100` | **48.9** (48.3) | 43 (48) | 330 (331) |
+
+The median controller has 1,075 KiB (PSS), and the largest junction 15 MiB. In 0.3.0 they had 964 KiB and 15 MiB.
+
+For scale, a process that only sleeps to a 50 Hz deadline costs 30 us. HELICS 3.6.1, with 640 federates in a line, gave 36 Hz at 680 us in a
+trial before this project's design. That was on 16 busy shared cores, so it is no side-by-side comparison.
+
+### Reaction
+
+`SECONDS_TO_RUN=8 scripts/bench-field` changes 10,240 inputs at every scan of 20 ms. It had no torn record, and no fall to a safe value.
+
+| From a driver's write to the driver's output, ms | p50 | p99 | Longest | p99 in 0.3.0 |
+|---|---|---|---|---|
+| On one controller | 32 (32) | **44** (44) | 52 | 44 (44) |
+| The same, through a stage that neighbours read | 52 (53) | **73** (76) | 93 | 78 (80) |
+| Over one hop | 64 (64) | **83** (83) | 93 | 82 (82) |
+
+### When a host dies
+
+`SECONDS_TO_RUN=3 DEATHS=6 scripts/bench-failover junctions` runs 16 hosts with [standbys](../docs/guides/standby.md) on one machine, on random inputs, and kills six in turn.
+Gaps are in ms: the median of 18 deaths, then the worst. With no fault, the gap is 65.
+
+| Version | Gap | Gap at switching back | Least rate with a host dead | Cores | MB/s |
+|---|---|---|---|---|---|
+| This one | **195** (225) | 103 (125) | 49.3 | 5.3 (5.6) | 35 (35) |
+| 0.3.0 | 143 (180) | 120 (140) | 49.4 | 5.3 (5.5) | 28 (29) |
+
+### A cold start
+
+`STARTS=1 scripts/bench-cold-start junctions` kills every process of a run. From the next `run` until every controller's check stream has
+saved five new ticks takes **1.46** (1.50) s, and in 0.3.0 1.14 (1.23). That includes the recovery and the audit of all logs.
+
+### Changing the model
+
+`scripts/bench-change junctions`, as a local run on random inputs. Gaps are in ms.
+
+| Version | Adding a signal | Changing a timer | Moving a block |
+|---|---|---|---|
+| This one | **429** (468) | **429** (447) | **443** (477) |
+| 0.3.0 | 583 (606) | 605 (625) | 608 (610) |
+
+### Carrying state
+
+`taskset -c 3 cargo run --release -p carry --example cost`, on one core, with 3,200 blocks. The models are compared before anything is touched, and
+only applying the result lies in the gap.
+
+| | `junctions` | `mesh` |
+|---|---|---|
+| A tick of the reference, ms | 0.22 (0.23) | 0.28 (0.31) |
+| A checkpoint | 0.9 ms (1.2), 41 kB | 1.2 ms (1.3), 63 kB |
+| Comparing after renames, s | 0.9 (1.2) | 1.1 (1.3) |
+| Comparing after a timer's limit has changed, s | 3.1 (3.9) | 4.4 (5.6) |
+| Refusing a timer in another unit, s | 4.1 (5.2) | 5.6 (6.0) |
+| Applying after a new limit, ms | 12 (13) | 10 (11) |
+
+Of 117 outside models, each with one number changed where it has one, none is refused, and the slowest takes 1.0 s (1.1).
+
+`CARRY_SEEDS=3000 cargo test -p carry random -- --nocapture` changes random programs, and finds no wrong value:
+
+| Edits | Refused |
+|---|---|
+| One that renames, reorders, extracts, inlines or widens | 0 of 6,000 |
+| Eight of those at once | 0.3% |
+| Swapped names, recoded variables, moved `pre`s and rewritten logic, one or four at once | 11.6% |
+| One that changes the meaning | 9.9% |
+| The same, among three that do not | 13.6% |
+| Up to three edits of a row of locks that stay in their places | 1 of 3,000 |
+| Routes that are inserted, removed or moved in such a row, beside up to three other edits | 75% |
+
+### Separate machines
+
+These are rented virtual machines of one core, with a round trip of 2 ms. They share their hosts, pay about 120 us for each datagram, and differ in speed by up to a factor of two. Every run has
+640 controllers and standbys, and verified but for `fan-in`, whose overloaded recorders did not answer in time. `scripts/many-hosts` sets such runs up, and `examples/host-driver.rs` is the driver.
+A figure is one run unless it has a worst. [The journal](figures-of-0.4.md#separate-machines) has them all.
+
+**640 machines**, with a driver on each, for five minutes:
+
+| Kind | Rate | Began in, s | Packets a second: median host, busiest | Age of a lamp, ms: median, p99 | `plan`'s age |
+|---|---|---|---|---|---|
+| `line` | **49.98** | 3.3 | 610, 2,800 | 154, 205 | 326 |
+| `junctions` | **49.91** | 5.8 | 830, 4,400 | 296, 402 | 546 |
+| `stations` | **49.95** | 2.9 | 1,390, 3,200 | 444, 774 | 710 |
+| `circles` | **49.97** | 3.3 | 610, 2,700 | 219, 318 | 450 |
+
+On `telemetry`, a driver's write showed at the next machine's driver after 65 ms at the median, 87 at the p99 and 149 at worst. On `junctions`, 12 machines were killed in turn, with hubs and recorders
+among them. The longest gap in any stream was 123 ms at the median, and 160 at worst.
+
+**64 machines**, on random inputs, in turn with 0.3.0 on the same machines, three times 22 s each:
+
+| Kind | Rate | 0.3.0 | Controllers taken over in calm running | 0.3.0 |
+|---|---|---|---|---|
+| `junctions` | **49.8** (49.7) | 21.9 (17.0) | 0 (6) | 187 (244) |
+| `stations` | **49.4** (49.3) | 40.5 (40.0) | 10 (19) | 175 (187) |
+
+All kinds, for 25 s. After an arrow is the rate once two to four hosts that `plan` called too small have eight cores.
+
+| Kind | Rate | At a 20 ms round trip and 1% loss |
+|---|---|---|
+| `line`, `ring`, `bunched-ring`, `routes`, `pairs`, `regions`, `telemetry`, `emergency` | 49.1 to 49.8 | 49.3 to 49.7 |
+| `circles`, `reconvergent`, `stations`, `table` | 48.4 to 49.8 | 46.5 to 49.5 |
+| `junctions` | 49.8 | 38.3 → 49.5 |
+| `irregular` | 49.1 | 44.9 |
+| `centre` | 47.1 | 49.9 |
+| `hubs` | 48.0 → 49.3 | 40.0 → 47.4 |
+| `slips` | 48.3 → 49.1 | 43.8 |
+| `mesh` | 42.2 → 49.5 | 37.1 → 49.4 |
+| `wide` | 17.3 → 49.6 | 18.8 |
+| `fan-in` | 32.2 | 20.2 |
+| `clique` | 20.8 | 14.7 |
+
+### An hour
+
+These are single runs of `junctions` with standbys and drivers, on rented virtual machines. Every value that was kept equalled the reference.
+
+| Machines | Result |
+|---|---|
+| Eight of four cores, `--keep 10m` | 49.95 Hz, no restart, and takeovers at four moments. From minute 15 to 60, no host's disk grew by over 3 MB, nor its memory by over 5%. |
+| One of eight cores, `KEEP=10m scripts/bench-age junctions` | Too small: 40 to 49 Hz, and thousands of lamps fell. Each recorder's volumes stayed at 109 to 118 MB, and all nodes' memory at 2.1 GB. |
+| The same with nothing dropped | A recorder stores 13 GB a day. After 5 minutes and after 60, a change took 15 and 16 s, and a replay 5 and 4. |
+
+### Not measured for this version
+
+- [The figures of 0.3.0](figures-of-0.3.md) are the latest for reaction after a pause, the cost of standbys, closed-loop trains on one machine,
+  switching away from a host, and other kinds at 1,000 controllers. They are also the latest for two targets that it **missed**: a gap of 500 ms
+  and the rate after a pause with 1 MB of state, and 640 hosts in 8 cores of one machine.
+- [The figures of 0.2.0](figures-of-0.2.md) are the latest for runs without shadows or with more jitter, 10,000 controllers (where `junctions`
+  **missed** 45 Hz, at 37), and the speed of the commands.
+- No hour ran on one machine that was large enough, and none without standbys was timed.
+- The runs that are compared on one machine lasted under a minute each. Their deaths and changes had no drivers attached.
+  The baseline was timed for rate and CPU only.
+- Reaction over long same-tick paths was [only simulated](long-paths.md): a p99 of 112 to 135 ms over 25 hops, and 155 to 280 over 300.

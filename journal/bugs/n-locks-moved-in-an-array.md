@@ -13,7 +13,7 @@ Found by model-run outside testing. 0.4.0 has it too.
   generated railways. Such a search now counts for nothing, nor does a constant unless something is tested for it: a limit of 15 had passed for section 15.
 - **Outside testing of the fix** found that a common condition outvoted the one input that names a route. A pair that has both lost and gained a source now cannot outvote new or dropped state.
 - **What it cannot know.** `[a, c]` to `[a, d]`, with no other name changed, is a change of one argument. The element keeps its state, as the manual says.
-- **Cost.** Three in four random moves of routes are refused, and the rest are carried rightly. [The other shares](../../docs/performance.md) hardly moved.
+- **Cost.** Three in four random moves of routes are refused, and the rest are carried rightly. [The other shares](../figures-of-0.4.md#carrying-state) hardly moved.
   The example `cost`, which compares large railways, took 32 s of CPU where it took 19, in one run each of a development build on a loaded machine.
 
 Tests: `locks_whose_routes_move_in_an_array_are_asked_about_whatever_else_has_changed` in `crates/plan/carry/tests/carry/moves.rs`, and `random/routes.rs` beside it.
