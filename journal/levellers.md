@@ -108,3 +108,14 @@ Over all phases, about one tick in a hundred must then come a trigger late even 
 | They fall back until they latch when their stage fires | 49.2, 17, 56 | 44.8, 48, 100 |
 
 The second row was not kept, since one tick is too little for a stage whose readings come back to it through a core.
+
+## Fault tests
+
+The gains above have not been compared with the earlier build on real processes.
+
+| Test | Result |
+|---|---|
+| 750 simulator seeds with faults, changes and images, with levellers forced on wherever two controllers feed a core | All passed. Of 200 of those networks, 28 had a leveller. |
+| `seeds 8810000 400 --networks --standby`, with and without `--changes` | With changes, two seeds fail, and both also fail on the earlier controller. Seed 8810145 logs an input that its driver never read, which we took for its safe value and did not trace. In seed 8810153, a restored zone refuses to start. |
+| `line` with 120 real controllers on 12 hosts, through two changes and three deaths | Every value equalled the reference. |
+| `chaos` on that railway with standbys, trains and 357 faults, on a loaded machine | One promise was broken: two gateways fought over one lamp. The earlier build did that too in the same trial. It may be [the open bug](bugs/n-two-gateways-write-in-turn.md#what-is-left). |
