@@ -35,7 +35,7 @@ pub const LEDGERS: &str = "/v1/ledgers";
 pub const SEAL: &str = "/v1/seal";
 /// `POST` the [`volumes::Summary`] of another recorder's volume, [`net::Packed`]: answers with a [`Verdict`], in JSON.
 pub const JUDGE: &str = "/v1/judge";
-/// Before [`PACKED_STATUS`], [`READ`], [`JUDGE`] or [`SEAL`], for the host of another recorder. Both a read and
+/// Before [`PACKED_STATUS`], [`READ`], [`REST`], [`JUDGE`] or [`SEAL`], for the host of another recorder. Both a read and
 /// its answer are then [`net::Packed`].
 pub const FOR_HOSTS: &str = "/peer";
 

@@ -45,6 +45,7 @@ pub fn routes(reader: Arc<Reader>, hosts: BTreeSet<u32>) -> Router {
     let shared = Router::new()
         .route(api::PACKED_STATUS, get(packed_status))
         .route(api::SEAL, post(seal))
+        .route(api::REST, post(rest))
         .route(api::JUDGE, post(judge).layer(DefaultBodyLimit::max(MAX_SUMMARY_BYTES)));
     // A checkpoint is as large as the model's state.
     let for_hosts = shared.clone().layer(DefaultBodyLimit::disable());
@@ -61,7 +62,6 @@ pub fn routes(reader: Arc<Reader>, hosts: BTreeSet<u32>) -> Router {
         .route(api::CLOCK, get(clock))
         .route(api::READ, post(read))
         .route(api::FOLLOW, post(follow))
-        .route(api::REST, post(rest))
         .layer(DefaultBodyLimit::max(api::MAX_REQUEST_BYTES))
         .with_state(Shared { reader, turns: turns(), judges: [turns(), turns()] })
 }

@@ -72,3 +72,28 @@ fn the_end_of_an_old_plan_does_not_end_the_next_changes_cross_check() {
         assert!(!said.contains("its process has ended"), "{said}");
     }
 }
+
+#[test]
+fn a_change_goes_round_a_dead_controller_although_a_zone_has_no_recorder_on_the_second_machine() {
+    let site = crate::support::Sandbox::new();
+    site.ok("generate line --controllers 24 --ticks 1 --out rail");
+    let write_hosts = |site: &crate::support::Sandbox, count| {
+        let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n", site.subnet());
+        site.write("hosts.toml", &String::from_iter((1..=count).map(host)));
+    };
+    write_hosts(&site, 6);
+    let model = "rail/model.lus --placement rail/placement.csv";
+    let mut it = crate::hosts::Deployment::launch(site, 6, &format!("{model} --random-inputs"));
+    let cluster = deploy::Cluster::read(&it.path("client")).unwrap();
+    assert!(cluster.keepers(0).iter().all(|host| !cluster.keepers(1).contains(host)));
+    crate::await_more(&it, "client", "aspect_23", 25);
+    it.kill(6);
+    write_hosts(&it, 5);
+    it.expect(
+        0,
+        "stands still",
+        &format!("change --bundles bundles {model} --hosts hosts.toml --yes"),
+    );
+    crate::await_more(&it, "client", "aspect_23", 25);
+    it.ok("verify --dir client");
+}

@@ -215,8 +215,9 @@ impl Recorders {
         sources: &Sources,
     ) -> Result<Volume, String> {
         let (limit, all) = (READ_LIMIT * self.slowness, self.endpoints.clone());
+        let path = self.route(api::REST);
         self.in_turn(HEDGE, async |client, maker| {
-            let bytes = client.post(maker, api::REST, Vec::new(), limit).await;
+            let bytes = client.post(maker, &path, Vec::new(), limit).await;
             let bytes = bytes.map_err(|error| error.to_string())?;
             let volume = accept(Volume::check(bytes.into()).ok_or(UNFIT)?)?;
             let judges = Vec::from_iter(all.iter().copied().filter(|&it| it != maker));
