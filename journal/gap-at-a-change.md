@@ -20,10 +20,8 @@ The first two rows were run alternately. The last two were run later on other ma
 
 Both falls of step C were in one run, in which the machine's processors waited 18 s in all for their host, against 1 to 2 s in the other runs. Its other six changes took 310 to 346 ms.
 
-Three later runs of three changes, without trace points and with other work merged, gave a median of 348 ms and a range of 286 to 463. Lamps fell at two changes, 489 and 36 of them. The runs had 6, 0 and 10 substitutes, whose
-cause we have not found, and up to 69 takeovers at a change. Their processors waited 10, 1 and 5 s for their host.
-
-No run of 100 changes has been made. The test `changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms` has no result either: three changes did not end within the 58 s that we gave each of its three runs.
+Three later runs of three changes, without trace points and with other work merged, gave a median of 348 ms and a range of 286 to 463. Lamps fell at two changes, 489 and 36 of them. The runs had 6, 0 and 10 substitutes, which
+[the second round](#a-second-round) explains, and up to 69 takeovers at a change. Their processors waited 10, 1 and 5 s for their host.
 
 ## Where the time goes
 
@@ -43,11 +41,33 @@ The branch `gap-at-a-change-traced` has the trace points. Each figure is in ms a
 No part is now much over 60 ms, and each waits for the part before it. We estimate the floor of this order at 230 ms. To reach 200, the new recorders and media must serve before the hold, on ports and stores of their own, so that
 only the state is left to hand over. That would take the last 140 ms out of the gap. It has not been built, since a host's disks and ports belong to one plan at a time in every rule about disks that are put back.
 
+## A second round
+
+| Step | What it gains by itself |
+|---|---|
+| The next plan's processes start one by one over 2 s | In alternate runs, 6 of 9 changes caused takeovers before, and 0 of 9 after. A change takes about 2 s longer. |
+| Media make their first handshakes ahead | In the same runs, the median link was up 17 to 20 ms after the medium began, and 28 to 31 ms before. The gap's own spread hides that. |
+| Replaced files are freed after the gap | The renames had taken up to 48 ms, on a file system that discards blocks. In a small program, 16 such switches at once took 5 to 9 ms each, and 0.1 ms with the files held open. No gain shows in the gap. |
+| The standby of a dead or faulty home leads first | In the simulator, the first tick is saved within 200 ms of the decision, and was not before. It was not timed on real processes. |
+
+With all four, eight changes of `junctions` had saved gaps of 324 to 459 ms, with a median of 355. Lamps fell at four of those: 615, 198, 6 and 1 of them. The first three were in a run whose processors waited 77 s for their host.
+There was no takeover and no substitute, and every value equalled the reference. **So this round has not shortened the gap measurably.** Seeds and machines differ by more than the steps gain: the code before it gave 306 to 347 ms on one machine, and 344 to 432 on another.
+
+The substitutes of the first round had nothing to do with changes. They came exactly 3 s apart, which is the period of the benchmark's trace, and the benchmark allowed for late trains only on track circuits.
+
+| Longer runs | Result |
+|---|---|
+| 100 changes, 40 controllers on 4 hosts, on a machine with a load of 100 to 400 | Every value was right. The median gap was 223 ms, and the longest 1,659. Lamps fell at 7 changes, and there were 3 substitutes. A change took no longer at the end than at the start. |
+| 100 changes, 120 controllers, on an idle machine | No result: it was ended after 13 minutes. |
+| 100 changes, 640 controllers | Not run. It takes about 25 minutes. |
+| Modbus at 20 ms, 40 controllers, 8 changes | No fall and no substitute. |
+| The same with 160 controllers, 4 changes | Lamps fell at one change. A Modbus lamp's margin takes 140 ms of the limit. |
+| The same with 640 controllers | No result: the test gave up on a wait after 60 s, and we have not found why. |
+
 ## Still open
 
-- A lamp's gap is 40 to 80 ms longer than the saved gap, and lamps fall from a lamp gap of about 430 ms. So there is under 50 ms of slack.
-- Most changes cause a few needless takeovers, and one caused 83. Those of step C all came 2 to 4 s *before* the gap, about when the hosts start 1,300 processes and the recorders seal. We have not separated those two.
-- A change while a home's host is dead waits about 280 ms more, until the standby is elected.
+- A lamp's gap is 40 to 80 ms longer than the saved gap, and lamps fall from a lamp gap of about 420 ms. So there is no slack.
+- On one-core machines a change of 640 controllers took 43 s to prepare. Planning for three sites takes about 14 s of CPU, and `change` and the cross-checker plan in turn. They could plan side by side, if the recipe were complete before the first plan.
 
 ## Wrong guesses
 

@@ -41,8 +41,7 @@ A `line` of 12 controllers ran on four hosts in three domains, with a `lockstep 
 | `--stop` | 9 | 527 |
 
 A driver that outlives its host, or thaws, writes the safe value once in any takeover. The kill during a restart took two of a zone's three recorders away together, which no order of steps can prevent.
-A cut at that moment does the same. The stall outlasts the restart, because the recorder that starts waits 2 s for its second peer. A shorter wait would help little: the restart and the takeovers from the lost domain
-come at once, and together use up most of a lamp's limit. That is argued, and was not tried.
+But [the stall can last as long as the second fault](bugs/n-fault-during-an-upgrade.md).
 
 ## Edits that the protocol's test missed
 

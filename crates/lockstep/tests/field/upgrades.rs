@@ -207,15 +207,21 @@ fn a_host_that_falls_silent_while_another_restarts_stalls_no_stream_for_a_second
     railway.await_redundancy();
     let (first_tick, third) = (site.count("b/client"), &railway.hosts[2]);
     let processes = [vec![third.pid()], third.children()].concat();
+    let old_nodes = railway.hosts[0].children();
     railway.shell("ln -sf new main.bin");
     let upgrade = site.spawn(UPGRADE);
-    eventually("it restarts a host", || upgrade.stderr().contains("restarting main").then_some(()));
+    while old_nodes.iter().all(|&it| is_alive(it)) {
+        assert!(is_alive(upgrade.pid()), "{}", upgrade.stderr());
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
     processes.iter().for_each(|&it| signal(it, Signal::STOP));
-    site.await_more("b/client", 25);
+    std::thread::sleep(std::time::Duration::from_secs(6));
     processes.iter().for_each(|&it| signal(it, Signal::CONT));
+    site.await_more("b/client", 25);
     let saved = site.ok(&format!("export --dir b/client aspect --times --from {first_tick}"));
     let times = saved.lines().filter_map(|it| it.rsplit(',').next()?.parse::<u64>().ok());
     let gap_ms =
         Vec::from_iter(times).windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap();
+    site.ok("verify --dir b/client");
     assert!(gap_ms < 1_000, "{gap_ms} ms");
 }
