@@ -43,9 +43,11 @@ only the state is left to hand over. That would take the last 140 ms out of the 
 
 ## A second round
 
+The branch `gap-at-a-change-traced-2` has its trace points.
+
 | Step | What it gains by itself |
 |---|---|
-| The next plan's processes start one by one over 2 s | In alternate runs, 6 of 9 changes caused takeovers before, and 0 of 9 after. A change takes about 2 s longer. |
+| The next plan's processes start one by one over 2 s | In alternate runs, 5 of 9 changes caused takeovers before, and 0 of 9 after. A change takes about 2 s longer. |
 | Media make their first handshakes ahead | In the same runs, the median link was up 17 to 20 ms after the medium began, and 28 to 31 ms before. The gap's own spread hides that. |
 | Replaced files are freed after the gap | The renames had taken up to 48 ms, on a file system that discards blocks. In a small program, 16 such switches at once took 5 to 9 ms each, and 0.1 ms with the files held open. No gain shows in the gap. |
 | The standby of a dead or faulty home leads first | In the simulator, the first tick is saved within 200 ms of the decision, and was not before. It was not timed on real processes. |
