@@ -76,7 +76,12 @@ fn an_http_command_ends_at_its_time_out_and_when_its_client_is_cut_off() {
     let cut_off = console.open("POST /v1/inputs/x", &token, "7");
     thread::sleep(Duration::from_millis(500));
     let drop_all = socket2::SockFilter::new(0x06, 0, 0, 0);
-    socket2::SockRef::from(&cut_off).attach_filter(&[drop_all]).unwrap();
+    match socket2::SockRef::from(&cut_off).attach_filter(&[drop_all]) {
+        Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+            return crate::support::skip("this kernel lets only root filter a TCP socket");
+        }
+        outcome => outcome.unwrap(),
+    }
     thread::sleep(Duration::from_secs(4));
     for timeout in ["0", "-1", "31", "nan"] {
         assert_eq!(console.post(&format!("/v1/inputs/x?timeout={timeout}"), "7").0, 400);
