@@ -42,6 +42,7 @@ outdated, with the test that keeps its scenario.
 | [zones-by-geography](zones-by-geography.md) | Where do zones and routes go when hosts are at three sites? |
 | [concentrators](concentrators.md) | How do a junction's many neighbours reach it without relays? |
 | [just-in-time](just-in-time.md) | How can windows be wide without making values old? |
+| [levellers](levellers.md) | Why does a line grow old with time, and what keeps its sensors level? |
 | [gatherers](gatherers.md) | How are the lamps at a junction kept off slow routes? |
 | [direct-cores](direct-cores.md) | Which routes does a large core's traffic take? |
 | [even-ticks](even-ticks.md) | Why does a stage stay a tick late, and what does that cost in reaction? |
@@ -59,6 +60,8 @@ outdated, with the test that keeps its scenario.
 | [cells](cells.md) | How does a cell survive a writer that is killed in mid-write? |
 | [controller-cpu](controller-cpu.md) | Where do a controller's CPU time and memory go? |
 | [cache-misses](cache-misses.md) | Why did a link cost microseconds, and what did prefetching and layout save? |
+| [cold-lines](cold-lines.md) | What does a cache miss cost, and which hints pay? |
+| [crowded-machines](crowded-machines.md) | What happens with thousands of controllers on one machine? |
 | [cost-of-a-trigger](cost-of-a-trigger.md) | What else is cold when a process wakes, and what made links and operations cheap? |
 | [trigger-allocations](trigger-allocations.md) | How is a trigger shown to allocate nothing? |
 | [bulk-data](bulk-data.md) | What held back wide rows, large state and thousands of outputs? |
@@ -98,6 +101,7 @@ outdated, with the test that keeps its scenario.
 | [stale-invitations](stale-invitations.md) | Why did lamps fall every ten seconds, after some calm minutes? |
 | [time-outs](time-outs.md) | How long may a leader be silent, on machines that stall? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
+| [takeovers-of-real-processes](takeovers-of-real-processes.md) | Where does a real takeover spend its time? |
 | [going-home](going-home.md) | When does a lead return to its home? |
 | [two-channels](two-channels.md) | How does a controller that computes wrongly fall silent, and what does that cost? |
 | [two-channels-tested](two-channels-tested.md) | What did testing the two channels find outside them? |
@@ -123,6 +127,7 @@ outdated, with the test that keeps its scenario.
 | [one-store](one-store.md) | How do repair, changes, backups and upgrades share one format? |
 | [disk-writes](disk-writes.md) | What does a recorder write in a day, and why is its journal not compressed? |
 | [dropping-history](dropping-history.md) | How are old ticks dropped from a chain of hashes, while it is repaired and read? |
+| [floor-through-changes](floor-through-changes.md) | What can `--keep` drop where regions are far apart? |
 | [files-under-a-recorder](files-under-a-recorder.md) | How does a running recorder notice that its files are gone? |
 | [mixed-files](mixed-files.md) | How are files from two histories of one store kept from making a third? |
 | [old-disks](old-disks.md) | Who can tell that a zone was put back from backups? |
@@ -147,6 +152,8 @@ outdated, with the test that keeps its scenario.
 | [changing-a-running-plan](changing-a-running-plan.md) | How is a model changed while it runs? |
 | [gap-at-a-change](gap-at-a-change.md) | Where does the pause at a change go? |
 | [own-ticks](own-ticks.md) | How do unlinked regions change at different ticks? |
+| [old-releases-in-one-crate](old-releases-in-one-crate.md) | Where does the code for old releases belong? |
+| [formats-of-0.5](formats-of-0.5.md) | Does the data of each earlier release open and go on? |
 | [named-operators](named-operators.md) | How are a desk's rights checked and revoked? |
 | [changes-as-eras](changes-as-eras.md) | Who decides a change, and how does a host that missed it find out? |
 | [dead-pairs](dead-pairs.md) | How does a change go round a dead pair, and retire a host? |
@@ -190,12 +197,14 @@ outdated, with the test that keeps its scenario.
 | [checking-trains](checking-trains.md) | Does an outside checker find a train missed, merged or repeated? |
 | [outside-check](outside-check.md) | Do the promises hold under an oracle that shares nothing with the product? |
 | [outside-check-0.4](outside-check-0.4.md) | Do they hold with real partitions, power cuts, memory images and hosts that come and go? |
+| [order-of-ci](order-of-ci.md) | In which order do the checks finish soonest? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |
 
 ## Figures
 
 | File | Has |
 |---|---|
+| [figures-of-0.5](figures-of-0.5.md) | each timed run of 0.5.0, with its commit |
 | [figures-of-0.4](figures-of-0.4.md) | each timed run of 0.4.0, with its commit |
 | [figures-of-0.3](figures-of-0.3.md) | each timed run of 0.3.0, with its commit |
 | [figures-of-0.2](figures-of-0.2.md) | all that was measured for 0.2.0 |

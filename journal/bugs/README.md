@@ -330,3 +330,14 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [New: links between sound areas fall for a few ticks](n-links-fall-between-sound-areas.md)
 - [New: a bad processor could make both channels agree on a wrong result](n-wrong-in-both-channels.md)
 - [N14: a change slowed a station for another station's outage](n14-change-slows-other-stations.md)
+- [No change could go round a dead pair in a deployment with a second zone](n-cross-checker-cannot-end-another-zone.md)
+- [New: a short cycle through three centres has too little time](n-cycles-through-three-centres.md)
+- [A station that was dropped and brought back gave saved ticks second values](n-dropped-region-comes-back.md)
+- [A fault during an upgrade's restart stalls the zone until it is over](n-fault-during-an-upgrade.md)
+- [New: two links' flags can pass trains back and forth](n-flags-pass-trains-back-and-forth.md)
+- [New: a bundle that was issued after a change could not be opened](n-issued-bundle-lacks-earlier-plans.md)
+- [New: a pause at an instance's start passes for a freeze of its machine](n-pause-at-a-start-passes-for-a-freeze.md)
+- [A zone that was put back four times is undecided](n-restored-zone-is-undecided.md)
+- [New: a revoked bundle that had missed a change was not told of its revocation](n-revoked-bundle-waits-for-a-plan.md)
+- [New: `status` did not say that a host spoke another protocol](n-status-hides-why-a-host-is-silent.md)
+- [New: a false gap in `events`, and a `restart` that missed a moved host](n-two-races-on-a-starved-machine.md)
