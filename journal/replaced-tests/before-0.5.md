@@ -18,3 +18,5 @@ A model that wrote none of these changes read every line that was removed from a
 | `a_recorder_that_gave_up_on_its_peers_in_a_cut_waits_for_them_again_after_its_catch_up` | Its set-up is shared with two new tests. | The same assertion. |
 | The simulator of small machines | Its stalls have a random generator of their own. | The same distribution and limits, but each seed now meets other stalls. |
 | Three tests of the paging of a backlog | They were deleted with that code, which was in no release. | No scenario is lost. |
+| `an_http_command_ends_at_its_time_out_and_when_its_client_is_cut_off` | It skips itself where the kernel lets only root filter a socket. | As strict where it runs. A skip also leaves out the later checks that need no filter, and fails `.ci/run`. |
+| `a_host_that_falls_silent_while_another_restarts_stalls_no_stream_for_a_second` | The host is paused just as the other host's nodes end, and for 6 s. The test also verifies the values. | Stricter, with the same limit. |

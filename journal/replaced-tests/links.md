@@ -19,3 +19,5 @@ trade of roles where the home is silent, and adds an assertion for every control
 | `scripts/check-areas` | It judges a stamp's age by the lower of the two limits, which equals the old limit. |
 | `assert_values` in `service/regions.rs` | It begins at the floor. With no floor it checks what it did before. |
 | `Sandbox::store_checkpoint` | It waits until a reader finds the checkpoint, and stores the properties' memories as the checker does. |
+
+[A second reading](before-0.5.md) has a verdict on each row of the last table.
