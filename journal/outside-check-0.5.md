@@ -9,7 +9,7 @@ oracle in Python. Those share no code with the product, and are not part of the 
 ## Method
 
 Each host has a network namespace, and clocks whose zero changes at each boot. In most trials it also has an ext4 image that loses unsynced writes at a power cut. All hosts shared one virtual machine of 32 cores,
-**whose load was 60 to 600, largely from other work**. So this check judges values, answers and recovery, and no target for speed. `--max-age-ms` was 1,000 in all trials but one.
+**whose load was 60 to 800, largely from other work**. So this check judges values, answers and recovery, and no target for speed. `--max-age-ms` was 1,000 in all trials but one.
 
 Each controller of the model hashes its inputs, its own past and its neighbours' hashes, so one stale or lost row shows for ever after. Each change alters a constant of that hash. No value is `set` twice, and each scan carries its own time and host.
 The load is a driver on each host, senders of `set` and of pulses by command and by HTTP, three kinds of `watch`, `/v1/values`, `status`, `export`, `replay`, `verify` and `backup`. A few inputs get most commands.
@@ -43,39 +43,54 @@ We altered a sound record in 18 ways, and the judge found all 18. [`check-trains
 
 |  | Four earlier builds | The release build |
 |---|---|---|
-| Trials; those with 640 controllers and standbys | 28; 4 | 6; 0 |
-| Faults and operations | 1,066 | 177 |
-| Values compared; those that drivers got | 125,969,219; 10,013,341 | 16,888,614; 903,067 |
-| Commands confirmed; refused; in doubt | 64,799; 17,834; 2,267 | 14,673; 4,639; 462 |
-| Commands beyond their rights; after `revoke` | 16,888; 301 | 4,355; 152 |
-| Trains | 21,725 | 1,382 |
-| Ticks of links; trains over links | 733,312; 3,030 | 181,592; 727 |
-| Changes tried; made; at several ticks; round a dead pair | 93; 81; 25; 0 | 12; 7; 6; 1 |
-| Upgrades tried; finished | 20; 9 | 0; 0 |
+| Trials; those with 640 controllers and standbys | 28; 4 | 14; 2 |
+| Faults and operations | 1,066 | 406 |
+| Values compared; those that drivers got | 125,969,219; 10,013,341 | 56,247,019; 5,169,624 |
+| Commands confirmed; refused; in doubt | 64,799; 17,834; 2,267 | 30,698; 9,660; 1,124 |
+| Commands beyond their rights; after `revoke` | 16,888; 301 | 8,833; 439 |
+| Trains | 21,725 | 12,081 |
+| Ticks of links; trains over links | 733,312; 3,030 | 360,434; 1,618 |
+| Changes tried; made; at several ticks; round a dead pair | 93; 81; 25; 0 | 31; 20; 11; 2 |
+| Upgrades tried; finished | 20; 9 | 7; 3 |
 
-The release build is of `1ede1de9`. No client or driver got a wrong value, nothing saved was lost, and no command was latched twice, against its answer or beyond its rights. Each upgrade that did not finish had met a fault, and named it.
+The release build is of `1ede1de9`, and one of its trials also had the fix for dead pairs. No client or driver got a wrong value, nothing saved was lost, and no command was latched twice, against its answer or beyond its rights.
+On that build every trial recovered from every fault, `check-trains` found no violation in 24,417 trains, and `check-areas` none in 70,899 values.
+
+**But only 5 of its 14 trials passed whole.** They ran beside the test suite, at a load of 270 to 800, and we did not run them again.
+
+| Failed check | Count | What is known |
+|---|---|---|
+| Two trains showed as one | 7, at 640 controllers during a change | The two that we read lie in a stall of 5 s. A break in the watch would allow that. |
+| A safe value was latched with no train | 345, in five trials | The case that we traced follows 540 ms with no reading. A break would allow that too. |
+| Lamps fell in an upgrade with no fault, and it halted | 2 of 3 such upgrades, one at 640 controllers | The load was over 450, and streams had gaps of 3 and 19 s. An earlier build's upgrade at 640 finished. |
+| The alarm `unchecked` | two trials | In the trial that we read, the reference had not finished a check for 89 s. |
+| The record has no end | two trials | A flip in a node's arguments crashed our own recorder. |
+
+The record has when each scan was written into the driver's pipe, and not when the driver read it. So it cannot show whether starved drivers really had those breaks, and **the first two rows are undecided**. `check-trains` does record that.
+Each other upgrade that did not finish had met a fault, and named it.
 
 A *note* is something that the manual allows, or that the record cannot decide.
 
 | Notes | Four earlier builds | The release build |
 |---|---|---|
-| A reader exited 1 during a fault | 47 | 6 |
-| A lamp fell with no fault but the load | 1,011 | 0 |
+| A reader exited 1 during a fault | 47 | 23 |
+| A lamp fell with no fault but the load | 1,011 | 339 |
 | A link did so | 177 | 0 |
-| A command failed with no fault but the load | 5 | 0 |
-| Bad memory refused a command | 13 | 10 |
-| `status` took over 2 s | 26 | 1 |
-| Recovery took over 12 s | 1 | 0 |
+| A command failed with no fault but the load | 5 | 2 |
+| Bad memory refused a command | 13 | 14 |
+| `status` took over 2 s | 26 | 4 |
+| Recovery took over 12 s | 1 | 2 |
 | A link's value shared its tick with a much later scan | 451 | 0 |
-| A reader asked for a tick that `--keep` had dropped | 4 | 0 |
-| A substitute during the first start | 0 | 0 |
-| A value was not judged, since its trial ran out of time | 1,026,976 | 2,654 |
+| A reader asked for a tick that `--keep` had dropped | 4 | 5 |
+| A substitute during the first start | 0 | 7 |
+| A value was not judged, since its trial was cut short | 1,026,976 | 8,291 |
+| A driver refused to start in another time namespace | 0 | 1 |
 
 ## Findings
 
 | What happened | Outcome |
 |---|---|
-| **A `change` could not go round a dead pair** in a deployment of six hosts and two zones, in 9 of 9 runs. The cross-checker got no last volume from the recorders, so each attempt ended with "it took too long". | Fixed in `4ca5fc2e`. |
+| **A `change` could not go round a dead pair** in a deployment with several zones, in any of our first nine runs. The cross-checker got no last volume from the recorders, so each attempt ended with "it took too long". | Fixed in `4ca5fc2e`: hosts could not ask another zone for that volume. Our case then held. |
 | **A bundle that was issued after a change did not work.** It lacked `earlier.bin`. | Fixed, with a test. |
 | A revoked bundle that missed a change was told that the plan had changed, and not that it was revoked. | Fixed. |
 | On starved hosts, 640 controllers had 50 to 140 takeovers a second, and ran at 3 to 7 Hz after a power cut. Two trials failed the limit for recovery. The third gave each host a scheduling session of its own, as the guides do, and held. | Time-outs now grow after needless takeovers. We could not tell from outside whether the takeovers had fed themselves. |
@@ -89,13 +104,13 @@ A process got up to 30 at a time, and most data flips went to words that were in
 
 | Flips in data; in code | Four earlier builds | The release build |
 |---|---|---|
-| Leaders | 15,527; 2,280 | 6,453; 1,003 |
-| Standbys | 56,535; 9,052 | 18,046; 2,692 |
-| Recorders | 25,113; 3,839 | 8,741; 1,382 |
-| Media | 26,919; 4,731 | 10,267; 1,732 |
-| Feeders | 36,557; 6,128 | 13,040; 2,515 |
-| Linkers | 9,714; 1,718 | 2,423; 437 |
-| All | 198,113 | 68,731 |
+| Leaders | 15,527; 2,280 | 10,141; 1,535 |
+| Standbys | 56,535; 9,052 | 25,400; 4,210 |
+| Recorders | 25,113; 3,839 | 12,534; 2,403 |
+| Media | 26,919; 4,731 | 15,327; 2,576 |
+| Feeders | 36,557; 6,128 | 19,210; 3,126 |
+| Linkers | 9,714; 1,718 | 3,660; 636 |
+| All | 198,113 | 100,758 |
 
 No flip gave a wrong value or a lasting stall.
 
