@@ -45,3 +45,14 @@ The search has one thread, and shares its tables between all states. We did not 
 
 At a load of 60 to 110, `power_cuts_…` and the full disk each passed 10 runs of 10, and `…two_gateways_never_fight` and the Modbus gateway with four units 12 of 12. The last had to try again in 5 of its runs, since the machine had not kept time.
 [A rare fight](bugs/n-two-gateways-write-in-turn.md#what-is-left) is still open.
+
+## The first run in this order
+
+Other work kept the load at 140 to 500, so it gave no total. The build took 309 s and the calm half 731 s. The deep checks starved at their idle priority. Five tests of real processes failed.
+Two were [races in the product](bugs/n-two-races-on-a-starved-machine.md). These three are unchanged, and passed in the next run.
+
+| Test | Cause, by reading |
+|---|---|
+| `a_train_moves_although_the_host_that_is_to_latch_it_is_slow` | The recorders did not answer `change` in time. |
+| `a_green_is_not_left_to_a_program_of_other_lamps` | The lead probably went home again before the home's program had seen it leave. |
+| `a_green_never_outlives_its_time_behind_one_request_…` | Not found. At 8 Hz, a Green was served 231 ms before its limit, and the request before it less than 250 ms before. |

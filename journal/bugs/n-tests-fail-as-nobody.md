@@ -13,3 +13,7 @@ Both give their files to user 65534, and skip themselves if that fails, as it do
 ## Fix
 
 Both use `Sandbox::give_away`, which picks a user other than its own.
+
+## A third test
+
+The same check of 0.5.0 failed `an_http_command_ends_at_its_time_out_and_when_its_client_is_cut_off`. It cuts its client off with a socket filter, and some kernels let only root put one on a TCP socket. It now skips itself there.
