@@ -197,6 +197,8 @@ outdated, with the test that keeps its scenario.
 | [checking-trains](checking-trains.md) | Does an outside checker find a train missed, merged or repeated? |
 | [outside-check](outside-check.md) | Do the promises hold under an oracle that shares nothing with the product? |
 | [outside-check-0.4](outside-check-0.4.md) | Do they hold with real partitions, power cuts, memory images and hosts that come and go? |
+| [outside-check-0.5](outside-check-0.5.md) | Do they hold at 640 controllers, with bit flips, links, changes and upgrades? |
+| [outside-scripts-0.5](outside-scripts-0.5.md) | Do the scripts of earlier bugs pass on 0.5.0? |
 | [order-of-ci](order-of-ci.md) | In which order do the checks finish soonest? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |
 

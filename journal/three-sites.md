@@ -140,3 +140,22 @@ Cutting off a site from `line` left a saved gap of 331 ms and a lamp gap of 375,
 
 Since then, the sensors of a line keep level, a lamp takes a new leader's first value, and late leaders get a longer time-out. All three aim at these machines, and none has run on them.
 What does 0.5.0 give in turn with the release, when a site is cut off, and over ten minutes with clients?
+
+This was our most crowded rental. Hypervisors took 52 to 64% of the worst machine's core, and a bare timer was 50 to 137 ms late in every run.
+Seed 51283 ran for 20 s, three times each, in turn. The new build is `1ede1de9` at the default limit, and the release had a limit of 900 ms. Every value equalled the reference.
+
+| Kind | Build | Hz | Age p50, ms | Age p99, ms | Calm falls | Leads moved | us a controller-tick |
+|---|---|---|---|---|---|---|---|
+| `line` | release | 48.05, 40.0, 47.35 | 296, 382, 317 | 662, 848, 718 | 16, 72, 59 | 39, 85, 64 | 360 |
+| `line` | new | 46.0, 47.7, 48.3 | 192, 179, 177 | the limit, 456, 384 | 105, 111, 14 | 71, 46, 47 | 561 |
+| `junctions` | release | 34.85, 37.2, 39.2 | 715, 682, 626 | the limit | 2,374, 1,016, 173 | 62, 76, 64 | 486 |
+| `junctions` | new | 41.0, 42.7, 44.85 | 467, 475, 405 | the limit | 9,676, 8,175, 4,481 | 47, 68, 5 | 632 |
+| `stations` | new | 42.3, 37.1, 40.7 | 473, the limit twice | the limit | 8,179, 27,203, 17,962 | 67, 117, 66 | 666 |
+
+These are far worse than the fifth question's, so we also ran that question's build once on these machines, in turn with the new build. It gave 37.15 Hz against 39.0 on `junctions`, and 41.55 against 47.65 on `line`.
+So the machines explain the loss. They also hide any gain: `line`'s median age was 205 ms before and 192 after, and the number of leads that moved did not fall.
+
+Cutting off a site from `line` for 7 s left a saved gap of 874 ms, a lamp gap of 1,146 and 283 falls. **The cut's end was worse**: 3,026 and 3,490 ms, with 709 falls. Lamps saw that gap, so it is no error of dating.
+We did not trace it. We guess that a third of all recorders and standbys catch up at once, on machines with no time to spare.
+
+We did not run the ten minutes, since lamps already fell within 20 s.
