@@ -169,8 +169,7 @@ impl Operator {
     }
 
     pub(crate) fn deny(&self, what: &str, ground: Ground) -> Denial {
-        let what = what.chars().filter(|it| !it.is_control()).take(MAX_WHAT).collect();
-        Denial { operator: self.name().unwrap_or_default(), what, ground }
+        Denial { operator: self.name().unwrap_or_default(), what: what.into(), ground }.abridged()
     }
 }
 
@@ -209,6 +208,12 @@ pub enum Ground {
 
 impl Denial {
     pub const READ: &str = "read";
+
+    /// As it fits one short line.
+    pub fn abridged(self) -> Self {
+        let cut = |it: &str| it.chars().filter(|it| !it.is_control()).take(MAX_WHAT).collect();
+        Self { operator: cut(&self.operator), what: cut(&self.what), ..self }
+    }
 }
 
 impl std::fmt::Display for Denial {

@@ -15,6 +15,7 @@ mod going_back;
 mod hosts;
 mod interruptions;
 mod keep;
+mod odd_requests;
 mod operators;
 mod outages;
 mod outposts;

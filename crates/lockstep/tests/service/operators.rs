@@ -7,7 +7,7 @@ use deploy::events::Command;
 use deploy::{Cluster, api};
 use rustix::process::Signal;
 
-fn deployment(count: usize) -> Deployment {
+pub fn deployment(count: usize) -> Deployment {
     let site = site_with_new_model();
     let host = |n| format!("{{name = 'h{n}', address = '{}.{n}'}},", site.subnet());
     let hosts = String::from_iter((1..=count).map(host));
@@ -15,7 +15,7 @@ fn deployment(count: usize) -> Deployment {
     Deployment::begin(site, count, OLD)
 }
 
-fn await_recorders(it: &Deployment) {
+pub fn await_recorders(it: &Deployment) {
     eventually("all recorders serve", || {
         let status = it.status_of("client")?;
         let serving = status["nodes"].as_array()?.iter().filter(|it| it["disk"].is_object());
@@ -24,12 +24,12 @@ fn await_recorders(it: &Deployment) {
     it.await_more(10);
 }
 
-fn issue(it: &Deployment, name: &str, rights: &str) {
+pub fn issue(it: &Deployment, name: &str, rights: &str) {
     it.ok(&format!("issue {name} --bundles bundles --out {name} {rights}"));
 }
 
 /// The status of the first answer of a host's supervisor.
-fn post(
+pub fn post(
     it: &Deployment,
     bundle: &str,
     host: usize,
@@ -49,7 +49,7 @@ fn post(
 
 /// On a busy machine a host may be unsure at first. It must never take the order.
 #[track_caller]
-fn assert_stop_is_denied(it: &Deployment, bundle: &str, host: usize) {
+pub fn assert_stop_is_denied(it: &Deployment, bundle: &str, host: usize) {
     let answer = || Some(post(it, bundle, host, api::STOP, ())).filter(|&it| it != 503);
     assert_eq!(eventually("the host is sure", answer), 403);
 }
@@ -75,8 +75,10 @@ fn hosts_hold_a_bundle_to_its_rights_and_name_it_in_events_also_after_a_change()
     assert_ne!(post(&it, "desk", 1, api::ORDER, kill), 200);
     let report = |what| Command { operator: Some("client".into()), ..Command::plain(what) };
     assert_eq!(post(&it, "desk", 1, api::COMMAND, report("set step to 4 at tick 1")), 403);
-    assert_eq!(post(&it, "desk", 1, api::COMMAND, report("set on to false at tick 1")), 200);
-    assert_eq!(it.await_event("client", "command", &["set on to false"])["operator"], "desk");
+    assert_eq!(post(&it, "desk", 1, api::COMMAND, report("set on to false at tick 1")), 409);
+    issue(&it, "works", "--may switch");
+    assert_eq!(post(&it, "works", 1, api::COMMAND, report(Command::SWITCH)), 200);
+    assert_eq!(it.await_event("client", "command", &["switch"])["operator"], "works");
     assert_eq!(assert_sums(&it, "desk", Some(tick))[tick - 1], tick as i64);
     assert!(!it.ok("export --dir client --inputs step").contains(",4\n"), "nothing was set");
 }

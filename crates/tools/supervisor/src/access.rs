@@ -1,6 +1,7 @@
 //! Keeps the host's [revocations] in step with other hosts', and writes down what its servers have denied.
 
 use super::Host;
+use crate::quota::Quota;
 use axum::extract::{RawQuery, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
@@ -9,9 +10,9 @@ use futures_util::future::join_all;
 use net::revocations::{self, Listing, Revocation};
 use net::{Client, Denial};
 use rand::seq::IteratorRandom;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::task::spawn_blocking;
 
@@ -32,9 +33,10 @@ pub fn routes(host: Arc<Host>) -> Router {
         let revocations = if is_known { Vec::new() } else { revocations::all(network) };
         Json(Listing { revocations, has_caught_up })
     };
-    let quotas = Arc::new(Mutex::new(Quotas::default()));
+    let quotas = Arc::new(Quotas::default());
     let note = async move |State(host): State<Arc<Host>>, Json(denial): Json<Denial>| {
-        if quotas.lock().expect("a panic ends the process").admit(&denial, Instant::now()) {
+        let denial = denial.abridged();
+        if quotas.admit(&denial, Instant::now()) {
             host.events.note(Fact::Denied(denial));
         }
         Json(())
@@ -92,19 +94,22 @@ fn leave_mark(path: &std::path::Path) -> std::io::Result<()> {
     net::files::write_private(path, &[])
 }
 
-/// By operator, and by whether it is for reads: when the present minute began, and its count.
-#[derive(Default)]
-struct Quotas(BTreeMap<(String, bool), (Instant, u32)>);
+struct Quotas {
+    reads: Quota,
+    commands: Quota,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self { reads: Quota::per_minute(1), commands: Quota::per_minute(DENIALS_PER_MINUTE) }
+    }
+}
 
 impl Quotas {
-    fn admit(&mut self, Denial { operator, what, .. }: &Denial, now: Instant) -> bool {
-        self.0.retain(|_, it| now - it.0 < Duration::from_secs(60));
-        let is_read = what == Denial::READ;
-        let (_, count) = self.0.entry((operator.clone(), is_read)).or_insert((now, 0));
-        *count = count.saturating_add(1);
+    fn admit(&self, Denial { operator, what, .. }: &Denial, now: Instant) -> bool {
+        let quota = if what == Denial::READ { &self.reads } else { &self.commands };
         // A client names an outvoted recorder unasked.
-        *count <= if is_read { 1 } else { DENIALS_PER_MINUTE }
-            && !what.ends_with(deploy::api::OUTVOTED)
+        !what.ends_with(deploy::api::OUTVOTED) && quota.admit(operator, now)
     }
 }
 
@@ -114,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_denials_is_capped_each_minute_and_hides_no_other_operators() {
-        let (mut quotas, began) = (Quotas::default(), Instant::now());
+        let (quotas, began) = (Quotas::default(), Instant::now());
         let mut noted = |operator: &str, what: &str, seconds| {
             let ground = net::Ground::Revoked;
             let denial = Denial { operator: operator.into(), what: what.into(), ground };

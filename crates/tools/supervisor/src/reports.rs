@@ -1,99 +1,152 @@
-//! Writes down the commands that clients report, and a named operator's `set` that its client has not reported.
+//! Writes down the commands that clients report, and a limited bundle's `set` that its client has not reported.
+//!
+//! It takes such a bundle's report of a `set` only if one of its own feeders bears that out.
 
 use super::Host;
+use crate::claims::{self, Refusal};
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::{Extension, Json, Router, routing::post};
 use client::Doubt;
 use deploy::api;
 use deploy::events::{Attempt, Command, Fact, Notice};
 use deploy::share::Job;
-use net::{Denial, Endpoint, Operator};
+use net::{Endpoint, Operator};
 use node::feeder::api::{RELAYED_PATH, Relayed};
 use protocol::command::Outcome;
 use protocol::entry::SetId;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 /// For a client's report, and then for the controller's answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 const INQUIRY: Duration = Duration::from_secs(30);
+/// How long a command is remembered for its client's report.
+const MEMORY: Duration = Duration::from_secs(10);
 
 struct Reports {
     host: Arc<Host>,
-    /// Those that the feeders have lately relayed, oldest first, each with whether it has been reported.
-    attempts: Mutex<Vec<(Attempt, bool)>>,
+    /// Those that the feeders have lately relayed.
+    attempts: watch::Sender<BTreeMap<Attempt, Progress>>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// As its controller has said.
+    tick: Option<u64>,
+    is_noted: bool,
 }
 
 pub fn routes(host: Arc<Host>) -> Router {
     let relayed = async |State(reports): State<Arc<Reports>>, Json(relayed)| {
-        reports.await_report(relayed).map(tokio::spawn);
+        reports.follow(relayed).map(tokio::spawn);
         Json(())
     };
     let intent =
         async |State(reports): State<Arc<Reports>>, by: Extension<Operator>, Json(plan)| {
+            claims::ration(&by, "")?;
             let (turn, operator) = (reports.host.bundle.turn() + 1, by.name());
             reports.host.events.note(Fact::Intent { turn, plan, operator });
-            Json(())
+            Ok::<_, Refusal>(Json(()))
         };
     Router::new()
         .route(api::INTENT, post(intent))
         .route(api::COMMAND, post(report))
         .route(RELAYED_PATH, post(relayed))
-        .with_state(Arc::new(Reports { host, attempts: Mutex::default() }))
+        .with_state(Arc::new(Reports { host, attempts: Default::default() }))
 }
 
-/// A client reports a `switch`, or a phrase such as "set track_2 to true". It may report only what it may do.
-pub fn may_report(operator: &Operator, phrase: &str) -> Result<(), Denial> {
-    match Vec::from_iter(phrase.splitn(3, ' '))[..] {
-        ["set" | "pulse", input, _] => operator.may_set(input, trace::matches),
-        _ => operator.may_give(phrase, phrase),
-    }
-}
-
+/// A client reports a `switch`, or a phrase such as "set track_2 to true at tick 7".
 async fn report(
     State(reports): State<Arc<Reports>>,
     Extension(operator): Extension<Operator>,
-    Json(mut command): Json<Command>,
-) -> Result<Json<()>, Denial> {
-    may_report(&operator, &command.verb)?;
-    let what = command.verb.split(" at tick ").next();
-    let is_meant = |it: &Attempt| Some(&*it.what) == what && it.operator == operator.name();
-    if let Some(attempt) = reports.attempts().iter_mut().rfind(|it| !it.1 && is_meant(&it.0)) {
-        attempt.1 = true;
-    }
-    // A line break would let it pass for two events.
-    for text in [&mut command.verb].into_iter().chain(&mut command.nodes).chain(&mut command.alias)
-    {
-        text.retain(|it| !it.is_control());
+    Json(command): Json<Command>,
+) -> axum::response::Result<Json<()>> {
+    let Command { verb, nodes, alias, .. } = &command;
+    claims::require(alias.is_none(), "a report has no alias")?;
+    if verb == Command::SWITCH {
+        operator.may_give(verb, verb)?;
+        claims::check_distinct(nodes)?;
+        let is_here = nodes.iter().all(|it| reports.has_instance_of(it));
+        claims::require(is_here, "this host has no instance of such a controller")?;
+        claims::ration(&operator, "")?;
+    } else {
+        let (_, input, _) = claims::parts_of(verb)?;
+        operator.may_set(input, trace::matches)?;
+        claims::require(nodes.is_empty(), "a `set` has no nodes")?;
+        if operator.is_limited() && !reports.claim(&reports.find(&operator, input, verb).await?) {
+            return Ok(Json(()));
+        }
     }
     reports.host.events.note(command.by(&operator));
     Ok(Json(()))
 }
 
 impl Reports {
-    fn attempts(&self) -> MutexGuard<'_, Vec<(Attempt, bool)>> {
-        self.attempts.lock().expect("a panic ends the process")
+    fn has_instance_of(&self, controller: &str) -> bool {
+        let nodes = self.host.bundle.share.members.iter().map(|it| &it.node);
+        let mut names = nodes.filter(|it| it.role.fires()).map(|it| &it.name);
+        names.any(|it| claims::controller_of(it) == controller)
     }
 
-    /// Gives the rest of the work, unless the command is known already.
-    fn await_report(self: Arc<Self>, relayed: Relayed) -> Option<impl Future<Output = ()>> {
-        let doubt = self.describe(relayed)?;
-        self.attempts().iter().all(|it| it.0 != doubt.attempt).then_some(())?;
-        self.attempts().push((doubt.attempt.clone(), false));
-        Some(async move {
-            tokio::time::sleep(PATIENCE).await;
-            if self.attempts().extract_if(.., |it| it.0 == doubt.attempt).any(|it| it.1) {
-                return;
-            }
-            let outcome = tokio::time::timeout(INQUIRY, doubt.inquire(&self.host.driver.client));
-            if let Ok(Outcome::Latched(tick)) = outcome.await {
-                let settled = Notice::Settled { attempt: doubt.attempt, tick: Some(tick) };
-                self.host.events.note(Fact::Notice(settled));
-            }
+    /// The latched command for which the host itself would choose these very words.
+    async fn find(&self, by: &Operator, input: &str, phrase: &str) -> Result<Attempt, Refusal> {
+        let unknown = || (StatusCode::CONFLICT, "this host knows of no such command".to_owned());
+        self.host.bundle.share.inputs().find(|it| it.1.name == input).ok_or_else(unknown)?;
+        let (what, tick) = phrase.rsplit_once(" at tick ").ok_or_else(unknown)?;
+        let tick =
+            tick.parse().ok().filter(|it: &u64| it.to_string() == tick).ok_or_else(unknown)?;
+        let (mut attempts, operator, mut found) = (self.attempts.subscribe(), by.name(), None);
+        let known = attempts.wait_for(|all| {
+            let mut latched = all.iter().filter(|it| it.1.tick == Some(tick)).map(|it| it.0);
+            found = latched.find(|it| it.what == what && it.operator == operator).cloned();
+            found.is_some()
+        });
+        drop(timeout(PATIENCE / 2, known).await);
+        found.ok_or_else(unknown)
+    }
+
+    /// Says whether the caller is the first, and so the one to write this command down.
+    fn claim(&self, attempt: &Attempt) -> bool {
+        self.attempts.send_if_modified(|all| {
+            all.get_mut(attempt).is_some_and(|it| !std::mem::replace(&mut it.is_noted, true))
         })
     }
 
-    fn describe(&self, Relayed { operator, command }: Relayed) -> Option<Doubt> {
+    /// Gives the rest of the work, unless the command is known already.
+    fn follow(self: Arc<Self>, relayed: Relayed) -> Option<impl Future<Output = ()>> {
+        let (tick, doubt) = (relayed.tick, self.describe(relayed)?);
+        let is_new = !self.attempts.borrow().contains_key(&doubt.attempt);
+        self.learn(&doubt.attempt, tick);
+        is_new.then_some(async move {
+            let (attempt, client) = (&doubt.attempt, &self.host.driver.client);
+            let tick = || self.attempts.borrow().get(attempt)?.tick;
+            sleep(PATIENCE).await;
+            if tick().is_none()
+                && let Ok(Outcome::Latched(tick)) = timeout(INQUIRY, doubt.inquire(client)).await
+            {
+                self.learn(attempt, Some(tick));
+            }
+            if tick().is_some() && self.claim(attempt) {
+                let settled = Notice::Settled { attempt: attempt.clone(), tick: tick() };
+                self.host.events.note(Fact::Notice(settled));
+            }
+            sleep(MEMORY).await;
+            self.attempts.send_modify(|all| _ = all.remove(attempt));
+        })
+    }
+
+    fn learn(&self, attempt: &Attempt, tick: Option<u64>) {
+        self.attempts.send_modify(|all| {
+            let known = all.entry(attempt.clone()).or_default();
+            known.tick = known.tick.or(tick);
+        });
+    }
+
+    fn describe(&self, Relayed { operator, command, .. }: Relayed) -> Option<Doubt> {
         let (share, setting) = (&self.host.bundle.share, command.setting());
         let found = Vec::from_iter(share.members.iter().filter_map(|member| {
             let Job::Feeder { port, columns, .. } = &member.job else { return None };

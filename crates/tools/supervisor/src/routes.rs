@@ -1,6 +1,7 @@
 //! The routes of [`deploy::api`].
 
 use super::{Host, checker};
+use crate::claims::{self, Refusal};
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
@@ -18,7 +19,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 type Shared = State<Arc<Host>>;
-type Refusal = (StatusCode, String);
 
 pub fn routes(host: Arc<Host>) -> Router {
     Router::new()
@@ -105,6 +105,12 @@ async fn order(
 ) -> axum::response::Result<Json<Vec<NodeStatus>>> {
     let command = verb(order.action).unwrap_or(Command::SWITCH);
     operator.may_give(command, &format!("{command} {}", order.nodes.join(", ")))?;
+    claims::check_distinct(&order.nodes)?;
+    if let Some(alias) = &order.alias {
+        let is_other = |it: &String| claims::controller_of(it) == claims::controller_of(alias);
+        let fits = matches!(&order.nodes[..], [node] if is_other(node));
+        claims::require(fits, "the alias is not the name of the node's other instance")?;
+    }
     Ok(carry_out(host, &operator, order).await?)
 }
 

@@ -42,9 +42,11 @@ pub struct SetRequest {
     pub command: Command,
 }
 
-/// A named operator's command. The supervisor writes it down if its client does not.
+/// A named operator's command, which the supervisor writes down.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relayed {
     pub operator: Option<String>,
     pub command: Command,
+    /// At which it was latched. Without one, the supervisor asks the controller.
+    pub tick: Option<u64>,
 }

@@ -10,7 +10,7 @@ use axum::{Extension, Json, Router, routing::post};
 use cells::NodeSide;
 use net::{Denial, Operator};
 use port::Sealed;
-use protocol::command::{Hindrance, Setting, Verdict};
+use protocol::command::{Hindrance, Outcome, Setting, Verdict};
 use protocol::{Feeder, Refused, Supply};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -125,11 +125,17 @@ async fn set(
     Json(request): Json<SetRequest>,
 ) -> Result<Json<Option<Verdict>>> {
     service.permit(&operator, request.command.setting().input)?;
-    if operator.is_limited() {
-        let relayed = Relayed { operator: operator.name(), command: request.command };
-        tokio::spawn(service.0.clone().tell_supervisor(relayed));
+    let command = request.command;
+    let tell = |tick| {
+        let relayed = Relayed { operator: operator.name(), command, tick };
+        operator.is_limited().then(|| tokio::spawn(service.0.clone().tell_supervisor(relayed)))
+    };
+    tell(None);
+    let verdict = relay(service.clone(), request).await?;
+    if let Some(Outcome::Latched(tick)) = verdict.and_then(|it| it.on(&command)) {
+        tell(Some(tick));
     }
-    Ok(relay(service, request).await?)
+    Ok(verdict)
 }
 
 async fn relay(

@@ -180,7 +180,10 @@ impl Call<'_> {
                 let own = feeder.endpoint.host;
                 let hosts = [own].into_iter().chain(self.recorders().filter(|&it| it != own));
                 let event = Event::plain(format!("{} at tick {tick}", attempt.what));
-                self.tell(hosts.filter(|_| !is_followed), api::COMMAND, &event).await;
+                // No host takes a limited bundle's word for a tick, but any can find it out.
+                if !is_followed && !self.tell(hosts, api::COMMAND, &event).await {
+                    self.tell(self.recorders(), api::DOUBT, &doubt).await;
+                }
                 Ok(Ok(tick))
             }
             Some(Outcome::Never(hindrance)) => Ok(Err(hindrance)),

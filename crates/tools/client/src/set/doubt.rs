@@ -3,7 +3,7 @@
 use super::{ANSWER, RETRY};
 use deploy::events::Attempt;
 use deploy::names::DOUBTS;
-use futures_util::future::select_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use net::Endpoint;
 use node::feeder::api::{INQUIRY_PATH, LONGEST_WAIT, SET_PATH, SetRequest};
 use protocol::command::{Command, Hindrance, Outcome, Verdict};
@@ -44,7 +44,7 @@ impl Doubt {
 
     async fn ask(&self, client: &net::Client, path: &str, caller: u64) -> Outcome {
         let request = &SetRequest { caller, command: self.command };
-        let mut asks = Vec::new();
+        let mut asks = FuturesUnordered::new();
         for (place, &feeder) in self.feeders.iter().enumerate() {
             asks.push(Box::pin(async move {
                 let mut is_unsent = place == 0 && path == SET_PATH;
@@ -74,6 +74,6 @@ impl Doubt {
                 }
             }));
         }
-        select_all(asks).await.0
+        asks.next().await.unwrap_or(Outcome::Forgotten)
     }
 }
