@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn a_flood_of_denials_is_capped_each_minute_and_hides_no_other_operators() {
         let (quotas, began) = (Quotas::default(), Instant::now());
-        let mut noted = |operator: &str, what: &str, seconds| {
+        let noted = |operator: &str, what: &str, seconds| {
             let ground = net::Ground::Revoked;
             let denial = Denial { operator: operator.into(), what: what.into(), ground };
             (0..500).filter(|_| quotas.admit(&denial, began + Duration::from_secs(seconds))).count()
