@@ -7,10 +7,11 @@ use std::fs;
 use std::net::UdpSocket;
 
 const VERSION_0_4: &str = "09e9a1b";
-const LATEST: &str = "18f93c1";
+/// Their archives have a run with a driver too.
+const LATER: [&str; 2] = ["18f93c1", "4187dde"];
 
 fn for_each_release(test: impl Fn(Sandbox) + Sync) {
-    client::at_once([VERSION_0_4, LATEST], |release| test(unpack(release)));
+    client::at_once([VERSION_0_4].into_iter().chain(LATER), |release| test(unpack(release)));
 }
 
 #[test]
@@ -125,11 +126,15 @@ fn assert_whole_below_its_doubt(site: &Sandbox, dir: &str) {
 #[test]
 fn deployments_go_on_with_their_bundles_and_through_a_change() {
     let _addresses = eventually("they are free", || UdpSocket::bind("127.255.0.254:7400").ok());
-    let [earlier, latest] = [VERSION_0_4, LATEST].map(unpack);
+    let earlier = unpack(VERSION_0_4);
     assert_whole_below_its_doubt(&earlier, "bundles-shadows");
-    assert_whole(&latest, "bundles-shadows", "bundles-shadows");
-    [earlier, latest].into_iter().for_each(assert_deployments_go_on);
-    assert_comes_forward(unpack(LATEST));
+    assert_deployments_go_on(earlier);
+    for release in LATER {
+        let site = unpack(release);
+        assert_whole(&site, "bundles-shadows", "bundles-shadows");
+        assert_deployments_go_on(site);
+        assert_comes_forward(unpack(release));
+    }
 }
 
 fn assert_deployments_go_on(site: Sandbox) {
@@ -199,8 +204,11 @@ fn a_client_bundle_gets_its_inventory_when_it_is_used_unless_it_is_shared() {
 /// Its logs and snapshots have trains and sets. No driver runs, so the track reads as occupied from then on.
 #[test]
 fn a_run_with_logged_trains_and_sets_goes_on_through_a_restart_a_set_and_a_change() {
-    let (site, name) = (unpack(LATEST), "run-field");
-    let model = "field.lus --controllers 2";
+    LATER.map(unpack).into_iter().for_each(assert_field_run_goes_on);
+}
+
+fn assert_field_run_goes_on(site: Sandbox) {
+    let (name, model) = ("run-field", "field.lus --controllers 2");
     let last_inputs = || {
         site.await_more(name, 20);
         let inputs = site.ok(&format!("export --dir {name} --inputs"));
@@ -222,7 +230,10 @@ fn a_run_with_logged_trains_and_sets_goes_on_through_a_restart_a_set_and_a_chang
 
 #[test]
 fn a_resumed_runs_leader_hears_its_standbys_driver() {
-    let site = unpack(LATEST);
+    LATER.map(unpack).into_iter().for_each(assert_hears_both_drivers);
+}
+
+fn assert_hears_both_drivers(site: Sandbox) {
     let _run = site.spawn("run field.lus --controllers 2 --dir run-field");
     eventually("the run has resumed", || site.status_of("run-field")?["nodes"][0]["pid"].as_u64());
     site.await_more("run-field", 20);
