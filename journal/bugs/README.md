@@ -358,6 +358,14 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Links
 
+- [K121: two linked outputs traded names, and each link showed the other output](k121-traded-names-cross-links.md)
+- [K122: a link showed another area's output of the same name](k122-link-follows-a-name-to-another-area.md)
+- [K123: the old machines of a restored area fed its links again](k123-abandoned-area-feeds-links.md)
+- [K124: a link went back to the Green from before a train](k124-link-goes-back-after-a-train.md)
+- [K21: a stolen host could forge any link, even after `replace`](k21-one-key-for-all-links.md)
+- [K80 and K89: trunks went by where outputs had been at the reader's last change](k80-trunks-by-an-old-plan.md)
+- [K125: a name's dead address kept links down](k125-dead-address-drops-links.md)
+
 ### Access
 
 ### Events and status

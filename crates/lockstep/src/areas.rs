@@ -86,12 +86,7 @@ impl Railway<'_> {
             links
                 .by_input
                 .retain(|_, it| it.input.area == links.area || it.output.area == links.area);
-            let far_ends = links
-                .incoming()
-                .map(|it| &it.output.area)
-                .chain(links.outgoing().map(|it| &it.input.area));
-            let mut linked = BTreeSet::from_iter(far_ends);
-            linked.insert(&links.area);
+            let linked = links.areas();
             let peers = self.deployment.link_peers(&linked);
             let network_ms = self.deployment.longest_delay_ms(&linked).ceil() as u64;
             let surroundings = Surroundings {

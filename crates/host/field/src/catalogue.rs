@@ -50,10 +50,13 @@ pub struct Catalogue {
 /// What the host's [linker](crate::Driver::open_linker) needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Links {
+    /// This host's. It is empty if the railway is not divided.
+    pub area: String,
     /// By the name of the input.
     pub sources: BTreeMap<String, LinkSource>,
-    /// In a [`Prospect`], also those that are about to move here, so that their readers ask for them in time.
-    pub outputs: Vec<Column>,
+    /// Each with the name of an input that reads it. A [`Prospect`] also has those that are about to move here, so
+    /// that their readers ask for them in time.
+    pub outputs: Vec<(Column, String)>,
     pub limit: LinkLimit,
     pub network: LinkNetwork,
 }
@@ -61,13 +64,17 @@ pub struct Links {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkSource {
     pub output: String,
-    pub controller: String,
+    pub area: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkNetwork {
-    /// All linkers of a railway have the same.
-    pub key: [u8; 32],
+    /// As JSON: whom the plan trusts, and in a [`Prospect`], whom the next plan trusts.
+    pub trust: Vec<String>,
+    /// The same for what its plan says of other hosts. A [`Prospect`] adds none, since its plan may never run.
+    pub notices: Vec<String>,
+    /// The file of the replacements that this host has heard of since.
+    pub moves: Option<PathBuf>,
     /// Port 0 stands for any.
     pub listen: SocketAddr,
     /// Each is an IP address or a DNS name, and a port.

@@ -40,7 +40,7 @@ mod tape;
 pub use clock::since_boot;
 pub use driver::{Driver, Input, Scan};
 pub use lamps::{Output, Stream};
-pub use linker::LinkCell;
+pub use linker::{LinkCell, LinkHosts};
 pub use protocol::Instance;
 pub use protocol::field::{LEASE, MAX_DRIVERS, Tenure};
 

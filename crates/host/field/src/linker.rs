@@ -5,10 +5,20 @@ use crate::driver::each;
 use crate::opened::Scope;
 use crate::{Driver, Error};
 use port::SEAL_BYTES;
+use std::collections::BTreeMap;
 use std::path::Path;
 
 /// A cell, with the caller's number for the host at its other end.
 pub type LinkCell = (usize, Vec<u8>);
+
+/// What the caller has made sure of.
+#[derive(Clone, Debug, Default)]
+pub struct LinkHosts {
+    /// Each host's area, by the host's number.
+    pub areas: Vec<String>,
+    /// The latest of each area.
+    pub incarnations: BTreeMap<String, u64>,
+}
 
 impl Driver {
     /// The host starts this driver itself.
@@ -23,12 +33,12 @@ impl Driver {
         self.a.link_network()
     }
 
-    /// Gives the controllers what has arrived, and returns what is to be sent to so many `hosts`. Each cell has
+    /// Gives the controllers what has arrived, and returns what is to be sent to the `hosts`. Each cell has
     /// channel A's payload and channel B's seal.
     pub fn exchange_links(
         &mut self,
         arrived: &[LinkCell],
-        hosts: usize,
+        hosts: &LinkHosts,
     ) -> Result<Vec<LinkCell>, Error> {
         self.soundness()?;
         let [a, b] = each!(self.exchange_links(arrived, hosts));

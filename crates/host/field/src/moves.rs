@@ -66,9 +66,11 @@ impl Prospect {
         let (first_input, first_port) = (catalogue.inputs.len(), catalogue.ports.len());
         if let Some(mut links) = next.links {
             links.sources.retain(|input, _| !known.contains(input));
+            links.network.notices.clear();
             let present = catalogue.links.get_or_insert_with(|| links.clone());
             present.sources.extend(links.sources);
             present.outputs.extend(links.outputs);
+            present.network.trust.extend(links.network.trust);
             present.network.peers.extend(links.network.peers);
             present.limit.oldest_ms = present.limit.oldest_ms.max(links.limit.oldest_ms);
             present.limit.same_tick_ms = present.limit.same_tick_ms.max(links.limit.same_tick_ms);

@@ -141,6 +141,13 @@ impl Authority {
     }
 }
 
+/// Shows no secret.
+impl std::fmt::Debug for Authority {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_struct("Authority").finish_non_exhaustive()
+    }
+}
+
 /// A survey makes a handshake with every server, and other curves cost over ten times as much.
 fn fresh_key() -> Result<KeyPair, Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(unusable)

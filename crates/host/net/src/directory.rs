@@ -73,6 +73,9 @@ pub struct Directory {
     /// The hosts that a change has left out. They are refused, and their numbers are never given again.
     #[serde(default)]
     pub retired: BTreeSet<u32>,
+    /// What shows that to other areas.
+    #[serde(default)]
+    pub retirement: Option<crate::linking::Retirement>,
     /// The plan that says what is at each port. Callers that go by another are refused.
     #[serde(default)]
     pub plan: u64,
@@ -86,13 +89,24 @@ pub struct Directory {
 
 impl Directory {
     pub fn of(hosts: BTreeMap<u32, Host>) -> Self {
-        Self { hosts, retired: BTreeSet::new(), plan: 0, keepers: Vec::new(), moves: None }
+        Self {
+            hosts,
+            retired: BTreeSet::new(),
+            retirement: None,
+            plan: 0,
+            keepers: Vec::new(),
+            moves: None,
+        }
     }
 
     /// What a bundle gets that is to know only these hosts.
     pub fn part(&self, known: BTreeSet<u32>) -> Self {
         let hosts = known.into_iter().map(|it| (it, self.hosts[&it].clone())).collect();
-        Self { retired: self.retired.clone(), ..Self::of(hosts) }
+        Self {
+            retired: self.retired.clone(),
+            retirement: self.retirement.clone(),
+            ..Self::of(hosts)
+        }
     }
 
     /// The latest that is known of a host.

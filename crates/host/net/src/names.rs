@@ -71,6 +71,11 @@ fn last_answer(name: &str) -> Option<Answer> {
     ask(name).borrow().clone()
 }
 
+/// All that is known of a [`crate::Host::address`], without waiting. A later call may know more.
+pub fn addresses_of(address: &str) -> Option<Vec<IpAddr>> {
+    address.parse().map(|it| vec![it]).ok().or_else(|| last_answer(address)?.ok())
+}
+
 /// A name service that is very slow still serves the next call.
 pub(crate) async fn look_up(name: &str) -> Answer {
     let mut answer = ask(name);

@@ -53,11 +53,7 @@ impl Credentials {
     /// Whether the deployment's authority has signed a statement.
     pub fn is_signed(&self, statement: &[u8], signature: &[u8]) -> bool {
         let Ok(Some(authority)) = self.authority() else { return false };
-        webpki::EndEntityCert::try_from(&authority)
-            .and_then(|it| {
-                it.verify_signature(webpki::ring::ECDSA_P256_SHA256, statement, signature)
-            })
-            .is_ok()
+        has_signed(&authority, statement, signature)
     }
 
     fn authority(&self) -> Result<Option<CertificateDer<'static>>, Error> {
@@ -78,6 +74,13 @@ impl Credentials {
         let own = self.identity.clone().ok_or_else(missing)?;
         Ok((vec![own.certificate.into()], own.private_key.try_into().map_err(unusable)?))
     }
+}
+
+/// Whether the holder of a certificate has signed a statement.
+pub(crate) fn has_signed(holder: &CertificateDer, statement: &[u8], signature: &[u8]) -> bool {
+    webpki::EndEntityCert::try_from(holder)
+        .and_then(|it| it.verify_signature(webpki::ring::ECDSA_P256_SHA256, statement, signature))
+        .is_ok()
 }
 
 /// Takes the machine that the server's name asks for, or one that has replaced it.

@@ -59,9 +59,11 @@ pub fn run(Args { launch, hosts, out, from, area }: Args) -> Result<()> {
         settle_links(&mut drafts)?;
         bundles::write_whole(&out, |railway| {
             provision::areas::found(railway)?;
+            join(railway, &mut drafts)?;
             drafts.iter_mut().try_for_each(|it| it.write([railway, &out], &mut listing))
         })?;
     } else {
+        join(&out, &mut drafts)?;
         drafts[0].write([&out, &out], &mut listing)?;
     }
     let mut stdout = io::stdout().lock();
@@ -97,6 +99,19 @@ fn settle_links(drafts: &mut [Draft]) -> Result<()> {
         .try_for_each(|it| it.area.explain(launch::plan_ages(&mut it.run_options, &it.planned)))
 }
 
+/// Makes each draft of an area that area's latest incarnation, and tells it those of its neighbours.
+fn join(railway: &Path, drafts: &mut [Draft]) -> Result<()> {
+    let mut new = net::linking::Railway::default();
+    for Area { name, deployment, .. } in drafts.iter_mut().map(|it| &mut it.area) {
+        let Some(name) = name else { return Ok(()) };
+        new.add(&provision::areas::join(railway, name, deployment)?);
+    }
+    drafts.iter_mut().map(|it| &mut it.run_options.field.links).try_for_each(|links| {
+        links.railway.replace(&new);
+        Ok(provision::areas::introduce(railway, links)?)
+    })
+}
+
 impl Draft {
     fn new(launch: &LaunchArgs, area: Area, earlier: Option<&Cluster>) -> Result<Self> {
         let (launch, hosts) = (launch.of_area(&area), Some(&area.deployment));
@@ -120,9 +135,7 @@ impl Draft {
     /// Writes its bundles into `railway`, which is or will be named `out`.
     fn write(&mut self, [railway, out]: [&Path; 2], listing: &mut String) -> Result<()> {
         let Self { area: Area { name, deployment, .. }, planned, run_options, past } = self;
-        let dir = name
-            .as_ref()
-            .map_or(Ok(railway.into()), |it| provision::areas::join(railway, it, deployment))?;
+        let dir = name.as_ref().map_or(railway.into(), |it| deploy::areas::dir(railway, it));
         let past = past.as_ref().map(|(handover, ended)| (handover, ended));
         let (manifest, written) = bundles::write(&dir, planned, deployment, run_options, past)?;
         name.iter().try_for_each(|it| provision::areas::list_for_clients(railway, it))?;

@@ -79,6 +79,7 @@ fn narrow(args: &mut Args) -> Result<Option<Deployment>> {
         return Ok(None);
     };
     let (deployment, mut earlier) = (Deployment::load(hosts)?, None);
+    let railway = root.clone();
     if let Some(area) = &args.area {
         deployment.of_area(area)?;
         *root = deploy::areas::dir(root, area);
@@ -86,8 +87,11 @@ fn narrow(args: &mut Args) -> Result<Option<Deployment>> {
     } else if let Some(first) = deployment.areas().first() {
         refuse!("each area changes by itself, so name one, as in --area {first}");
     }
-    let area =
+    let mut area =
         args.launch.on(&deployment).divide(args.area.as_deref(), earlier.as_ref())?.remove(0);
+    if area.name.is_some() {
+        provision::areas::introduce(&railway, &mut area.field.surroundings.links)?;
+    }
     args.launch = args.launch.of_area(&area);
     Ok(Some(area.deployment))
 }

@@ -50,7 +50,10 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
                 outcome => Ok(outcome?),
             }
         }
-        Kind::Linker => Ok(node::linker::run(at(Rank::Driver, &file))?),
+        Kind::Linker => {
+            let credentials = serde_json::from_reader(std::io::stdin().lock())?;
+            Ok(node::linker::run(at(Rank::Driver, &file), credentials)?)
+        }
         Kind::Checker => checker::run(&file),
         Kind::Crosschecker => crosscheck::run(&file),
         Kind::Cleaner => Ok(memory::remove_when_orphaned(&file)?),

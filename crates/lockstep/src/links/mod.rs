@@ -56,6 +56,7 @@ pub fn after(earlier: &Links, mut next: Links) -> Links {
         let same = earlier.by_input.get(input).filter(|it| it.output.signal == link.output.signal);
         link.age_ms = same.map_or(0, |it| it.age_ms);
     }
+    next.railway.add(&earlier.railway);
     Links { limit: earlier.limit, ..next }
 }
 

@@ -94,6 +94,9 @@ pub struct HostStatus {
     pub nodes: Vec<NodeStatus>,
     #[serde(default)]
     pub faults: FaultRecord,
+    /// The address of a host that its linker hears, and whose area has a later incarnation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub abandoned: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

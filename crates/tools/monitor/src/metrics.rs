@@ -17,7 +17,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 const PREFIX: &str = "lockstep";
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 15] = [
+const ALARMS: [&str; 16] = [
     "redundancy_lost",
     "shadow_differs",
     "values_differ",
@@ -33,6 +33,7 @@ const ALARMS: [&str; 15] = [
     "low_disk",
     "supervisor_silent",
     "no_address",
+    "abandoned_area",
 ];
 
 /// By stream.

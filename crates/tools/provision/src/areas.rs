@@ -1,25 +1,94 @@
 //! Writes what the [areas](deploy::areas) of a railway have in common.
 
 use crate::Deployment;
-use deploy::{At, Error, areas, names, stored};
-use std::path::{Path, PathBuf};
+use deploy::links::Links;
+use deploy::{At, Cluster, Error, areas, names, stored};
+use net::linking::Railway;
+use net::{Authority, Key};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::path::Path;
+use std::time::SystemTime;
 
-/// Gives a new railway's directory its secret.
-pub fn found(railway: &Path) -> Result<(), Error> {
-    stored::write_json(&railway.join(names::LINK_SECRET), &net::Key::random())
+/// The railway's own keys. Its authority signs nothing but incarnations.
+#[derive(Serialize, Deserialize)]
+struct Root {
+    authority: Authority,
+    last_incarnation: u64,
 }
 
-/// Lets an area link to the others of a railway, and says where its bundles belong.
-pub fn join(railway: &Path, area: &str, deployment: &mut Deployment) -> Result<PathBuf, Error> {
-    let secret = railway.join(names::LINK_SECRET);
-    if !secret.exists() {
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Stored {
+    Root(Root),
+    /// As release 0.5.0 wrote it.
+    Secret(Key),
+}
+
+impl Root {
+    fn create(path: &Path, link_secret: Key) -> Result<Self, Error> {
+        let mut root = Self { authority: Authority::new()?, last_incarnation: 0 };
+        root.authority.link_secret = link_secret;
+        stored::write_json(path, &root).map(|()| root)
+    }
+
+    /// No other command uses it until the file is dropped.
+    fn open(railway: &Path) -> Result<Option<(Self, File)>, Error> {
+        let (path, lock) = (railway.join(names::LINK_SECRET), File::open(railway).at(railway)?);
+        lock.lock().at(railway)?;
+        if !path.try_exists().at(&path)? {
+            return Ok(None);
+        }
+        let root = match stored::read_json(&path)? {
+            Stored::Root(root) => root,
+            Stored::Secret(secret) => Self::create(&path, secret)?,
+        };
+        Ok(Some((root, lock)))
+    }
+}
+
+/// Gives a new railway's directory its keys.
+pub fn found(railway: &Path) -> Result<(), Error> {
+    Root::create(&railway.join(names::LINK_SECRET), Key::random()).map(drop)
+}
+
+/// Makes `deployment` the latest incarnation of an area, and returns what shows that.
+pub fn join(railway: &Path, area: &str, deployment: &mut Deployment) -> Result<Railway, Error> {
+    let path = railway.join(names::LINK_SECRET);
+    let opened = railway.is_dir().then(|| Root::open(railway)).transpose()?.flatten();
+    let Some((mut root, _lock)) = opened else {
         return Err(Error::Refused(format!(
             "{} is missing; with --area, --out must be the directory that `bundle` wrote for all areas",
-            secret.display()
+            path.display()
         )));
+    };
+    // The date keeps the order where this directory is an old copy, and the count where the clock is wrong.
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    root.last_incarnation = now_ms.max(root.last_incarnation + 1);
+    stored::write_json(&path, &root)?;
+    let authority = deployment.authority.insert(Authority::new()?);
+    authority.link_secret = root.authority.link_secret;
+    Ok(Railway::of(&root.authority).with(
+        area,
+        root.last_incarnation,
+        [authority, &root.authority],
+    )?)
+}
+
+/// Tells an area's links the incarnations that the railway's directory has of the areas at their other ends. Its
+/// linkers hear of any other from that area's hosts.
+pub fn introduce(railway: &Path, links: &mut Links) -> Result<(), Error> {
+    let mut known = Root::open(railway)?.map(|it| Railway::of(&it.0.authority)).unwrap_or_default();
+    for area in links.areas().into_iter().flatten() {
+        let client = names::client_dir(&areas::dir(railway, area));
+        // A damaged or absent neighbour must not hold up this area.
+        if let Ok(Cluster { network, settings, .. }) = Cluster::read(&client) {
+            known.add(&settings.field.links.railway.only(area, &network.credentials));
+        }
     }
-    deployment.link_secret = Some(stored::read_json(&secret)?);
-    Ok(areas::dir(railway, area))
+    known.add(&links.railway);
+    links.railway = known;
+    Ok(())
 }
 
 /// Adds an area to the railway's bundles for clients and for readers.

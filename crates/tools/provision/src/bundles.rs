@@ -98,8 +98,7 @@ pub fn write(
         || crate::arrangement::plan_info(planned, hosts.keys().copied().collect()),
     );
     check_ports(hosts.values().zip(shares.iter().map(|share| share.ports)))?;
-    let mut authority = Authority::new()?;
-    authority.link_secret = deployment.link_secret.unwrap_or(authority.link_secret);
+    let authority = deployment.authority.clone().map_or_else(Authority::new, Ok)?;
     let keys = hosts.iter_mut().map(|(&number, host)| authority.admit(number, host));
     let keys = keys.collect::<Result<Vec<_>, _>>()?;
 

@@ -28,9 +28,9 @@ pub struct Deployment {
     /// By zone, the places in this file of the hosts of the running plan's recorders.
     #[serde(skip)]
     seats: Vec<[Option<u32>; 3]>,
-    /// For one area's part of the file: the secret that it shares with the others.
+    /// For one area's part of the file: the keys by which the other areas know it.
     #[serde(skip)]
-    pub(crate) link_secret: Option<net::Key>,
+    pub(crate) authority: Option<net::Authority>,
     network_ms: Option<f64>,
     datagram_us: Option<f64>,
     base_port: Option<u16>,

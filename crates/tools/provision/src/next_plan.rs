@@ -147,7 +147,8 @@ impl NextPlan {
                 sites.insert(share.host, site(host, true)?);
             }
         }
-        let directory = Directory { retired: roster.retired, ..Directory::of(hosts) };
+        let retirement = net::linking::Retirement::of(&roster.retired, &authority)?;
+        let directory = Directory { retired: roster.retired, retirement, ..Directory::of(hosts) };
         let mut client = bundles::client_files(&manifest, planned, &settings);
         let of_host = |(dir, share): (&Path, &Share)| {
             let mut files = files_in(dir)?;

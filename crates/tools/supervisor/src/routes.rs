@@ -48,7 +48,8 @@ async fn nodes(host: Shared) -> Json<HostStatus> {
     let nodes = statuses(&host, 0..count);
     let faults = host.faults.record().clone();
     let (pid, build) = (std::process::id(), deploy::upgrade::Build::running().clone());
-    Json(HostStatus { host: host.bundle.host().clone(), pid, build, nodes, faults })
+    let abandoned = crate::linker::abandoned();
+    Json(HostStatus { host: host.bundle.host().clone(), pid, build, nodes, faults, abandoned })
 }
 
 async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumReport>)> {

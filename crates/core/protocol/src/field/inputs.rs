@@ -284,7 +284,10 @@ impl Inputs {
             false if hands_over => Patience::AwaitsTakeover,
             false => Patience::Spent,
         };
-        let verdict = sources.judge(&mut ledger, lives, own, patience);
+        let mut verdict = sources.judge(&mut ledger, lives, own, patience);
+        if is_link {
+            sources.await_own(&mut verdict, &ledger, own);
+        }
         lead.waited = if verdict.has_failed {
             u32::MAX
         } else {

@@ -35,7 +35,7 @@ pub use findings::{Finding, sample_findings};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub use ledger::{Ledger, MOST_OWED, Mark, SOURCES};
-pub use linker::{LinkId, LinkLimit, LinkedInput, Linker, Relayed, SourceTick};
+pub use linker::{LinkId, LinkLimit, LinkedInput, Linker, Producer, Relayed, SourceTick, Telling};
 pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
 pub use pulse::{Pulse, Wiring};

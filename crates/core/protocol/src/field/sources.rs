@@ -202,6 +202,14 @@ impl Sources {
         verdict
     }
 
+    /// Narrows a verdict for a link. The other source's linker may be far ahead, and until the leader's `own` has
+    /// counted a train too, its value is from before that train.
+    #[inline]
+    pub fn await_own(&self, verdict: &mut Verdict, ledger: &Ledger, own: usize) {
+        let tally = self.watch(own).and_then(|watch| ledger.tally(own, watch));
+        verdict.has_passed &= tally == Some(ledger.total);
+    }
+
     /// Every sound sensor has shown all trains so far, so all are marked with one total. Returns
     /// whether some sensor is not sound.
     #[inline]

@@ -1,9 +1,12 @@
 //! Joins one channel's [`Linker`] to the output cells and scan cells of this machine's controllers.
 
-use super::protocol::field::{LinkId, LinkLimit, LinkedInput, Linker, Written, sample_links};
+use super::protocol::field::{
+    LinkId, LinkLimit, LinkedInput, Linker, Producer, Telling, Written, sample_links,
+};
 use super::{Channel, SIDE, lock_with, shape};
 use crate::catalogue::{LinkNetwork, Signal};
-use crate::{Error, LinkCell};
+use crate::{Error, LinkCell, LinkHosts};
+use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use trace::Kind;
@@ -13,14 +16,17 @@ const LINKER_BYTE: u32 = 1 << 30;
 
 pub(crate) struct Relay {
     linker: Linker,
-    /// By port, and then by a stream's place in that.
-    outputs: BTreeMap<usize, BTreeMap<usize, LinkId>>,
+    /// By port: its controller, and the links of each stream by its place.
+    outputs: BTreeMap<usize, (Producer, BTreeMap<usize, BTreeSet<LinkId>>)>,
+    /// The area of each input's source.
+    sources: BTreeMap<LinkId, String>,
+    incarnations: BTreeMap<String, u64>,
     /// The inputs that it has yet to own. After a change, a sensor's driver may hold one for a moment.
     unclaimed: BTreeSet<usize>,
 }
 
-fn link_id(output: &str, kind: &Kind) -> LinkId {
-    LinkId::of(&serde_json::to_vec(&(output, kind)).expect("a kind serializes"))
+fn describe(what: impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&what).expect("names and kinds serialize")
 }
 
 impl Channel {
@@ -31,42 +37,48 @@ impl Channel {
     /// Takes a new catalogue's links, and gives its controllers their readings before they start.
     pub(super) fn attach_relay(&mut self) -> Result<(), Error> {
         let catalogue = self.host.catalogue();
-        let offered = catalogue.links.iter().flat_map(|it| &it.outputs);
-        let offered = BTreeSet::from_iter(offered.map(|it| link_id(&it.name, &it.kind)));
-        let mut outputs = BTreeMap::<_, BTreeMap<_, _>>::new();
+        let area = catalogue.links.as_ref().map_or("", |it| &it.area);
+        let incarnations =
+            self.relay.as_ref().map(|it| it.incarnations.clone()).unwrap_or_default();
+        // Each end has a plan of its own, and a link is down unless both say all of this alike.
+        let link_id = |area: &str, [output, input]: [&str; 2], kind: &Kind| {
+            LinkId::of(&describe((area, incarnations.get(area), output, input, kind)))
+        };
+        let mut offered = BTreeMap::<_, BTreeSet<_>>::new();
+        for (output, input) in catalogue.links.iter().flat_map(|it| &it.outputs) {
+            let link = link_id(area, [&output.name, input], &output.kind);
+            offered.entry(describe(output)).or_default().insert(link);
+        }
+        let mut outputs = BTreeMap::new();
         for (number, port) in self.host.ports().enumerate() {
-            for (place, &stream) in port.streams.iter().enumerate() {
-                let column = &catalogue.streams[stream].column;
-                let link = link_id(&column.name, &column.kind);
-                if offered.contains(&link) {
-                    outputs.entry(number).or_default().insert(place, link);
-                }
+            let links = BTreeMap::from_iter(port.linked.iter().filter_map(|&place| {
+                let column = &catalogue.streams[port.streams[place]].column;
+                Some((place, offered.get(&describe(column))?.clone()))
+            }));
+            if !links.is_empty() {
+                outputs.insert(number, (Producer::of(&describe((area, &port.controller))), links));
             }
         }
-        let mut trunks = BTreeMap::<_, Vec<_>>::new();
+        let (mut inputs, mut sources) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (number, entry) in self.inputs.entries.iter().enumerate() {
             let Some(&(port, _)) = entry.places.first() else { continue };
             let Signal { column, safe } = &catalogue.inputs[entry.position];
             let Some((source, safe)) = catalogue.link_source(&column.name).zip(*safe) else {
                 continue;
             };
-            let (link, is_real) =
-                (link_id(&source.output, &column.kind), column.kind == Kind::Real);
-            trunks.entry((port, &source.controller)).or_default().push(LinkedInput {
-                number,
-                link,
-                safe,
-                is_real,
-            });
+            let link = link_id(&source.area, [&source.output, &column.name], &column.kind);
+            let is_real = column.kind == Kind::Real;
+            inputs.entry(port).or_default().push(LinkedInput { number, link, safe, is_real });
+            sources.insert(link, source.area.clone());
         }
-        let unclaimed = BTreeSet::from_iter(trunks.values().flatten().map(|it| it.number));
+        let unclaimed = BTreeSet::from_iter(inputs.values().flatten().map(|it| it.number));
         let mut linker = match self.relay.take() {
             Some(relay) => relay.linker,
             None => Linker::new(SIDE.value(rand::random).unwrap_or(0)),
         };
         let limit = catalogue.links.as_ref().map(|it| it.limit).unwrap_or_default();
         let limit = LinkLimit { oldest_ms: limit.oldest_ms, same_tick_ms: limit.same_tick_ms };
-        linker.configure(offered.into_iter(), trunks.into_values(), limit);
+        linker.configure(offered.into_values().flatten(), inputs.into_values(), limit);
 
         let locks = unclaimed.iter().filter_map(|&it| self.lock_number(it)).collect();
         lock_with(&mut self.owner, |it| it.review(&locks))?;
@@ -74,7 +86,7 @@ impl Channel {
         // The host waits for this lock to go, so that its next controllers show the linker their first ticks too.
         SIDE.attempt(|| self.host.try_lock(LINKER_BYTE))?;
         outputs.keys().try_for_each(|&port| self.links[port].listen(&self.host, port))?;
-        self.relay = Some(Relay { linker, outputs, unclaimed });
+        self.relay = Some(Relay { linker, outputs, sources, incarnations, unclaimed });
         self.relay_readings();
         Ok(())
     }
@@ -82,22 +94,40 @@ impl Channel {
     pub fn exchange_links(
         &mut self,
         arrived: &[LinkCell],
-        hosts: usize,
+        hosts: &LinkHosts,
     ) -> Result<Vec<LinkCell>, Error> {
         self.review()?;
+        if let Some(relay) = self.relay.as_mut().filter(|it| it.incarnations != hosts.incarnations)
+        {
+            relay.incarnations.clone_from(&hosts.incarnations);
+            self.attach_relay()?;
+        }
         let (mut sampled, mut due) = (Vec::new(), Vec::new());
-        let Some(Relay { linker, outputs, unclaimed }) = &mut self.relay else { return Ok(due) };
-        for (&port, links) in &*outputs {
+        let Some(Relay { linker, outputs, sources, unclaimed, .. }) = &mut self.relay else {
+            return Ok(due);
+        };
+        for (&port, (producer, links)) in &*outputs {
             let Some(cells) = &mut self.links[port].port else { continue };
             let port = self.host.port(port);
             sample_links((shape(port), &port.linked), cells, SIDE.now(), |place, saved| {
-                sampled.extend(links.get(&place).map(|&link| (link, saved)));
+                sampled.extend(
+                    links.get(&place).into_iter().flatten().map(|&link| (link, *producer, saved)),
+                );
             });
         }
         let now = SIDE.now();
-        sampled.into_iter().for_each(|(link, saved)| linker.send(link, saved, now));
-        arrived.iter().for_each(|(host, cell)| _ = linker.hear(*host, cell, now));
-        linker.show(hosts, now, |host, cell| due.push((host, cell)));
+        sampled
+            .into_iter()
+            .for_each(|(link, producer, saved)| linker.send(link, producer, saved, now));
+        let own_area = self.host.catalogue().links.as_ref().map(|it| &it.area);
+        let teller = |telling| match telling {
+            Telling::Own(link) => sources.get(&link),
+            Telling::Heard => own_area,
+        };
+        for &(host, ref cell) in arrived {
+            linker.hear(host, |it| teller(it) == Some(&hosts.areas[host]), cell, now);
+        }
+        linker.show(hosts.areas.len(), now, |host, cell| due.push((host, cell)));
         if linker.advance(now) || !unclaimed.is_empty() {
             self.relay_readings();
         }

@@ -7,15 +7,15 @@ use crate::support::{Background, Sandbox, eventually, until_met};
 use serde_json::Value;
 use std::io::{Read, Write};
 
-const EAST: &str = "bundles/client/areas/east";
-const WEST: &str = "bundles/client/areas/west";
+pub(super) const EAST: &str = "bundles/client/areas/east";
+pub(super) const WEST: &str = "bundles/client/areas/west";
 
-fn start_host(site: &Sandbox, area: &str, number: u8) -> Background {
+pub(super) fn start_host(site: &Sandbox, area: &str, number: u8) -> Background {
     site.spawn(&format!("host bundles/areas/{area}/hosts/h{number}"))
 }
 
 /// Gives `west`'s host and `east`'s.
-fn start(site: &Sandbox, max_age_ms: u64) -> [Background; 2] {
+pub(super) fn start(site: &Sandbox, max_age_ms: u64) -> [Background; 2] {
     site.ok(&format!(
         "bundle {FILES} {DECLARED} --max-age-ms {max_age_ms} --hosts hosts.toml --out bundles"
     ));
@@ -26,7 +26,7 @@ fn start(site: &Sandbox, max_age_ms: u64) -> [Background; 2] {
     hosts
 }
 
-fn change(area: &str) -> String {
+pub(super) fn change(area: &str) -> String {
     format!("change --bundles bundles --hosts hosts.toml {FILES} --area {area} --yes")
 }
 

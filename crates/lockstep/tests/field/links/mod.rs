@@ -2,6 +2,7 @@
 
 mod areas;
 mod refusals;
+mod sources;
 
 use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;

@@ -27,10 +27,10 @@ pub type Files = BTreeMap<String, Vec<u8>>;
 fn write_next(dir: &Path, mut files: Files, network: &Network) -> Result<Network, Error> {
     let (next, mut network) = (handover::begin(dir)?, network.clone());
     if let Some(bytes) = files.remove(names::DIRECTORY) {
-        let Directory { hosts, retired, .. } =
+        let Directory { hosts, retired, retirement, .. } =
             serde_json::from_slice(&bytes).at(Path::new(names::DIRECTORY))?;
         let known = std::mem::replace(&mut network.directory.hosts, hosts);
-        network.directory.retired = retired;
+        (network.directory.retired, network.directory.retirement) = (retired, retirement);
         let own = network.credentials.member.as_ref().map(|own| own.host);
         let name = |hosts: &BTreeMap<u32, net::Host>| Some(hosts.get(&own?)?.name.clone());
         if let Some((own, other)) = name(&known).zip(name(&network.directory.hosts))

@@ -2,6 +2,7 @@
 
 use crate::{Error, HostBundle};
 use field::catalogue::{self, LinkNetwork, LinkSource, Signal};
+use net::linking::{Notice, Railway, Trust};
 use protocol::field::LinkLimit;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -20,6 +21,9 @@ pub struct Links {
     pub network_ms: u64,
     /// The address and base port of each host that may have an end of its links.
     pub peers: BTreeSet<(String, u16)>,
+    /// Whom its linkers believe.
+    #[serde(default, skip_serializing_if = "Railway::is_unknown")]
+    pub railway: Railway,
 }
 
 /// Of one column.
@@ -55,6 +59,12 @@ impl Links {
     /// Those whose outputs are in this area.
     pub fn outgoing(&self) -> impl Iterator<Item = &Link> {
         self.by_input.values().filter(|it| it.output.area == self.area)
+    }
+
+    /// This area, and all that have the other end of one of its links.
+    pub fn areas(&self) -> BTreeSet<&Option<String>> {
+        let ends = self.by_input.values().flat_map(|it| [&it.output.area, &it.input.area]);
+        ends.chain([&self.area]).collect()
     }
 
     /// The places of those of a controller's outputs that a link carries.
@@ -198,22 +208,40 @@ impl HostBundle {
     ) -> Option<catalogue::Links> {
         let links = &self.settings.field.links;
         let sources = BTreeMap::from_iter(inputs.iter().filter_map(|input| {
-            let End { signal: output, controller, .. } =
+            let End { signal: output, area, .. } =
                 links.by_input.get(&input.column.name)?.output.clone();
-            Some((input.column.name.clone(), LinkSource { output, controller }))
+            Some((input.column.name.clone(), LinkSource { output, area: area.unwrap_or_default() }))
         }));
-        let linked = BTreeSet::from_iter(links.outgoing().map(|it| &it.output.signal));
-        let outputs = streams.iter().map(|it| &it.column).filter(|it| linked.contains(&it.name));
-        let outputs = Vec::from_iter(outputs.cloned());
+        let streams =
+            HashMap::<_, _>::from_iter(streams.iter().map(|it| (&it.column.name, &it.column)));
+        let outputs = Vec::from_iter(links.outgoing().filter_map(|it| {
+            Some((Column::clone(streams.get(&it.output.signal)?), it.input.signal.clone()))
+        }));
+        if sources.is_empty() && outputs.is_empty() {
+            return None;
+        }
+        let area = links.area.clone().unwrap_or_default();
+        let linked = links.areas().into_iter().flatten().cloned().collect();
+        let mut directory = self.network.directory.clone();
+        let moves = directory.moves.take();
         // A run holds that port itself, and its linker has no peer to be found by.
         let port = if links.peers.is_empty() { 0 } else { self.host().base_port };
         let network = LinkNetwork {
-            key: self.network.credentials.member.as_ref()?.link_key(),
+            trust: vec![text(&Trust {
+                area: area.clone(),
+                linked,
+                railway: links.railway.clone(),
+            })],
+            notices: Notice::all_in(&directory, &area).iter().map(text).collect(),
+            moves,
             listen: (self.listen, port).into(),
             own: (self.host().address.clone(), port),
             peers: links.peers.clone(),
         };
-        let has_ends = !sources.is_empty() || !outputs.is_empty();
-        has_ends.then_some(catalogue::Links { sources, outputs, limit: links.limit, network })
+        Some(catalogue::Links { area, sources, outputs, limit: links.limit, network })
     }
+}
+
+fn text(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("stored types serialize")
 }

@@ -301,6 +301,15 @@ impl<'a> Diagnosis<'a> {
                 let text = format!("host {name} runs, but its supervisor does not answer: {error}");
                 raise("supervisor_silent", text);
             }
+            if let Some(address) = &host.abandoned {
+                let name = &host.host.name;
+                raise(
+                    "abandoned_area",
+                    format!(
+                        "host {name} hears {address}, whose area has been replaced by a later `bundle`"
+                    ),
+                );
+            }
             for text in &host.unreached {
                 raise("no_address", format!("host {} {text}", host.host.name));
             }

@@ -114,6 +114,7 @@ pub(super) fn healthy() -> Survey {
             host,
             answer: Ok(1),
             faults: Default::default(),
+            abandoned: None,
             takeovers: 0,
             unreached: Vec::new(),
         }],

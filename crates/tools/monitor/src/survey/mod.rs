@@ -85,6 +85,8 @@ pub(crate) struct HostSurvey {
     /// Since its supervisor began.
     pub takeovers: u64,
     pub faults: deploy::faults::FaultRecord,
+    /// As in [`deploy::api::HostStatus`].
+    pub abandoned: Option<String>,
     /// As in [`Recent::unreached`].
     pub unreached: Vec<String>,
 }
@@ -218,6 +220,7 @@ impl Surveyor {
         let mut health = vec![None; self.pulses.len()];
         let (mut checkers, mut recovered) = (Vec::new(), Vec::new());
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
+            let mut abandoned = None;
             let (mut takeovers, mut faults, mut unreached, mut build, mut boot) =
                 Default::default();
             let answer = answer.map(|(status, (controllers, reports), mut recent)| {
@@ -232,6 +235,7 @@ impl Surveyor {
                         report;
                 }
                 media.extend(reports.into_iter().map(|report| (report.segment, report)));
+                abandoned = status.abandoned;
                 (faults, build, boot) = (status.faults, Some(status.build), recent.boot);
                 status.pid
             });
@@ -242,6 +246,7 @@ impl Surveyor {
                 boot,
                 answer,
                 faults,
+                abandoned,
                 takeovers,
                 unreached,
             });

@@ -3,14 +3,14 @@
 //! | Cell | From | Holds |
 //! |---|---|---|
 //! | request | the input's host | its clock, and the links that it wants |
-//! | values | the output's host | for each link, its last ticks, dated on that clock. With no tick, it only offers the link. |
+//! | values | the output's host | for each link, its controller, and its last ticks, dated on that clock. With no tick, it only offers the link. |
 //! | plea | an input's host that gets no new tick | as a request, to the other hosts that want those links |
 //! | passed values | such a host | as values, from those that it has heard |
 //!
 //! A cell names no plan, run or controller. So either end may change its plan without the other.
 
-use super::LinkId;
 use super::history::Entry;
+use super::{LinkId, Producer};
 use crate::age::Code;
 use crate::field::Saved;
 use alloc::vec::Vec;
@@ -20,7 +20,7 @@ use port::{MAX_PAYLOAD, SEAL_BYTES};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Raise it with any change to these cells. Areas that differ in it hear nothing of each other.
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
 pub(super) const REQUEST: u8 = 0;
 pub(super) const VALUES: u8 = 1;
 pub(super) const PLEA: u8 = 2;
@@ -81,14 +81,15 @@ pub(super) fn unseal(cell: &[u8]) -> Option<&[u8]> {
 /// For entries whose ticks rise by one. `date` gives a time on the reader's clock.
 pub(super) fn put_values<'a>(
     link: LinkId,
-    entries: impl ExactSizeIterator<Item = &'a Entry>,
+    entries: impl ExactSizeIterator<Item = &'a Entry> + DoubleEndedIterator + Clone,
     date: impl Fn(Duration) -> Option<Code>,
     out: &mut Vec<u8>,
 ) {
     out.put(link.0);
     out.put(entries.len());
+    entries.clone().next_back().inspect(|it| out.put(it.producer.0));
     let mut last = 0;
-    for (at, &Entry { saved, since }) in entries.enumerate() {
+    for (at, &Entry { saved, since, .. }) in entries.enumerate() {
         if at == 0 {
             out.put(saved.tick);
             out.put(saved.tick - since);
@@ -110,6 +111,7 @@ pub(super) fn take_values(
     if count == 0 {
         return Some(link);
     }
+    let producer = Producer(bytes.number()?);
     let (first, mut born) = (bytes.number::<u64>()?, 0i64);
     let mut since = Some(first.checked_sub(bytes.number()?)?);
     for tick in first..first.checked_add(count)? {
@@ -117,7 +119,7 @@ pub(super) fn take_values(
         let (bits, lag_ms) =
             (bytes.number::<i64>()? as u64, bytes.number::<u32>()?.try_into().ok()?);
         let saved = Saved { tick, bits, born: time_of(born), lag_ms };
-        visit(link, Entry { saved, since: since.take().unwrap_or(tick) });
+        visit(link, Entry { saved, since: since.take().unwrap_or(tick), producer });
     }
     Some(link)
 }

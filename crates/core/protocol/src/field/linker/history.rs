@@ -1,5 +1,6 @@
 //! The latest ticks of one linked output, as either end of the link knows them.
 
+use super::Producer;
 use crate::field::{Saved, TICK};
 use alloc::collections::VecDeque;
 use core::time::Duration;
@@ -12,6 +13,7 @@ pub(super) struct Entry {
     pub saved: Saved,
     /// The output had this value at every tick from here on.
     pub since: u64,
+    pub producer: Producer,
 }
 
 /// Its ticks rise, and may have gaps.
@@ -28,6 +30,11 @@ pub(super) struct History {
 }
 
 impl History {
+    /// The controller that has the output now.
+    pub fn producer(&self) -> Option<Producer> {
+        self.entries.back().map(|it| it.producer)
+    }
+
     /// It passes over ticks that seem older than an earlier tick, since they would expire sooner. A new leader's first
     /// ticks have no age, and lost requests make a date too early.
     pub fn last_young(&self, is_young: impl Fn(Duration, u16) -> bool) -> Option<u64> {
@@ -48,7 +55,7 @@ impl History {
     }
 
     /// Takes a value from any instance of the output's controller. `now` is a time after it was sampled.
-    pub fn take(&mut self, Entry { saved, mut since }: Entry, now: Duration) {
+    pub fn take(&mut self, Entry { saved, mut since, producer }: Entry, now: Duration) {
         self.latest_birth = self.latest_birth.max(saved.born);
         match self.entries.back() {
             // A tick that is made anew, from later readings, shows that the run has been put back.
@@ -74,7 +81,7 @@ impl History {
         if self.entries.len() == KEPT {
             self.entries.pop_front();
         }
-        self.entries.push_back(Entry { saved, since });
+        self.entries.push_back(Entry { saved, since, producer });
         self.saved_by = now;
     }
 }
@@ -85,7 +92,10 @@ mod tests {
 
     fn take(history: &mut History, (tick, bits): (u64, u64), born_ms: u64, now_ms: u64) {
         let saved = Saved { tick, bits, born: Some(Duration::from_millis(born_ms)), lag_ms: 0 };
-        history.hear(Entry { saved, since: tick }, Duration::from_millis(now_ms));
+        history.hear(
+            Entry { saved, since: tick, producer: Producer(0) },
+            Duration::from_millis(now_ms),
+        );
     }
 
     fn last(history: &History) -> (u64, u64) {

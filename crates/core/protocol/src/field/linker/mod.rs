@@ -24,7 +24,7 @@ use core::time::Duration;
 use history::{Entry, History};
 use peer::Peer;
 use port::bytes::Take;
-use trunk::{Counter, Trunk};
+use trunk::{Counter, Trunks};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Between two requests to a host that has offered a link.
@@ -36,14 +36,33 @@ const UNANSWERED: Duration = Duration::from_millis(80);
 /// A host whose offer is so much older than another's is asked only in searches.
 const OUTDATED: Duration = Duration::from_secs(60);
 
-/// Stands for an output's name and type.
+/// Stands for all on which the two ends of a link must agree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkId(u64);
 
 impl LinkId {
-    pub fn of(name_and_type: &[u8]) -> Self {
-        Self(xxh3_64(name_and_type))
+    pub fn of(description: &[u8]) -> Self {
+        Self(xxh3_64(description))
     }
+}
+
+/// Stands for the controller of an output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Producer(u64);
+
+impl Producer {
+    pub fn of(description: &[u8]) -> Self {
+        Self(xxh3_64(description))
+    }
+}
+
+/// What a host claims by sending a link's values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Telling {
+    /// It has the output.
+    Own(LinkId),
+    /// It is another reader, and has heard them.
+    Heard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,7 +109,7 @@ pub struct Linker {
     limit: LinkLimit,
     outputs: BTreeMap<LinkId, History>,
     heard: BTreeMap<LinkId, History>,
-    trunks: Vec<Trunk>,
+    trunks: Vec<Trunks>,
     peers: Vec<Peer>,
     next_request: Duration,
     next_search: Duration,
@@ -112,12 +131,12 @@ impl Linker {
         }
     }
 
-    /// Takes a plan's links and their age limit. Each trunk has the inputs of one controller that are linked to
-    /// outputs of one controller. What it knows of a link that stays is kept.
+    /// Takes a plan's links and their age limit. The inputs come by their controllers. What it knows of a link
+    /// that stays is kept.
     pub fn configure(
         &mut self,
         outputs: impl Iterator<Item = LinkId>,
-        trunks: impl Iterator<Item = Vec<LinkedInput>>,
+        inputs: impl Iterator<Item = Vec<LinkedInput>>,
         limit: LinkLimit,
     ) {
         let known = self.trunks.drain(..).flat_map(|it| it.0).map(|it| (it.input.number, it));
@@ -127,21 +146,28 @@ impl Linker {
             let kept = known.get(&input.number).filter(|it| it.input == input);
             kept.copied().unwrap_or(Counter::new(input, self.boot))
         };
-        self.trunks.extend(trunks.map(|inputs| Trunk(inputs.into_iter().map(counter).collect())));
+        self.trunks.extend(inputs.map(|inputs| Trunks(inputs.into_iter().map(counter).collect())));
+        self.trunks.iter_mut().for_each(Trunks::sort);
         keep_only(&mut self.heard, self.trunks.iter().flat_map(|it| &it.0).map(|it| it.input.link));
         keep_only(&mut self.outputs, outputs);
         (self.limit, self.next_search) = (limit, Duration::ZERO);
     }
 
     /// Takes a value from an output cell of this host. `now` is a time after it was sampled.
-    pub fn send(&mut self, link: LinkId, saved: Saved, now: Duration) {
+    pub fn send(&mut self, link: LinkId, producer: Producer, saved: Saved, now: Duration) {
         if let Some(history) = self.outputs.get_mut(&link) {
-            history.take(Entry { saved, since: saved.tick }, now);
+            history.take(Entry { saved, since: saved.tick, producer }, now);
         }
     }
 
-    /// Takes a cell from a host. `now` is a time after it arrived.
-    pub fn hear(&mut self, host: usize, cell: &[u8], now: Duration) -> Option<()> {
+    /// Takes a cell from a host. `now` is a time after it arrived. Only values that the host `may` tell count.
+    pub fn hear(
+        &mut self,
+        host: usize,
+        may: impl Fn(Telling) -> bool,
+        cell: &[u8],
+        now: Duration,
+    ) -> Option<()> {
         let (mut bytes, dial) = (unseal(cell)?, self.dial);
         self.meet(host + 1);
         let peer = &mut self.peers[host];
@@ -159,12 +185,15 @@ impl Linker {
                 }
             }
         }
+        let may_tell = |link| may(if kind == VALUES { Telling::Own(link) } else { Telling::Heard });
         while !bytes.is_empty() {
             // A time from the future shows that this clock has stood still.
             let time_of =
                 |code| dial.stamp(code, Stamp::at(now)).time().filter(|_| code <= dial.at(now));
             let link = take_values(&mut bytes, time_of, |link, entry| {
-                let Some(history) = self.heard.get_mut(&link) else { return };
+                let Some(history) = self.heard.get_mut(&link).filter(|_| may_tell(link)) else {
+                    return;
+                };
                 history.hear(entry, now);
                 let last = history.entries.back().map(|it| it.saved.tick);
                 if kind == VALUES && last == Some(entry.saved.tick) {
@@ -173,6 +202,7 @@ impl Linker {
             })?;
             if kind == VALUES
                 && self.heard.contains_key(&link)
+                && may_tell(link)
                 && peer.offers.insert(link, now).is_none()
             {
                 self.next_request = now;
@@ -189,7 +219,7 @@ impl Linker {
 
     /// By the inputs' numbers.
     pub fn readings(&self) -> impl Iterator<Item = (usize, Relayed)> {
-        self.trunks.iter().flat_map(Trunk::readings)
+        self.trunks.iter().flat_map(Trunks::readings)
     }
 
     /// Gives each cell that is due, with its place among so many `hosts`.

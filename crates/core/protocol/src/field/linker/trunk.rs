@@ -1,14 +1,17 @@
-//! The links from one controller to another, whose inputs all show one tick of their source.
+//! The links into one controller. Those from one other controller are a *trunk*, and show one tick of their source.
+//!
+//! Only the values say which links those are, since their outputs may move without the reader's plan.
 
 use super::history::{Entry, History};
-use super::{LinkId, LinkedInput, Relayed, SourceTick};
+use super::{LinkId, LinkedInput, Producer, Relayed, SourceTick};
 use crate::field::Watch;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::time::Duration;
 
+/// They are sorted by their producers.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Trunk(pub Vec<Counter>);
+pub(super) struct Trunks(pub Vec<Counter>);
 
 /// Goes through every tick of a link, and counts its trains.
 #[derive(Clone, Copy, Debug)]
@@ -19,44 +22,72 @@ pub(super) struct Counter {
     watch: Watch,
     /// Whether that is the trunk's tick.
     is_in_step: bool,
+    /// None until a tick has been heard.
+    producer: Option<Producer>,
 }
 
-impl Trunk {
-    /// Moves on to the latest tick that all its sound links have. A link that is too old holds no other back. When it
-    /// returns, the others wait at their tick until it has caught up. Returns whether any reading has changed.
+impl Trunks {
+    pub fn sort(&mut self) {
+        self.0.sort_unstable_by_key(|it| (it.producer, it.input.number));
+    }
+
+    /// Returns whether any reading has changed.
     pub fn advance(
         &mut self,
         histories: &BTreeMap<LinkId, History>,
         is_young: impl Fn(Duration, u16) -> bool,
     ) -> bool {
-        let young = self.0.iter().filter_map(|counter| {
-            let history = &histories[&counter.input.link];
-            Some((history.last_young(&is_young)?, counter.last_tick(history)))
-        });
-        let shown = young.clone().filter_map(|it| it.1).max();
-        let Some(tick) = young.map(|it| it.0).min().max(shown) else {
-            return false;
-        };
-        self.0.iter_mut().fold(false, |has_changed, counter| {
-            let before = counter.reading();
-            counter.count_to(tick, &histories[&counter.input.link]);
-            has_changed | (counter.reading() != before)
-        })
+        self.0.iter_mut().for_each(|it| it.producer = histories[&it.input.link].producer());
+        self.sort();
+        let trunks = self.0.chunk_by_mut(|one, other| one.producer == other.producer);
+        trunks.fold(false, |any, trunk| any | advance(trunk, histories, &is_young))
     }
 
-    /// For all inputs or for none. An input with no reading keeps that of the linker before, which is of another tick.
+    /// For all inputs of a trunk or for none. An input with no reading keeps that of the linker before, which is of
+    /// another tick. A link that has not been heard may be of any trunk.
     pub fn readings(&self) -> impl Iterator<Item = (usize, Relayed)> {
-        let has_begun = self.0.iter().any(|it| it.counted.is_some());
-        self.0.iter().filter(move |_| has_begun).map(|it| {
+        let has_begun = |counters: &[Counter]| counters.iter().any(|it| it.counted.is_some());
+        let trunks = self.0.chunk_by(|one, other| one.producer == other.producer);
+        let shown =
+            trunks.filter(move |it| has_begun(if it[0].producer.is_some() { it } else { &self.0 }));
+        shown.flatten().map(|it| {
             let unheard = Relayed { bits: it.input.safe, watch: it.watch, dated: None };
             (it.input.number, it.reading().unwrap_or(unheard))
         })
     }
 }
 
+/// Moves on to the latest tick that all sound links of a trunk have. A link that is too old holds no other back. When it
+/// returns, the others wait at their tick until it has caught up. Returns whether any reading has changed.
+fn advance(
+    trunk: &mut [Counter],
+    histories: &BTreeMap<LinkId, History>,
+    is_young: impl Fn(Duration, u16) -> bool,
+) -> bool {
+    let young = trunk.iter().filter_map(|counter| {
+        let history = &histories[&counter.input.link];
+        Some((history.last_young(&is_young)?, counter.last_tick(history)))
+    });
+    let shown = young.clone().filter_map(|it| it.1).max();
+    let Some(tick) = young.map(|it| it.0).min().max(shown) else {
+        return false;
+    };
+    trunk.iter_mut().fold(false, |has_changed, counter| {
+        let before = counter.reading();
+        counter.count_to(tick, &histories[&counter.input.link]);
+        has_changed | (counter.reading() != before)
+    })
+}
+
 impl Counter {
     pub fn new(input: LinkedInput, boot: u64) -> Self {
-        Self { input, counted: None, watch: Watch::begin(boot, false), is_in_step: false }
+        Self {
+            input,
+            counted: None,
+            watch: Watch::begin(boot, false),
+            is_in_step: false,
+            producer: None,
+        }
     }
 
     fn last_tick(&self, history: &History) -> Option<u64> {
@@ -84,7 +115,7 @@ impl Counter {
     }
 
     pub fn reading(&self) -> Option<Relayed> {
-        let (Entry { saved, since }, _) = self.counted?;
+        let (Entry { saved, since, .. }, _) = self.counted?;
         let source = SourceTick { tick: saved.tick, since, lag_ms: saved.lag_ms };
         Some(Relayed {
             bits: saved.bits,
@@ -103,24 +134,28 @@ mod tests {
     fn a_new_linker_that_shows_one_link_of_a_trunk_withdraws_those_that_it_has_not_heard() {
         let input =
             |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
-        let mut trunk = Trunk([0, 1].map(|it| Counter::new(input(it), 1)).into());
+        let mut trunk = Trunks([0, 1].map(|it| Counter::new(input(it), 1)).into());
         let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
         trunk.advance(&histories, |_, _| true);
         assert_eq!(trunk.readings().count(), 0);
 
         let saved = Saved { tick: 7, born: Some(Duration::ZERO), ..Saved::default() };
-        histories.get_mut(&LinkId(0)).unwrap().take(Entry { saved, since: 7 }, Duration::ZERO);
+        histories
+            .get_mut(&LinkId(0))
+            .unwrap()
+            .take(Entry { saved, since: 7, producer: Producer(0) }, Duration::ZERO);
         trunk.advance(&histories, |_, _| true);
         let valid = Vec::from_iter(trunk.readings().map(|it| (it.0, it.1.dated.is_some())));
-        assert_eq!(valid, [(0, true), (1, false)]);
+        assert_eq!(valid, [(1, false), (0, true)]);
     }
 
     #[test]
     fn a_link_that_returns_behind_the_others_of_its_trunk_rejoins_them() {
         let links = [LinkId(0), LinkId(1)];
-        let counter =
-            |link| Counter::new(LinkedInput { number: 0, link, safe: 0, is_real: false }, 1);
-        let (mut trunk, mut shown) = (Trunk(links.map(counter).into()), Vec::new());
+        let counter = |link: LinkId| {
+            Counter::new(LinkedInput { number: link.0 as usize, link, safe: 0, is_real: false }, 1)
+        };
+        let (mut trunk, mut shown) = (Trunks(links.map(counter).into()), Vec::new());
         let mut histories = BTreeMap::from(links.map(|it| (it, History::default())));
         for step in 0..6 {
             let now = Duration::from_millis(20 * step);
@@ -130,15 +165,46 @@ mod tests {
                 let entry = tick.map(|tick| Entry {
                     saved: Saved { tick, born: Some(now), ..Saved::default() },
                     since: tick,
+                    producer: Producer(0),
                 });
                 entry.into_iter().for_each(|it| histories.get_mut(&link).unwrap().take(it, now));
             }
             trunk.advance(&histories, |_, _| true);
-            shown.push([0, 1].map(|it| Some(trunk.0[it].reading()?.dated?.1.tick)));
+            shown.push(
+                [0, 1].map(|number| {
+                    Some(trunk.readings().find(|it| it.0 == number)?.1.dated?.1.tick)
+                }),
+            );
         }
         assert_eq!(
             shown[1..],
             [[Some(3), None], [Some(3), None], [Some(3); 2], [Some(4); 2], [Some(5); 2]]
         );
+    }
+
+    #[test]
+    fn links_show_one_tick_for_just_as_long_as_their_outputs_share_a_controller() {
+        let input =
+            |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
+        let mut trunks = Trunks([0, 1].map(|it| Counter::new(input(it), 1)).into());
+        let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
+        // The second output is three ticks ahead, and moves to the first one's controller and away again.
+        for (ticks, moved_to, shown) in
+            [(0..10, 1, [9, 12]), (10..20, 0, [19, 19]), (20..30, 1, [29, 32])]
+        {
+            for tick in ticks {
+                for (history, (tick, producer)) in
+                    histories.values_mut().zip([(tick, 0), (tick + 3, moved_to)])
+                {
+                    let saved = Saved { tick, born: Some(Duration::ZERO), ..Saved::default() };
+                    history.take(
+                        Entry { saved, since: tick, producer: Producer(producer) },
+                        Duration::ZERO,
+                    );
+                }
+                trunks.advance(&histories, |_, _| true);
+            }
+            assert!(trunks.readings().map(|it| it.1.dated.unwrap().1.tick).eq(shown));
+        }
     }
 }

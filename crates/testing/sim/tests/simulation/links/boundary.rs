@@ -2,7 +2,7 @@
 
 use planner::{Options, Placement};
 use port::NodeId;
-use protocol::field::{Declared, LinkId, LinkLimit, LinkedInput, Linker, Saved};
+use protocol::field::{Declared, LinkId, LinkLimit, LinkedInput, Linker, Producer, Saved};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::{Cluster, Driver, Inputs, MILLISECOND, Setup};
@@ -162,13 +162,18 @@ impl Boundary {
                 let (lag_ms, lag) = (self.lag_ms, Duration::from_millis(self.lag_ms.into()));
                 driver.sample_links(now, |output, saved| {
                     let born = saved.born.and_then(|it| it.checked_sub(lag));
-                    linker.send(link(output as usize), Saved { born, lag_ms, ..saved }, now)
+                    linker.send(
+                        link(output as usize),
+                        Producer::of(b""),
+                        Saved { born, lag_ms, ..saved },
+                        now,
+                    )
                 });
             }
             for (_, from, _, cell) in
                 self.under_way.extract_if(.., |it| it.2 == host && it.0 <= now_ms)
             {
-                linker.hear(from, &cell, now);
+                linker.hear(from, |_| true, &cell, now);
             }
             linker.show(4, now, |to, cell| sent.push((to, cell)));
             linker.advance(now);

@@ -174,6 +174,19 @@ fn a_new_leader_whose_linker_is_behind_latches_no_older_value() {
 }
 
 #[test]
+fn a_train_that_the_standbys_linker_tells_of_first_is_followed_by_no_value_from_before_it() {
+    for seed in 0..8 {
+        assert_rides_through(seed, |it| {
+            for ms in (10..=100 + 15 * seed).step_by(5) {
+                it.hosts[2 * READER].delay_ms = ms..ms + 1;
+                it.run(60);
+            }
+            it.run(4_000);
+        });
+    }
+}
+
+#[test]
 fn a_value_from_before_its_machine_froze_is_not_taken_for_new() {
     for seed in 0..8 {
         let mut boundary = Boundary::new(seed);

@@ -1,0 +1,19 @@
+//! How a linker knows which hosts speak for which area. docs/internals/links.md explains it.
+//!
+//! ```text
+//!   the railway's root --signs--> an area's incarnation --certifies--> a host --signs--> its linker's key
+//! ```
+//!
+//! Each [`Notice`] proves itself, so any host may pass one on, and none can make one about another.
+
+mod notice;
+mod railway;
+mod register;
+
+pub use notice::{Card, Notice, Retirement};
+pub use railway::{Incarnation, Railway, Trust};
+pub use register::{Register, Standing};
+
+fn statement(what: impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&what).expect("a vector has room")
+}

@@ -1,0 +1,124 @@
+//! Nothing that happens in another area gives a link another source.
+
+use super::areas::{EAST, WEST, change, start, start_host};
+use super::{
+    DECLARED, FILES, LINKS, MODEL, PLACEMENT, SAFE, await_value, heard, host, link_states, sandbox,
+};
+use crate::support::{Sandbox, eventually};
+
+/// Adds two links from `west` to `east`: the first is always true, and `wrong_e` shows if its input is not.
+fn write_pair(
+    site: &Sandbox,
+    [up, down]: [&str; 2],
+    [reads_up, reads_down]: [&str; 2],
+    place_of_down: &str,
+) {
+    let model = MODEL
+        .replace("count_w: int;", "count_w: int; one, two, three, wrong_e: bool;")
+        .replace("heard_e: int;", "heard_e: int; first, second: bool;")
+        .replace(
+            "let\n",
+            &format!("let\n{up} = true; {down} = false; wrong_e = not {reads_up};\n"),
+        );
+    let unused = ["one", "two", "three"].into_iter().find(|it| ![up, down].contains(it)).unwrap();
+    site.write("model.lus", &model.replace(&format!("{unused}, "), ""));
+    site.write(
+        "placement.csv",
+        &format!(
+            "{PLACEMENT}{up},west\n{down},{place_of_down}\nfirst,east\nsecond,east\nwrong_e,east\n"
+        ),
+    );
+    site.write("links.csv", &format!("{LINKS}{up},{reads_up}\n{down},{reads_down}\n"));
+    site.write("safe.csv", &format!("{SAFE}first,true,\nsecond,true,\n"));
+}
+
+/// The two added links are `east`'s second and fourth.
+fn await_pair(site: &Sandbox, state: &str) {
+    let has_both = |it: &_| link_states(it) == ["live", state, "live", state];
+    eventually(&format!("both links are {state}"), || site.status_of(EAST).filter(has_both));
+    site.await_more(EAST, 25);
+    assert!(!site.ok(&format!("export --dir {EAST} wrong_e")).contains("true"));
+}
+
+#[test]
+fn links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_either_order() {
+    let site = sandbox();
+    write_pair(&site, ["one", "two"], ["first", "second"], "west");
+    let _hosts = start(&site, 1_500);
+    write_pair(&site, ["two", "one"], ["second", "first"], "west");
+    site.expect(2, "takes over the equation of", &change("west"));
+    for (outputs, areas) in [(["two", "one"], ["west", "east"]), (["one", "two"], ["east", "west"])]
+    {
+        write_pair(&site, outputs, ["first", "second"], "west");
+        for (area, state) in areas.into_iter().zip(["fallen", "live"]) {
+            site.ok(&change(area));
+            await_pair(&site, state);
+        }
+    }
+}
+
+#[test]
+fn a_link_does_not_follow_its_outputs_name_to_another_area() {
+    let site = sandbox();
+    let areas = [("west", 1), ("east", 2), ("north", 3)];
+    site.write(
+        "hosts.toml",
+        &String::from_iter(areas.map(|(name, at)| host(&site, name, at, name))),
+    );
+    write_pair(&site, ["one", "two"], ["first", "second"], "north");
+    site.ok(&format!(
+        "bundle {FILES} {DECLARED} --max-age-ms 1500 --hosts hosts.toml --out bundles"
+    ));
+    let _hosts = areas.map(|(name, at)| start_host(&site, name, at));
+    site.ok("begin --bundles bundles");
+    await_pair(&site, "live");
+    write_pair(&site, ["three", "one"], ["second", "first"], "north");
+    ["north", "west"].into_iter().for_each(|area| _ = site.ok(&change(area)));
+    await_pair(&site, "fallen");
+}
+
+#[test]
+fn the_old_machines_of_a_restored_area_feed_no_link_even_after_its_reader_has_restarted() {
+    let site = sandbox();
+    let [mut west, east] = start(&site, 1_500);
+    site.ok(&format!("backup --dir {WEST} --out backup"));
+    site.ok(&format!("stop --dir {WEST}"));
+    west.exit_code();
+    await_value(&site, EAST, "aspect_e", "Red");
+    std::fs::rename(site.path("bundles/areas/west"), site.path("old")).unwrap();
+    site.write("hosts.toml", &(host(&site, "west", 3, "west") + &host(&site, "east", 2, "east")));
+    site.ok(&format!("bundle {FILES} --hosts hosts.toml --out bundles --from backup --area west"));
+    let restored = start_host(&site, "west", 3);
+    site.ok("begin --bundles bundles");
+    await_value(&site, EAST, "aspect_e", "Green");
+    drop(restored);
+    await_value(&site, EAST, "aspect_e", "Red");
+
+    drop(east);
+    let _hosts = [start_host(&site, "east", 2), site.spawn("host old/hosts/h1")];
+    site.await_more(EAST, 1);
+    let before = heard(&site, EAST);
+    site.await_more("old/client", 50);
+    let has_alarm = |it: &serde_json::Value| it["alarms"].to_string().contains("abandoned_area");
+    eventually("the reader raises an alarm", || site.status_of(EAST).filter(has_alarm));
+    site.await_more(EAST, 50);
+    assert_eq!(heard(&site, EAST), before);
+}
+
+#[test]
+fn the_railways_secret_of_the_last_release_gains_a_root_and_still_links_its_areas() {
+    let site = sandbox();
+    let _hosts = start(&site, 1_500);
+    let read = || {
+        serde_json::from_slice::<serde_json::Value>(
+            &std::fs::read(site.path("bundles/links.json")).unwrap(),
+        )
+        .unwrap()
+    };
+    let secret = read()["authority"]["link_secret"].clone();
+    site.write("bundles/links.json", &secret.to_string());
+    site.ok(&change("east"));
+    assert_eq!(read()["authority"]["link_secret"], secret);
+    site.await_more(EAST, 100);
+    await_value(&site, EAST, "aspect_e", "Green");
+}

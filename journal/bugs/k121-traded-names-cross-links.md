@@ -1,0 +1,25 @@
+# K121: two linked outputs traded names, and each link showed the other output
+
+Found by model-run outside testing of 0.5.0.
+
+## How it showed
+
+`occupied_1` and `occupied_2` were renumbered, and the links file followed. Between the changes of the two areas, the reader cleared a signal into the occupied line, on a valid link.
+
+## Cause
+
+A link was a hash of its output's name and type. `change` refused a rename only where a migration row declared it, and outputs with no state need no row. Nothing at all guarded the other order, in which the reader is changed first.
+
+## Fix
+
+The hash also has the input's name, so a link is up only while both plans have the same row for it. That needs no memory of earlier names, and holds in either order and through any number of changes.
+
+If the two inputs trade names as well, the rows stay the same. `change` then refuses, since the carry's proof shows that a linked output has taken over another's equation. That check misses a trade whose equations are edited in the same change.
+
+## Cost
+
+Renaming a link's input now needs a change of both areas, and the link is down between the two. We weighed keeping a former name as an alias. It would have to live in both areas' plans, and an area that is bundled afresh would lack it.
+
+## Test
+
+`links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_either_order`
