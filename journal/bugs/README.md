@@ -365,6 +365,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K21: a stolen host could forge any link, even after `replace`](k21-one-key-for-all-links.md)
 - [K80 and K89: trunks went by where outputs had been at the reader's last change](k80-trunks-by-an-old-plan.md)
 - [K125: a name's dead address kept links down](k125-dead-address-drops-links.md)
+- [K126: late copies of a dead linker's requests kept its link down](k126-late-requests-keep-a-link-down.md)
 
 ### Access
 

@@ -13,12 +13,13 @@ fn write_pair(
     [reads_up, reads_down]: [&str; 2],
     place_of_down: &str,
 ) {
+    let never = if place_of_down == "west" { "key_w" } else { "false" };
     let model = MODEL
         .replace("count_w: int;", "count_w: int; one, two, three, wrong_e: bool;")
         .replace("heard_e: int;", "heard_e: int; first, second: bool;")
         .replace(
             "let\n",
-            &format!("let\n{up} = true; {down} = false; wrong_e = not {reads_up};\n"),
+            &format!("let\n{up} = not key_w; {down} = {never}; wrong_e = not {reads_up};\n"),
         );
     let unused = ["one", "two", "three"].into_iter().find(|it| ![up, down].contains(it)).unwrap();
     site.write("model.lus", &model.replace(&format!("{unused}, "), ""));

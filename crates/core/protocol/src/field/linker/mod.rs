@@ -173,16 +173,18 @@ impl Linker {
         let peer = &mut self.peers[host];
         let kind = bytes.number::<u8>()?;
         if matches!(kind, REQUEST | PLEA) {
-            peer.hear_clock(Echo { reader: bytes.number()?, writer: dial.at(now) });
-            for link in core::iter::from_fn(|| bytes.number().map(LinkId)) {
-                match (kind, self.heard.contains_key(&link)) {
-                    (PLEA, true) => peer.plead(link, now),
-                    (REQUEST, true) => _ = peer.shared.insert(link, now),
-                    _ => {}
-                }
-                if kind == REQUEST && self.outputs.contains_key(&link) {
-                    peer.want(link, now);
-                }
+            let echo = Echo { reader: bytes.number()?, writer: dial.at(now) };
+            let links = Vec::from_iter(core::iter::from_fn(|| bytes.number().map(LinkId)));
+            let (boot, read) =
+                (peer.hear_clock(echo, now), links.iter().filter(|it| self.heard.contains_key(it)));
+            if kind == PLEA {
+                read.for_each(|&link| boot.plead(link, now));
+            } else {
+                links
+                    .iter()
+                    .filter(|it| self.outputs.contains_key(it))
+                    .for_each(|&link| boot.want(link, now));
+                peer.shared.extend(read.map(|&link| (link, now)));
             }
         }
         let may_tell = |link| may(if kind == VALUES { Telling::Own(link) } else { Telling::Heard });

@@ -13,6 +13,8 @@ use core::time::Duration;
 const WANTED: Duration = SEARCH_PERIOD.saturating_add(REQUEST_PERIOD);
 /// Ten seconds of echoes. An older value cannot be dated.
 const ECHOES: usize = 200;
+/// The most linkers of one host that are answered.
+const BOOTS: usize = 8;
 /// The quickest of so many requests dates a value.
 const COMPARED: usize = 4;
 
@@ -22,6 +24,14 @@ pub(super) struct Peer {
     pub offers: BTreeMap<LinkId, Duration>,
     /// When it last requested each link that this host wants too.
     pub shared: BTreeMap<LinkId, Duration>,
+    /// A late request of a linker that has ended looks like the first of a new linker, so each is answered.
+    boots: Vec<Boot>,
+}
+
+/// One of the linkers that a host has had, as its clock shows.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Boot {
+    heard: Duration,
     /// What it has requested of this host's outputs, and what it has pleaded for.
     wants: BTreeMap<LinkId, Want>,
     pleas: BTreeMap<LinkId, Want>,
@@ -36,16 +46,34 @@ struct Want {
 }
 
 impl Peer {
-    pub fn hear_clock(&mut self, echo: Echo) {
-        let is_other_boot = |it: &Echo| it.reader.abs_diff(echo.reader) > HORIZON_MS as u64;
-        if self.echoes.back().is_some_and(is_other_boot) {
-            self.echoes.clear();
-        } else if self.echoes.len() == ECHOES {
-            self.echoes.pop_front();
+    /// Gives the linker that has this clock.
+    pub fn hear_clock(&mut self, echo: Echo, now: Duration) -> &mut Boot {
+        let is_near = |it: &Echo| it.reader.abs_diff(echo.reader) <= HORIZON_MS as u64;
+        let known = self.boots.iter().position(|it| it.echoes.back().is_some_and(is_near));
+        let mut boot = known.map(|at| self.boots.remove(at)).unwrap_or_default();
+        if boot.echoes.len() == ECHOES {
+            boot.echoes.pop_front();
         }
-        self.echoes.push_back(echo);
+        boot.echoes.push_back(echo);
+        boot.heard = now;
+        self.boots.retain(|it| now < it.heard + 2 * WANTED);
+        self.boots.truncate(BOOTS - 1);
+        self.boots.insert(0, boot);
+        &mut self.boots[0]
     }
 
+    /// The cells of the links that have a new tick for it, or a request or plea that no cell has answered.
+    pub fn values(
+        &mut self,
+        histories: [&BTreeMap<LinkId, History>; 2],
+        dial: Dial,
+        now: Duration,
+    ) -> Vec<Vec<u8>> {
+        self.boots.iter_mut().flat_map(|it| it.values(histories, dial, now)).collect()
+    }
+}
+
+impl Boot {
     pub fn want(&mut self, link: LinkId, now: Duration) {
         self.wants.entry(link).or_default().asked = now;
     }
@@ -54,8 +82,7 @@ impl Peer {
         self.pleas.entry(link).or_default().asked = now;
     }
 
-    /// The cells of the links that have a new tick for it, or a request or plea that no cell has answered.
-    pub fn values(
+    fn values(
         &mut self,
         [outputs, heard]: [&BTreeMap<LinkId, History>; 2],
         dial: Dial,

@@ -38,6 +38,8 @@ pub struct Host {
     pub deaf_to: Option<usize>,
     pub damage: f64,
     pub delay_ms: std::ops::Range<u64>,
+    /// A copy of each cell that it sends arrives so much later.
+    pub repeat_ms: Option<u64>,
 }
 
 pub struct Boundary {
@@ -119,6 +121,7 @@ impl Boundary {
             deaf_to: None,
             damage: 0.0,
             delay_ms: 1..5,
+            repeat_ms: None,
         }));
         let mut boundary = Self { areas, hosts, random, lag_ms: 0, under_way: Vec::new() };
         boundary.run(2_000);
@@ -183,6 +186,8 @@ impl Boundary {
             (host / 2 == SOURCE || input as usize == CLOCK).then_some(now_ms)
         });
         for (to, mut cell) in sent {
+            self.under_way
+                .extend(self.hosts[host].repeat_ms.map(|ms| (now_ms + ms, host, to, cell.clone())));
             let (Host { loss, damage, delay_ms, .. }, random) = (&self.hosts[to], &mut self.random);
             if random.random_bool(*damage) {
                 let bit = random.random_range(0..8 * cell.len());

@@ -187,6 +187,17 @@ fn a_train_that_the_standbys_linker_tells_of_first_is_followed_by_no_value_from_
 }
 
 #[test]
+fn late_copies_of_a_dead_linkers_requests_do_not_keep_its_link_down() {
+    let mut boundary = Boundary::new(1);
+    boundary.hosts[2 * READER].repeat_ms = Some(5_020);
+    boundary.run(5_000);
+    boundary.restart_linker(2 * READER);
+    boundary.run(5_000);
+    let rows = boundary.rows(boundary.now_ms() - 4_000);
+    assert!(rows.len() > 150 && rows.iter().all(|it| it.count.is_some()));
+}
+
+#[test]
 fn a_value_from_before_its_machine_froze_is_not_taken_for_new() {
     for seed in 0..8 {
         let mut boundary = Boundary::new(seed);
