@@ -1,10 +1,14 @@
 //! Nothing that happens in another area gives a link another source.
 
-use super::areas::{EAST, WEST, change, start, start_host};
+use super::areas::{EAST, WEST, start, start_host};
 use super::{
     DECLARED, FILES, LINKS, MODEL, PLACEMENT, SAFE, await_value, heard, host, link_states, sandbox,
 };
 use crate::support::{Sandbox, eventually};
+
+fn change(area: &str) -> String {
+    format!("{} {DECLARED}", super::areas::change(area))
+}
 
 /// Adds two links from `west` to `east`: the first is always true, and `wrong_e` shows if its input is not.
 fn write_pair(
