@@ -9,6 +9,7 @@ use std::net::UdpSocket;
 const VERSION_0_4: &str = "09e9a1b";
 /// Their archives have a run with a driver too.
 const LATER: [&str; 2] = ["18f93c1", "4187dde"];
+const FORMAT_OF_0_5: u8 = 7;
 
 fn for_each_release(test: impl Fn(Sandbox) + Sync) {
     client::at_once([VERSION_0_4].into_iter().chain(LATER), |release| test(unpack(release)));
@@ -69,10 +70,16 @@ fn a_new_cursor_goes_on_from_ticks_that_have_no_sums_and_is_compared_whole_after
 #[test]
 fn a_backup_is_brought_up_to_date() {
     for_each_release(|site| {
-        let format = || fs::read(site.path("backup-changed/past.bin")).unwrap()[0];
-        let released = format();
+        let format = |backup| fs::read(site.path(backup).join("past.bin")).unwrap()[0];
+        let released = format("backup-changed");
         site.ok("backup --dir run-changed --out backup-changed");
-        assert!(format() > released, "the release would misread what has been added");
+        site.ok("backup --dir run-changed --out fresh");
+        let now = format("backup-changed");
+        assert_eq!(now, format("fresh"));
+        assert!(
+            now > released || released == FORMAT_OF_0_5,
+            "the release would misread what has been added"
+        );
         assert_whole(&site, "run-changed", "backup-changed");
     });
 }
