@@ -350,6 +350,15 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Trains and commands
 
+- [K72: A program that never sleeps got substitutes, and a Green past its time](k72-fast-scans-expire.md)
+- [K8: Two short pauses of a driver invented a train, and merged two](k8-short-pauses-break-a-watch.md)
+- [K68: A resume that first named a flag latched substitutes as valid](k68-substitute-with-a-true-flag.md)
+- [K69: Trains that were counted after a break were lost](k69-trains-after-a-break.md)
+- [K70: A replacement host repeated the trains that it had counted while cut off](k70-replacement-repeats-trains.md)
+- [K71: A host that had missed two changes repeated all its old trains](k71-absent-host-repeats-trains.md)
+- [K73: The end of a delay, or a pause at a start, passed for a freeze](k73-end-of-a-delay-passes-for-a-freeze.md)
+- [K85: Unrelated inputs that no driver had named stalled together](k85-driverless-inputs-stall-together.md)
+
 ### Regions
 
 ### Changes and properties

@@ -24,6 +24,7 @@
 use crate::age::{Bridge, Dial};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
+use crate::entry::Leap;
 use crate::field::FieldImage;
 use crate::health::{self, Failing, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
 use crate::homing::Homing;
@@ -376,8 +377,10 @@ impl Controller {
         self.log.writer.set_clock(Bridge::reading(now));
         let event = self.log.writer.sample(port);
         let leap = self.log.ages.hear(self.log.writer.clocks(), now, &clock);
-        if let Some(length) = leap {
+        if let Some(Leap::Freeze(length)) = leap {
             self.io.inputs().thaw(length, clock());
+        }
+        if leap.is_some() {
             self.inviter.forget_clocks();
         }
         match event {
@@ -404,7 +407,11 @@ impl Controller {
         }
         let is_writer = self.log.writer.phase() == WriterPhase::Running;
         assert_eq!(self.running.is_some(), is_writer, "only the log's writer has an engine");
-        if self.log.ages.note_receipts(self.log.writer.receipt_lengths()) || leap.is_some() {
+        let (lengths, next) = (self.log.writer.receipt_lengths(), self.log.next_index());
+        if is_writer {
+            self.log.ages.time_receipts(lengths, next);
+        }
+        if self.log.ages.note_receipts(lengths) || leap.is_some() {
             self.running.iter_mut().for_each(|(running, _)| running.thaw(clock()));
         }
         let settled = self.running.is_some() && self.log.committed() == self.log.next_index();
@@ -496,6 +503,7 @@ impl Controller {
         snapshots::recover(&mut engine, entries, bridge)
             .expect("the log belongs to this controller's program");
         self.log.resume();
+        self.log.ages.note_round_trips(bridge.asked());
         match self.inviter.dial() {
             Some(_) => self.log.ages.note_start(bridge.asked()),
             None => self.log.ages.begin_watch(self.log.writer.have_called()),

@@ -7,7 +7,7 @@
 mod ages;
 
 pub use ages::Births;
-pub(crate) use ages::LogAges;
+pub(crate) use ages::{Leap, LogAges};
 
 use crate::age::{Code, Echo};
 use alloc::vec::Vec;

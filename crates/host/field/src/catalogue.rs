@@ -27,8 +27,11 @@ const JOINING: Duration = Duration::from_millis(500);
 pub struct Catalogue {
     pub format: u32,
     pub run: u64,
-    /// Whether that plan begins at tick 0, so that no train of an earlier one is its business.
-    pub is_first_plan: bool,
+    /// The plan from which that one has taken over.
+    pub follows: Option<u64>,
+    /// Tells the data directory from its copies and replacements, whose drivers may count the same trains.
+    #[serde(default)]
+    pub site: u64,
     /// In a [`Prospect`], the plan that is staged.
     pub staged: Option<u64>,
     /// The controllers' [`clock_offsets`].

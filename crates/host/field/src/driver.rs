@@ -150,14 +150,29 @@ impl Driver {
     /// Gives the controllers a scan, and renews the lease of every input that this driver has set.
     /// An input that is left out keeps its reading. After an error, the scan counts as [lost](Self::lose_scan).
     pub fn write(&mut self, Scan([a, b]): &Scan) -> Result<(), Error> {
-        self.write_copies([a, b])
+        let outcome =
+            self.count_scan([a, b], false).and_then(|()| self.show_scan([a.taken, b.taken]));
+        outcome.inspect_err(|_| _ = self.lose_scan())
     }
 
-    pub(crate) fn write_copies(&mut self, [a, b]: [&Readings; 2]) -> Result<(), Error> {
+    /// Takes a scan, which `follows` if the last has not been shown. No other call may come before [`Self::show_scan`].
+    pub(crate) fn count_scan(
+        &mut self,
+        [a, b]: [&Readings; 2],
+        follows: bool,
+    ) -> Result<(), Error> {
         self.soundness()?;
-        let results = [self.a.write(a), self.b.write(b)];
+        let results = [self.a.count_scan(a, follows), self.b.count_scan(b, follows)];
         self.note_agreement(tape::finish());
-        self.agreed(results).inspect_err(|_| _ = self.lose_scan())
+        self.agreed(results)
+    }
+
+    /// Shows the controllers the last scan, which each channel knows to have been taken at its time or later.
+    pub(crate) fn show_scan(&mut self, [a, b]: [Duration; 2]) -> Result<(), Error> {
+        self.a.show_scan(a);
+        self.b.show_scan(b);
+        self.note_agreement(tape::finish());
+        self.soundness()
     }
 
     /// For a scan that could not be read, and so may have changed any reading. The driver counts as silent from its

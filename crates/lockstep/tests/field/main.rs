@@ -7,6 +7,7 @@ mod assertions;
 mod bad_bits;
 mod blocked;
 mod change;
+mod counts;
 mod declarations;
 mod events;
 mod lacks;

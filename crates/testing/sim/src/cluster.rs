@@ -593,7 +593,9 @@ impl Cluster {
                 ((self.conditions.medium_ms * 1e6) as u64).max(1) + 97 * u64::from(segment % 7 + 1);
             let phase_ns = u64::from(segment) * 618_034 % period_ns;
             let refresh_ns = (ready_ns + phase_ns).next_multiple_of(period_ns) - phase_ns;
-            self.send_at(refresh_ns, || Event::Deliver { cell, sample: sample.clone() });
+            let route = (from, self.medium.borrow().reader(cell));
+            let delay_ns = self.medium.borrow().delays_ns.get(&route).map_or(0, |&it| it);
+            self.send_at(refresh_ns + delay_ns, || Event::Deliver { cell, sample: sample.clone() });
         }
     }
 }

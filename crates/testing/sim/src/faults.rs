@@ -85,6 +85,11 @@ impl Cluster {
         self.medium.borrow_mut().cuts.insert((from, to));
     }
 
+    /// From now on, the samples that `from` sends to `to` take so much longer.
+    pub fn delay(&mut self, from: NodeId, to: NodeId, ns: u64) {
+        self.medium.borrow_mut().delays_ns.insert((from, to), ns);
+    }
+
     /// From now on clients also pulse and give up early, and their network delays and repeats commands.
     pub fn unsettle_clients(&mut self) {
         self.track.is_unruly = true;

@@ -8,7 +8,7 @@ use node::clock::Schedule;
 use planner::Conditions;
 use port::{NodeId, Port};
 use protocol::field::{
-    Bell, Declared, FieldImage, Finding, Pulse, Role, Saved, Scanner, Written, feeder_lease,
+    Bell, Declared, FieldImage, Finding, Pulse, Role, Saved, Scanner, Watch, Written, feeder_lease,
     sample_findings, sample_links, sample_outputs, sample_role,
 };
 use std::cell::RefCell;
@@ -187,6 +187,12 @@ impl Cluster {
         }
     }
 
+    /// For an instance's next start, as at a resume with other declarations.
+    pub fn declare_anew(&mut self, instance: NodeId, declared: impl Fn(u32) -> Declared) {
+        let image = self.field_image(instance, declared);
+        self.field_cells.get_mut(&instance).expect("its field is declared").image = image;
+    }
+
     /// What the clock of a node's machine reads. Without a boot or a driver, nothing looks at that.
     pub(crate) fn machine_clock(&self, node: NodeId, now_ns: u64) -> Duration {
         match (&self.boots[self.newest[&node]], self.field_cells.get(&node)) {
@@ -215,16 +221,19 @@ impl Cluster {
 
     /// A new driver. No other that still writes may have its `seat`.
     pub fn driver(&self, instance: NodeId, seat: usize) -> Driver {
+        self.driver_after(0, instance, seat)
+    }
+
+    /// The same, once its host has had so many `replacements`.
+    pub fn driver_after(&self, replacements: u32, instance: NodeId, seat: usize) -> Driver {
         let FieldCells { image, clock, scans, outputs } = &self.field_cells[&instance];
         let mut side = Side::new(outputs, scans);
         Bell::default().ring(&mut side);
         let safe = image.inputs.iter().map(|input| input.declared.safe);
         let is_paired = self.field_cells.keys().any(|it| matches!(it, NodeId::Standby(_)));
-        let boot = BuildHasherDefault::<DefaultHasher>::default().hash_one((
-            instance,
-            seat,
-            self.now_ns(),
-        ));
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let site = hasher.hash_one((instance, replacements));
+        let boot = Watch::draw_boot(site, hasher.hash_one((instance, seat, self.now_ns())));
         let scanner = (seat < image.shape().seats())
             .then(|| Scanner::new(image.shape(), (seat, boot), is_paired, safe));
         Driver {

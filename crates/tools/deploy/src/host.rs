@@ -64,8 +64,8 @@ pub struct HostBundle {
     pub to_fetch: Option<crate::change::Succession>,
     /// Whether an earlier release wrote its files, and so made no inventory.
     pub(crate) is_unlisted: bool,
-    /// Whether a change has brought it, and so may have yet to bring its opening.
-    pub(crate) is_staged: bool,
+    /// The plan that ran when a change brought it. That change may have yet to bring its opening.
+    pub(crate) staged_on: Option<u64>,
     pub(crate) fingerprints: Fingerprints,
 }
 
@@ -209,7 +209,7 @@ impl HostBundle {
             discarded: None,
             to_fetch: None,
             is_unlisted: false,
-            is_staged: false,
+            staged_on: None,
         })
     }
 

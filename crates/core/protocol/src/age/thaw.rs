@@ -3,6 +3,9 @@
 //! Another node's clock is then suddenly further ahead than any sample has shown. A delay cannot look like
 //! that, unless all earlier samples had it. A false alarm only makes a few ages unknown.
 //!
+//! A false alarm must not break a watch, though. A round trip bounds the delay that the earlier samples can have had, and
+//! only a leap beyond that bound is [sure](Lead::is_sure) to be a freeze.
+//!
 //! A small gain may well be a quicker sample. It counts as a [slip](Slips), which is safe either way.
 
 use super::echo::{HORIZON_MS, PARTING_MS};
@@ -18,11 +21,16 @@ const LONGEST_MS: i64 = 1 << 35;
 /// The first samples of a boot may have waited in their cells.
 const SETTLING: u8 = 5;
 
+/// Each of the four readings in a comparison is cut to a millisecond.
+const ROUNDING_MS: i64 = 4;
+
 /// How far one other clock is ahead.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lead {
     last: Code,
     samples: u8,
+    /// Whether it counts as having had its first samples.
+    is_trusted: bool,
     /// The most that a recent sample has shown, and when that was.
     most: i64,
     at: i64,
@@ -31,6 +39,8 @@ pub struct Lead {
     pub(super) unexplained: Option<Stamp>,
     /// What the last sample gained, in milliseconds.
     gain: i64,
+    /// The most delay that `most` can include, and when a round trip last showed that.
+    doubt: Option<(i64, Stamp)>,
 }
 
 impl Lead {
@@ -43,6 +53,28 @@ impl Lead {
     /// After a leap, its length.
     pub fn gain(&self) -> Duration {
         Duration::from_millis(self.gain.max(0) as u64)
+    }
+
+    /// After a leap, whether no delay or wait of the earlier samples explains it.
+    pub(crate) fn is_sure(&self) -> bool {
+        self.doubt.is_some_and(|(ms, _)| self.gain > ms + ROUNDING_MS)
+    }
+
+    pub(crate) fn has_had_round_trip(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// Whether its earlier samples are too many to have all waited in their cells.
+    pub(crate) fn is_seasoned(&self) -> bool {
+        self.samples > SETTLING
+    }
+
+    /// The last sample was read after `asked`.
+    #[inline]
+    pub(crate) fn note_round_trip(&mut self, asked: Stamp) {
+        // The clocks may have drifted apart, while `most` has followed later samples down as fast.
+        let earlier = self.doubt.map(|(ms, at)| ms + 1 + 2 * (asked.0 - at.0).abs() / PARTING_MS);
+        self.doubt = Some((self.lateness_ms(asked).min(earlier.unwrap_or(i64::MAX)), asked));
     }
 
     /// Takes a sample at a trigger that began at `now`. It may have been paused since, so it asks its
@@ -60,8 +92,11 @@ impl Lead {
         if earlier == 0 || gain >= -drift {
             (self.most, self.at) = (ahead, own);
         }
+        if earlier == 0 {
+            (self.doubt, self.is_trusted) = (None, false);
+        }
         (self.samples, self.gain) = (earlier.saturating_add(1), gain.saturating_sub(drift));
-        match (earlier, self.gain) {
+        match (if self.is_trusted { SETTLING } else { earlier }, self.gain) {
             (0, _) | (..SETTLING, 1..) => self.unexplained = Some(Stamp(own)),
             (_, ..=0) => {}
             (_, ..=LEAP_MS) => self.slips.add(gain, Stamp(own)),
@@ -81,12 +116,12 @@ impl Lead {
     }
 
     pub(crate) fn is_settled(&self) -> bool {
-        self.samples >= SETTLING && self.unexplained.is_none()
+        (self.is_trusted || self.samples >= SETTLING) && self.unexplained.is_none()
     }
 
-    /// The last sample is known not to have waited in its cell.
+    /// From now on, any gain counts. So does one that comes from a wait of the last sample in its cell.
     pub fn settle(&mut self) {
-        (self.samples, self.unexplained) = (SETTLING, None);
+        (self.is_trusted, self.unexplained) = (true, None);
     }
 }
 

@@ -6,12 +6,14 @@
 
 use super::{Engine, Source};
 use crate::appender::Appender;
+use crate::field::NO_SEAT;
 use crate::health::Wait;
 use crate::offer::Offer;
 use crate::ring::Tick;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
+use machine::Value;
 
 /// A field input, or its flag.
 #[derive(Clone, Copy, Debug)]
@@ -52,24 +54,29 @@ impl Engine {
         let places = scans.inputs.iter().filter_map(|it| self.place_in_scan(it.buffer));
         let seats = places.fold(0u32, |seats, (seat, _)| seats | 1 << seat);
         let mut moved = false;
-        for seat in (0..u32::BITS as u8).filter(|seat| seats >> seat & 1 != 0) {
-            self.gather(&mut scans, seat);
-            let unready = scans.cohort.iter().find(|it| !self.may_make_row(it.buffer, log));
-            let waits_for = unready.map(|it| it.buffer);
-            let (last, mut cohort) = (scans.cohort[0].buffer, scans.cohort.iter().peekable());
-            for &Scanned { buffer, .. } in &scans.inputs {
-                if cohort.next_if(|it| it.buffer == buffer).is_some() {
-                    self.sensor(buffer).0.waits_for = waits_for.filter(|&it| it != buffer);
-                } else if self.place_in_scan(buffer).is_some_and(|it| it.0 == seat) {
-                    self.sensor(buffer).0.waits_for = waits_for.or(Some(last));
-                }
-            }
-            moved |= waits_for.is_none()
-                && self.is_due(&scans.cohort)
+        for seat in (0..NO_SEAT).filter(|seat| seats >> seat & 1 != 0) {
+            scans.cohort.clear();
+            moved |= self.gather(&scans.inputs, seat, &mut scans.cohort, log)
                 && self.latch_cohort(&scans.cohort, log);
+        }
+        if seats >> NO_SEAT & 1 != 0 {
+            moved |= self.latch_driverless(&mut scans, log);
         }
         self.scans = scans;
         moved
+    }
+
+    /// Inputs that no driver has are of no scan. Each waits only for the rest of its record or array, and its flag.
+    #[cold]
+    fn latch_driverless(&mut self, scans: &mut Scans, log: &mut Appender) -> bool {
+        scans.cohort.clear();
+        for variable in scans.inputs.chunk_by(|_, next| next.continues) {
+            let others = scans.cohort.len();
+            if !self.gather(variable, NO_SEAT, &mut scans.cohort, log) {
+                scans.cohort.truncate(others);
+            }
+        }
+        !scans.cohort.is_empty() && self.latch_cohort(&scans.cohort, log)
     }
 
     /// An input that could wait must not keep the row from one that is due. Only a local reader can tell which
@@ -80,10 +87,25 @@ impl Engine {
         read.peek().is_none() || read.any(|it| !self.is_too_early(it.buffer))
     }
 
-    /// A flag takes each tick with its input. It is false for any that a restore has left to it alone.
+    /// Whether a flag has taken this tick already, and is not known to be false at it.
+    fn may_be_true_at(&self, flag: usize, tick: Tick) -> bool {
+        let (Source::Sensor(sensor), ring) = (&self.sources[flag], &self.rings[flag]) else {
+            return false;
+        };
+        match usize::try_from(tick - ring.head()) {
+            Ok(ahead) => sensor.backlog.get(ahead).is_some_and(|&bits| bits != 0),
+            Err(_) => tick < ring.tail() || self.rings.row(flag, tick) != [Value::defined(0)],
+        }
+    }
+
+    /// A flag takes each tick with its input. It is false for any that a restore has left to it alone. If it is ahead,
+    /// as it may be from when it was an ordinary input, its input takes only true readings where it is true.
     fn offer_flag(&mut self, flag: usize, input: usize) {
-        let (input, ring) = self.sensor(input);
-        let (tick, seat, offered_at) = (input.logged(ring), input.seat, input.offered_at);
+        let (sensor, ring) = self.sensor(input);
+        let tick = sensor.logged(ring);
+        let (must_be_read, (input, _)) = (self.may_be_true_at(flag, tick), self.sensor(input));
+        input.must_be_read = must_be_read;
+        let (seat, offered_at) = (input.seat, input.offered_at);
         // A link's flag says that the value is young enough now, which is no older news than this trigger.
         let offered_at = offered_at.filter(|_| input.lag_ms.is_none());
         let is_true = input.reading(tick).map(|it| !it.is_substitute);
@@ -116,18 +138,36 @@ impl Engine {
         Some((sensor.seat?, tick)).filter(|_| sensor.offer.is_some() || sensor.substitute.is_some())
     }
 
-    /// Makes a cohort of a seat's inputs that are furthest behind.
-    fn gather(&self, scans: &mut Scans, seat: u8) {
-        let mut least = None;
-        for &input in &scans.inputs {
+    /// Adds those of a seat's `inputs` that are furthest behind to the `cohort`. Returns whether they may latch.
+    fn gather(
+        &mut self,
+        inputs: &[Scanned],
+        seat: u8,
+        cohort: &mut Vec<Scanned>,
+        log: &Appender,
+    ) -> bool {
+        let (others, mut least) = (cohort.len(), None);
+        for &input in inputs {
             let place = self.place_in_scan(input.buffer);
             let Some((_, tick)) = place.filter(|it| it.0 == seat) else { continue };
             if least.is_none_or(|least| tick < least) {
                 least = Some(tick);
-                scans.cohort.clear();
+                cohort.truncate(others);
             }
-            scans.cohort.extend((least == Some(tick)).then_some(input));
+            cohort.extend((least == Some(tick)).then_some(input));
         }
+        let cohort = &cohort[others..];
+        let Some(last) = cohort.first().map(|it| it.buffer) else { return false };
+        let waits_for = cohort.iter().map(|it| it.buffer).find(|&it| !self.may_make_row(it, log));
+        let mut members = cohort.iter().peekable();
+        for &Scanned { buffer, .. } in inputs {
+            if members.next_if(|it| it.buffer == buffer).is_some() {
+                self.sensor(buffer).0.waits_for = waits_for.filter(|&it| it != buffer);
+            } else if self.place_in_scan(buffer).is_some_and(|it| it.0 == seat) {
+                self.sensor(buffer).0.waits_for = waits_for.or(Some(last));
+            }
+        }
+        waits_for.is_none() && self.is_due(cohort)
     }
 
     /// A crash may keep one entry and lose the next. So the cohort goes into one entry if it fits,

@@ -53,6 +53,8 @@ pub struct Sensor {
     pub(super) lag_ms: Option<u16>,
     /// The safe value, while it is to be latched in place of any offer.
     pub substitute: Option<u64>,
+    /// Whether its flag may already be true at its next tick, which then takes no substitute.
+    pub(super) must_be_read: bool,
     /// For a field input, its driver's seat. Those of one seat latch together.
     pub seat: Option<u8>,
     /// Another buffer of its seat, which keeps it from latching.
@@ -87,6 +89,7 @@ impl Sensor {
             offered_at: None,
             lag_ms: None,
             substitute: None,
+            must_be_read: false,
             seat: None,
             waits_for: None,
             trains: None,
@@ -113,10 +116,16 @@ impl Sensor {
     }
 
     pub(super) fn reading(&self, tick: Tick) -> Option<Reading> {
-        if let Some(Trains { ledger, verdict }) = self.trains.as_deref()
-            && let next @ (Next::Train | Next::Substitute) = verdict.as_ref()?.next(ledger)?
-        {
-            return Some(Reading { bits: ledger.safe?, is_substitute: next == Next::Substitute });
+        if let Some(Trains { ledger, verdict }) = self.trains.as_deref() {
+            let verdict = (*verdict)?;
+            let next =
+                if self.must_be_read { verdict.next_read(ledger) } else { verdict.next(ledger) }?;
+            if next != Next::Reading {
+                return Some(Reading {
+                    bits: ledger.safe?,
+                    is_substitute: next == Next::Substitute,
+                });
+            }
         }
         if let Some(bits) = self.substitute {
             return Some(Reading { bits, is_substitute: true });

@@ -4,13 +4,22 @@
 //! recorder's clock, and now and then a [`Record::Echo`] hands that back.
 
 use super::{Encoder, MAX_RECORD, Record};
-use crate::age::{Arrival, Code, Dial, Echo, Leads, Peer, RollCall, Slips, Stamp};
+use crate::age::{Arrival, Code, Dial, Echo, Lead, Leads, Peer, RollCall, Slips, Stamp};
 use core::time::Duration;
 use quorum::{MAX_ENTRY, SEATS};
 
 /// About three days. One restart in 2,000 gives a recorder a clock that seems to have leapt by more, so such a leap needs
 /// a second witness.
 const CREDIBLE_LEAP: Duration = Duration::from_millis(1 << 28);
+
+/// A recorder's clock is suddenly further ahead. After either kind, no age is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Leap {
+    /// A pause, the end of a delay or the recorder's restart would explain it too.
+    Doubtful,
+    /// The writer's own clock has stood still, for at most so long.
+    Freeze(Duration),
+}
 
 /// The writer's side.
 #[derive(Clone, Debug)]
@@ -23,6 +32,8 @@ pub(crate) struct LogAges {
     last_trigger: Stamp,
     /// The length of the last leap that any recorder has shown.
     last_leap: Duration,
+    /// For each recorder, the entry whose receipt ends its next round trip, and a time before that was made.
+    trips: [Option<(u64, Stamp)>; SEATS],
 }
 
 impl LogAges {
@@ -34,6 +45,7 @@ impl LogAges {
             untold: [false; SEATS],
             last_trigger: Stamp::UNKNOWN,
             last_leap: Duration::ZERO,
+            trips: [None; SEATS],
         }
     }
 
@@ -48,6 +60,29 @@ impl LogAges {
     /// Entries that were not committed may be gone.
     pub fn resume(&mut self) {
         (self.untold, self.calls) = ([true; SEATS], RollCall::default());
+        self.trips = [None; SEATS];
+    }
+
+    /// Each recorder has read the clock in its answer to a start after it was `asked`.
+    pub fn note_round_trips(&mut self, asked: [Option<Stamp>; SEATS]) {
+        for (recorder, asked) in self.recorders.iter_mut().zip(asked) {
+            asked.into_iter().for_each(|it| recorder.lead.note_round_trip(it));
+        }
+    }
+
+    /// For the log's writer, once it has [heard](Self::hear) the receipts of these `lengths`, and before it makes entry `next`.
+    #[inline]
+    pub fn time_receipts(&mut self, lengths: [u64; SEATS], next: u64) {
+        for ((recorder, trip), length) in
+            self.recorders.iter_mut().zip(&mut self.trips).zip(lengths)
+        {
+            if let Some((_, made)) = trip.take_if(|it| it.0 < length) {
+                recorder.lead.note_round_trip(made);
+            }
+            if trip.is_none_or(|it| it.0 == next) {
+                *trip = Some((next, self.last_trigger));
+            }
+        }
     }
 
     /// Counts the answers to a start as those to a roll call. The watch must have begun before any other clock was heard.
@@ -60,25 +95,29 @@ impl LogAges {
         }
     }
 
-    /// Takes each recorder's clock and its sample's annex, at a trigger that began at `now`. Returns the length of a leap,
-    /// which is zero while that is in doubt.
+    /// Takes each recorder's clock and its sample's annex, at a trigger that began at `now`. Returns the longest leap.
     #[inline]
     pub fn hear(
         &mut self,
         clocks: [Option<(Code, Option<[u8; Arrival::BYTES]>)>; SEATS],
         now: Duration,
         clock: impl Fn() -> Duration,
-    ) -> Option<Duration> {
+    ) -> Option<Leap> {
         let last = core::mem::replace(&mut self.last_trigger, Stamp::at(now));
+        // An instance that has only stood by makes no round trips, and has nothing better to go by.
+        let is_blind = !self.recorders.iter().any(|it| it.lead.has_had_round_trip());
         let leaps = self.recorders.iter_mut().zip(clocks).filter_map(|(recorder, sample)| {
             let (code, annex) = sample?;
             let arrived = annex.and_then(|it| Arrival::take(&mut &it[..])?.time(last, now));
-            recorder.hear(code, self.dial, (arrived, now), &clock).then(|| recorder.lead.gain())
+            recorder.hear(code, self.dial, (arrived, now), &clock).then_some(&recorder.lead)
         });
-        let credible = |leap: Duration| {
+        let credible = |lead: &Lead| {
+            let leap = lead.gain();
             let is_repeated =
                 core::mem::replace(&mut self.last_leap, leap).abs_diff(leap) < leap / 100;
-            if leap <= CREDIBLE_LEAP || is_repeated { leap } else { Duration::ZERO }
+            let is_credible = leap <= CREDIBLE_LEAP || is_repeated;
+            let is_freeze = lead.is_sure() || is_blind && lead.is_seasoned();
+            if is_credible && is_freeze { Leap::Freeze(leap) } else { Leap::Doubtful }
         };
         leaps.map(credible).max()
     }

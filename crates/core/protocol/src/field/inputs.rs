@@ -13,7 +13,7 @@ use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, put_time}
 use super::findings::{Finding, Findings};
 use super::reports::Reports;
 use super::{
-    FieldImage, LEASE, Ledger, Life, LinkLimit, MAX_DRIVERS, PROBATION, Patience, Report, Sources,
+    FieldImage, LEASE, Ledger, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Report, Sources,
 };
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
@@ -33,8 +33,6 @@ const RECOVERY: u32 = 3;
 const AFTER_TAKEOVER: u32 = 4;
 /// The other instance mostly reports a change within this time, unasked.
 const UNASKED: Duration = Duration::from_millis(50);
-/// The seat of the inputs that no driver has.
-const NO_SEAT: u8 = MAX_DRIVERS as u8;
 
 #[derive(Clone, Debug)]
 pub struct Inputs {
@@ -287,6 +285,7 @@ impl Inputs {
         let mut verdict = sources.judge(&mut ledger, lives, own, patience);
         if is_link {
             sources.await_own(&mut verdict, &ledger, own);
+            ledger.drop_broken_marks();
         }
         lead.waited = if verdict.has_failed {
             u32::MAX

@@ -32,9 +32,23 @@ impl Mark {
         Self { total, ..Self::default() }
     }
 
-    /// How many trains the source knows of, all told. Another boot began after the mark.
+    /// One that still counts, but by which no watch vouches.
+    pub fn broken(self) -> Self {
+        Self { lapses: u64::MAX, ..self }
+    }
+
+    pub fn may_vouch(self) -> bool {
+        self.boot != 0 && self.lapses != u64::MAX
+    }
+
+    /// How many trains the source is known to know of, all told. Another boot of the mark's site began after the mark.
+    /// A boot of any other site may have counted trains that the mark's total has.
     pub fn tally(self, watch: Watch) -> u64 {
-        let before = if watch.boot == self.boot { self.count } else { 0 };
+        let before = match self.boot {
+            boot if boot == watch.boot => self.count,
+            boot if boot == 0 || watch.shares_site_with(boot) => 0,
+            _ => watch.count,
+        };
         (self.total + watch.count).saturating_sub(before)
     }
 
@@ -56,6 +70,10 @@ pub struct Ledger {
     pub is_safe: bool,
     /// Whether the next tick must have it, for a break.
     pub is_broken: bool,
+    /// Whether a break has made it safe with no train owed, so that this pulse can stand for a train from the break.
+    /// A change of plan forgets it, and that train then gets a pulse of its own.
+    #[serde(skip)]
+    pub is_spare: bool,
     /// Whether the input has had neither a tick nor a live source, so that nothing was to be watched.
     pub is_new: bool,
     /// For a link: the tick of its output from which that had the last value to be offered.
@@ -95,9 +113,19 @@ impl Ledger {
         if watch.boot == mark.boot && watch.count > mark.count {
             (mark.count, mark.total) = (watch.count, tally);
         }
-        let owed = u64::from(self.owed) + tally.saturating_sub(self.total);
+        let mut owed = u64::from(self.owed) + tally.saturating_sub(self.total);
+        if tally > self.total && self.is_safe && !mark.is_of(watch) && self.is_spare {
+            (owed, self.is_spare, self.is_broken) = (owed - 1, false, true);
+        }
         (self.total, self.owed) = (self.total.max(tally), owed.min(MOST_OWED.into()) as u8);
         owed <= MOST_OWED.into()
+    }
+
+    /// For a link, whose substitutes stand for whatever its output showed in a break.
+    #[inline]
+    pub fn drop_broken_marks(&mut self) {
+        self.marks.iter_mut().for_each(|mark| _ = mark.take_if(|it| *it == it.broken()));
+        self.is_spare = false;
     }
 
     /// Notes a tick. A replay calls it too, so a row and what it pays are one record.
@@ -111,7 +139,8 @@ impl Ledger {
 
     fn words(&self) -> [u64; WORDS] {
         let flags = [self.is_safe, self.is_broken, self.is_new, self.safe.is_some()];
-        let flags = flags.into_iter().chain(self.marks.map(|it| it.is_some()));
+        let flags =
+            flags.into_iter().chain(self.marks.map(|it| it.is_some())).chain([self.is_spare]);
         let flags = flags.rev().fold(0, |all, flag| all << 1 | u64::from(flag));
         let mut words = [self.source_tick; WORDS];
         let rows = words.as_chunks_mut().0;
@@ -147,6 +176,7 @@ impl Ledger {
             }),
             is_safe: flag(0),
             is_broken: flag(1),
+            is_spare: flag(4 + SOURCES),
             is_new: flag(2),
             source_tick: words[WORDS - 1],
         })
@@ -160,12 +190,22 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     fn ledger() -> impl Strategy<Value = Ledger> {
-        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 3], u64)>().prop_map(
-            |(safe, total, owed, marks, [is_safe, is_broken, is_new], source_tick)| {
+        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 4], u64)>().prop_map(
+            |(safe, total, owed, marks, [is_safe, is_broken, is_spare, is_new], source_tick)| {
                 let mark =
                     |[boot, lapses, count, total]: [u64; 4]| Mark { boot, lapses, count, total };
                 let marks = marks.map(|it| it.map(mark));
-                Ledger { safe, total, owed, marks, is_safe, is_broken, is_new, source_tick }
+                Ledger {
+                    safe,
+                    total,
+                    owed,
+                    marks,
+                    is_safe,
+                    is_broken,
+                    is_spare,
+                    is_new,
+                    source_tick,
+                }
             },
         )
     }

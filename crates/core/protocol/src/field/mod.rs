@@ -60,6 +60,8 @@ const PROBATION: Duration = LEASE.saturating_mul(2);
 const TICK: Duration = Duration::from_millis(20);
 /// The most drivers that may supply one controller's inputs at a time.
 pub const MAX_DRIVERS: usize = 16;
+/// The seat of the inputs that no driver has.
+pub(crate) const NO_SEAT: u8 = MAX_DRIVERS as u8;
 /// The most field inputs of one controller. A whole scan of them fits its log's tail.
 pub const MAX_INPUTS: usize = 2_048;
 const _: () = assert!(MAX_INPUTS <= quorum::Lacks::MOST_INPUTS as usize);

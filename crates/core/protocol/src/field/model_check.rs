@@ -71,6 +71,7 @@ struct World {
     /// Whether a train has begun since the last tick with the safe value.
     is_unshown: bool,
     has_broken: bool,
+    is_restored: bool,
     has_misread: bool,
     has_overflowed: bool,
     has_lied: bool,
@@ -88,6 +89,8 @@ enum Event {
     HearDelayed,
     Stop(usize, Mode),
     Start(usize, u8),
+    /// A dead source's place is taken by a driver of another site, which has counted every train so far.
+    Replace(usize),
     Takeover(usize),
     PowerCut,
     Restore,
@@ -157,7 +160,8 @@ impl World {
             self.left.impatience =
                 self.left.impatience.saturating_sub((patience == Patience::Spent).into());
             // Its own pulse, and any train that has yet to reach the source that is marked.
-            let marked = (0..SOURCES).filter(|&it| self.ledger.marks[it].is_some());
+            let marked =
+                (0..SOURCES).filter(|&it| self.ledger.marks[it].is_some_and(Mark::may_vouch));
             self.spare +=
                 1 + marked.map(|it| trains(self.edges) - self.reached[it]).max().unwrap_or(0);
             self.has_broken = true;
@@ -232,6 +236,13 @@ impl World {
                 driver.watch.scan(edges % 2 == 1);
                 (driver.mode, driver.edges) = (Mode::On, edges);
             }
+            Replace(at) => {
+                let driver = &mut self.drivers[at];
+                let boot = driver.watch.boot + Watch::draw_boot(1, 0);
+                let begun = Watch::begin(boot, self.edges % 2 == 1);
+                driver.watch = Watch { count: trains(self.edges).into(), ..begun };
+                (driver.mode, driver.edges) = (Mode::On, self.edges);
+            }
             Takeover(own) => {
                 (self.own, self.sources, self.has_answered) = (own, Sources::default(), [false; 2]);
                 self.reached[..SOURCES].fill(0);
@@ -249,7 +260,7 @@ impl World {
             Restore => {
                 (self.ledger, self.left.impatience) =
                     (Ledger::unwatched(SAFE), self.left.impatience - 1);
-                self.has_broken = true;
+                (self.has_broken, self.is_restored) = (true, true);
                 self.apply(Takeover(0));
             }
             Trigger(lives, patience, takes_tick) => self.trigger(lives, patience, takes_tick),
@@ -319,6 +330,7 @@ impl World {
         [Listen, Switch].into_iter().for_each(|it| add(self.moving.is_some(), it));
         for (at, driver) in self.drivers.iter().enumerate() {
             (driver.edges..=self.edges).for_each(|edges| add(is_down(driver), Start(at, edges)));
+            add(at < SOURCES && driver.mode == Mode::Off, Replace(at));
             add(at < SOURCES && driver.mode != Mode::Absent, Takeover(at));
             if self.is_on(at) {
                 add(driver.edges < last_edge, See(at));
@@ -396,12 +408,18 @@ impl World {
         let is_promised = !end.has_misread || has_witness && !end.has_broken;
         let is_exact = is_promised && !end.has_broken && !end.has_overflowed;
         let vouches = |it| !end.is_on(it) || end.ledger.is_unbroken(it, end.drivers[it].watch);
+        // What a source's first boot has counted survives any break, but not a restore or a move.
+        let firsts = (0..SOURCES)
+            .filter(|&it| end.is_on(it) && end.drivers[it].watch.boot == 100 * (1 + it as u64));
+        let counted = firsts.map(|it| end.drivers[it].watch.count as u8).max().unwrap_or(0);
+        let is_counted = !end.has_misread && !end.has_overflowed && !end.is_restored;
         let is_latched =
             self.edges % 2 == 1 && self.pulses == trains && self.spare == 0 && !self.has_broken;
         [
             ("a train is repeated or invented", end.pulses > trains + end.spare),
             ("a train is missed", is_promised && end.is_unshown),
             ("two trains are merged", is_exact && end.pulses < trains),
+            ("a counted train is lost", is_counted && end.pulses < counted),
             ("it is clear under a train", is_latched && !self.ledger.is_safe),
             ("a break is needless", end.has_broken && !self.has_broken && has_witness),
             ("it settles on the wrong value", !shows_level || end.ledger.is_safe),

@@ -135,7 +135,7 @@ impl Move {
             });
         let rank = |it: &Meeting| (!Mark::new(it.new, 0).is_of(latest), it.is_outdated);
         let Some(best) = meetings.clone().map(|it| it.0).min_by_key(rank) else {
-            return Some(Mark { lapses: u64::MAX, ..Mark::new(latest, least(latest)?) });
+            return Some(Mark::new(latest, least(latest)?).broken());
         };
         let meetings = meetings.filter(|it| rank(&it.0) == rank(&best));
         // An old source that has since missed a train has been marked anew, which makes its earlier totals too high.

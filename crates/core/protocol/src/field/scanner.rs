@@ -40,6 +40,8 @@ struct Line {
     point: Option<Point>,
     /// What the next scan reads, if it names the input.
     next: Option<u64>,
+    /// Of the readings that were passed over before that: whether the first was the safe value, and a watch from it on.
+    passed: Option<(bool, Watch)>,
     /// The watch that this driver has kept in other cells, until its first scan in these.
     resumed: Option<Watch>,
     /// For a link, whose linker has done the counting.
@@ -83,6 +85,15 @@ impl Scanner {
         self.lines[input].next = Some(bits);
     }
 
+    /// Counts any train in the reading that the next scan has, since a later scan's is about to replace it unshown.
+    pub fn pass_over(&mut self, input: usize) {
+        let Line { safe, next: next @ Some(_), passed, .. } = &mut self.lines[input] else {
+            return;
+        };
+        let reads_safe = safe == next;
+        passed.get_or_insert((reads_safe, Watch::begin(0, reads_safe))).1.scan(reads_safe);
+    }
+
     /// Gives the next scan a link's reading.
     pub fn relay(&mut self, input: usize, relayed: Relayed) {
         (self.lines[input].next, self.lines[input].relayed) = (Some(relayed.bits), Some(relayed));
@@ -123,14 +134,18 @@ impl Scanner {
                 continue;
             }
             let reads_safe = line.safe == Some(bits);
+            let (first, mut since) =
+                line.passed.take().unwrap_or((reads_safe, Watch::begin(0, reads_safe)));
+            since.scan(reads_safe);
             let (mut watch, has_lapsed) = match (resumed, line.point) {
                 (Some(watch), _) => (watch, has_lapsed),
                 (_, Some(own)) if line.is_own() => (own.watch, has_lapsed),
                 (_, Some(inherited)) => (inherited.watch, next.at >= inherited.taken + LEASE),
-                (None, None) => (Watch::begin(self.boot, reads_safe), false),
+                (None, None) => (Watch::begin(self.boot, first), false),
             };
             watch.lapses += u64::from(has_lapsed && line.safe.is_some());
-            watch.scan(reads_safe);
+            watch.scan(first);
+            (watch.count, watch.reads_safe) = (watch.count + since.count, reads_safe);
             line.point = Some(Point {
                 bits: Some(bits),
                 watch,

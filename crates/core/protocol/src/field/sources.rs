@@ -97,6 +97,16 @@ impl Verdict {
         }
     }
 
+    /// The same for a tick that must have no substitute. What is owed then waits for a later tick.
+    #[cold]
+    pub fn next_read(self, ledger: &Ledger) -> Option<Next> {
+        let is_clear = !self.is_stuck && !self.is_held && self.has_passed;
+        match self.next(ledger)? {
+            Next::Substitute => is_clear.then_some(Next::Reading),
+            read => Some(read),
+        }
+    }
+
     /// Whether all is well, and some source reads the safe value. A substitute is then no sign of a fault.
     #[inline]
     pub fn shows_train(self) -> bool {
@@ -152,7 +162,7 @@ impl Sources {
     fn may_vouch(&self, ledger: &Ledger, lives: [Life; SOURCES]) -> bool {
         let may = |source: usize| match self.watch(source).filter(|_| lives[source] == Life::Live) {
             Some(watch) => ledger.is_unbroken(source, watch),
-            None => ledger.marks[source].is_some_and(|mark| mark.boot != 0),
+            None => ledger.marks[source].is_some_and(Mark::may_vouch),
         };
         ledger.is_new || (0..SOURCES).any(may)
     }
@@ -176,6 +186,7 @@ impl Sources {
             (ledger.marks[source], ledger.is_new) = (Some(Mark::new(watch, total)), false);
         }
         let mut verdict = Verdict::default();
+        ledger.is_spare &= ledger.is_safe || ledger.is_broken;
         for (source, heard) in self.each() {
             verdict.has_overflowed |= !ledger.count(source, heard.watch);
         }
@@ -188,6 +199,8 @@ impl Sources {
         } else if awake.clone().all(|it| it.1.scanned > self.stirred + SKEW) {
             verdict.differs = Self::align(ledger, awake, verdict.is_held);
         }
+        // The break's pulse is about to pay for a train.
+        ledger.is_spare &= ledger.is_safe || ledger.owed == 0;
         for (source, watch) in live {
             let vouches = ledger.is_unbroken(source, watch);
             verdict.is_vouched |= vouches;
@@ -229,12 +242,13 @@ impl Sources {
         differs
     }
 
-    /// Only one source is marked, since a train may have reached it and not yet another.
+    /// Only one source is marked anew, since a train may have reached it and not yet another. The others count on.
     #[cold]
     fn break_watch(ledger: &mut Ledger, live: Option<(usize, Watch)>) {
-        // An input with no mark stays safe in any case, and its ledger need not change at each tick.
+        ledger.is_spare |= !ledger.is_safe;
+        // An input for which none vouches stays safe in any case, and its ledger need not change at each tick.
         ledger.is_broken |= live.is_some() || !ledger.is_safe;
-        (ledger.marks, ledger.is_new) = Default::default();
+        (ledger.marks, ledger.is_new) = (ledger.marks.map(|it| it.map(Mark::broken)), false);
         if let Some((source, watch)) = live {
             ledger.marks[source] = Some(Mark::new(watch, ledger.total));
         }

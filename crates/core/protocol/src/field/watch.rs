@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// It only grows, so a late or repeated copy tells nothing false, and none needs an acknowledgement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Watch {
-    /// Drawn at random when the count begins at zero. Never 0.
+    /// [Drawn](Self::draw_boot) when the count begins at zero. Never 0.
     pub boot: u64,
     /// How often the source has been silent for long enough to miss a train.
     pub lapses: u64,
@@ -16,8 +16,20 @@ pub struct Watch {
     pub reads_safe: bool,
 }
 
+/// A boot's low bits. The others name its site.
+const RANDOM_BITS: u32 = 40;
+
 impl Watch {
     pub(super) const BYTES: usize = 3 * MAX_VARINT;
+
+    /// The drivers of one `site`, which is a hash, own an input one after another. Those of two may count side by side.
+    pub fn draw_boot(site: u64, random: u64) -> u64 {
+        site << RANDOM_BITS | random >> (u64::BITS - RANDOM_BITS)
+    }
+
+    pub(super) fn shares_site_with(self, boot: u64) -> bool {
+        self.boot >> RANDOM_BITS == boot >> RANDOM_BITS
+    }
 
     pub fn begin(random: u64, reads_safe: bool) -> Self {
         Self { boot: random.max(1), lapses: 0, count: 0, reads_safe }

@@ -2,7 +2,7 @@
 
 use super::port::{Layout, Sealed};
 use super::protocol::field::{
-    Bell, MAX_DRIVERS, Pulse, Role, Scanner, Wiring, Written, sample_role,
+    Bell, MAX_DRIVERS, Pulse, Role, Scanner, Watch, Wiring, Written, sample_role,
 };
 use super::taped::Taped;
 use super::{SIDE, shape};
@@ -62,12 +62,9 @@ impl Link {
         for seat in 0..shape(port).seats() {
             if SIDE.attempt(|| host.try_lock(byte(host.position(number), seat)))? {
                 let safe = port.inputs.iter().map(|&input| host.catalogue().inputs[input].safe);
-                let scanner = Scanner::new(
-                    shape(port),
-                    (seat, SIDE.value(rand::random).unwrap_or(0)),
-                    port.is_paired,
-                    safe,
-                );
+                let boot =
+                    Watch::draw_boot(host.catalogue().site, SIDE.value(rand::random).unwrap_or(0));
+                let scanner = Scanner::new(shape(port), (seat, boot), port.is_paired, safe);
                 self.seat = Some((scanner, byte(host.position(number), seat)));
                 return Ok(true);
             }

@@ -100,8 +100,11 @@ impl Channel {
         std::mem::take(&mut self.notices)
     }
 
-    pub fn write(&mut self, scan: &Readings) -> Result<(), Error> {
-        self.review()?;
+    pub fn count_scan(&mut self, scan: &Readings, follows: bool) -> Result<(), Error> {
+        // Other cells go on only from what has been shown.
+        if !follows {
+            self.review()?;
+        }
         let mut new = Vec::new();
         for &(Input(number), bits) in &scan.values {
             let entry = &self.inputs.entries[number];
@@ -112,16 +115,24 @@ impl Channel {
         }
         self.claim(new.iter().copied())?;
         new.into_iter().for_each(|number| self.unshelve(number));
-        scan.values.iter().for_each(|&(Input(number), bits)| self.read(number, bits));
+        for &(Input(number), bits) in &scan.values {
+            for &(port, place) in self.inputs.entries[number].places.iter().filter(|_| follows) {
+                self.links[port].scanner().pass_over(place);
+            }
+            self.read(number, bits);
+            self.doubted.remove(&number);
+        }
+        Ok(())
+    }
+
+    pub fn show_scan(&mut self, taken: Duration) {
         self.written = Written { at: SIDE.now(), running: SIDE.time(time_running) };
-        scan.values.iter().for_each(|(Input(number), _)| _ = self.doubted.remove(number));
         self.doubted.retain(|&number| !self.inputs.entries[number].places.is_empty());
         let last = self.watched;
         if self.doubted.is_empty() {
-            (self.taken, self.watched) = (scan.taken, self.written);
+            (self.taken, self.watched) = (taken, self.written);
         }
         self.show(last);
-        Ok(())
     }
 
     pub fn lose_scan(&mut self) -> bool {
@@ -239,16 +250,18 @@ impl Channel {
     /// Takes the last scan and the watches from the `last` catalogue's ports to this one's. After an
     /// error the driver supplies nothing. If the host has not started again, so many ports are `kept`.
     fn attach(&mut self, kept: Option<usize>, last: Option<&Opened>) -> Result<(), Error> {
-        let Catalogue { run, is_first_plan, staged, .. } = *self.host.catalogue();
+        let Catalogue { run, follows, staged, .. } = *self.host.catalogue();
         (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let is_same_run = last.is_some_and(|it| it.catalogue().run == run);
+        // A plan that this driver has missed may have begun an input's count anew.
+        let counts_on = is_same_run || last.is_some_and(|it| Some(it.catalogue().run) == follows);
         let last_staged = last.and_then(|it| it.catalogue().staged);
         let mut owned = Vec::new();
         for (number, Entry { state, places, signal, .. }) in self.inputs.entries.iter().enumerate()
         {
             let Some((reading, last)) = state.zip(last) else { continue };
             let mut watches = [None; 2];
-            for &(port, place) in places.iter().filter(|_| is_same_run || !is_first_plan) {
+            for &(port, place) in places.iter().filter(|_| counts_on) {
                 let watch = self.links[port].scanner().watch(place);
                 match last_staged.filter(|&it| last.is_ahead(port) && it != staged.unwrap_or(run)) {
                     Some(plan) => self.shelved.extend(watch.map(|it| (number, (plan, it)))),

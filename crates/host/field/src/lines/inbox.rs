@@ -4,77 +4,78 @@
 //! was paused count as being as old as the pause, and those from before it began as expired.
 
 use super::is_ready;
+use super::pipe::{Batch, Pipe};
 use crate::{LEASE, since_boot};
 use rustix::event::PollFlags;
-use std::collections::VecDeque;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 const MAX_LINE: usize = 16 << 20;
-/// What one call reads, so that outputs are served between.
-const READ_BYTES: usize = 2 << 20;
-/// The most that Linux grants by default. A large scan then takes one wake-up.
-const PIPE_BYTES: usize = 1 << 20;
 /// After a pause, how long a writer that the full pipe held up gets to finish its old line.
 const SETTLING: Duration = Duration::from_millis(20);
 
 pub struct Inbox<'a> {
-    fd: BorrowedFd<'a>,
-    chunk: Vec<u8>,
+    pipe: Pipe<'a>,
     /// One for each channel.
     copies: [Lines; 2],
 }
 
 /// A whole line that is not blank.
+#[derive(Default)]
 pub struct Line {
     pub number: u64,
     /// It is cut at one byte over the limit.
     bytes: Vec<u8>,
     pub since: Duration,
+    /// Whether it has the very bytes of the line before.
+    pub is_repeat: bool,
 }
 
+#[derive(Default)]
 struct Lines {
-    whole: VecDeque<Line>,
+    /// The last batch, and how much of it has been split off.
+    batch: Vec<u8>,
+    split: usize,
+    /// Nothing in that batch was written before this.
+    since: Duration,
+    whole: Line,
     open: Line,
     /// Nothing that is still to be read was written before this.
     drained: Duration,
-    /// When a pause ended, until `drained` has moved past it.
+    /// When a pause ended in which the pipe filled up, until `drained` has moved past it.
     resumed: Option<Duration>,
 }
 
 impl<'a> Inbox<'a> {
     pub fn new(fd: BorrowedFd<'a>) -> Self {
-        // It may be no pipe.
-        let _ = rustix::pipe::fcntl_setpipe_size(fd, PIPE_BYTES);
-        let (chunk, now) = (vec![0; READ_BYTES], since_boot());
+        let (pipe, now) = (Pipe::new(fd), since_boot());
         let is_empty = is_ready(fd, PollFlags::IN).is_ok_and(|is_ready| !is_ready);
         let drained = if is_empty { now } else { Duration::ZERO };
-        Self { fd, chunk, copies: [drained; 2].map(Lines::new) }
+        Self { pipe, copies: [drained; 2].map(Lines::new) }
     }
 
-    /// Takes in what has come. It never waits, and returns false at the end of the input.
+    /// Takes in what has come, unless it has a backlog. It never waits, and returns false at the end of the input,
+    /// when at most one line is left.
     pub fn receive(&mut self) -> io::Result<bool> {
-        let (now, mut length) = (since_boot(), 0);
-        if is_ready(self.fd, PollFlags::IN)? {
-            length = rustix::io::retry_on_intr(|| rustix::io::read(self.fd, &mut self.chunk[..]))?;
-            if length == 0 {
-                self.copies.iter_mut().for_each(Lines::end_line);
-                return Ok(false);
-            }
+        if self.has_backlog() {
+            return Ok(true);
         }
-        self.copies.iter_mut().for_each(|it| it.split(&self.chunk[..length]));
-        // A pipe gives all that it holds, but a terminal only a line.
-        let is_drained = length == 0
-            || length < READ_BYTES && is_pipe(self.fd)
-            || !is_ready(self.fd, PollFlags::IN)?;
-        self.copies.iter_mut().for_each(|it| it.note_look(now, is_drained));
-        Ok(true)
+        let now = since_boot();
+        let batch = self.pipe.read(now)?;
+        let end = Batch { bytes: b"\n", is_all: true, was_full: false };
+        self.copies.iter_mut().for_each(|it| it.take(batch.unwrap_or(end), now));
+        Ok(batch.is_some())
+    }
+
+    /// Whether some of what it has taken in is still to be given out.
+    pub fn has_backlog(&self) -> bool {
+        self.copies.iter().any(|it| it.split < it.batch.len())
     }
 
     /// Each channel's copy of the next line, if it has one.
-    pub fn next_line(&mut self) -> [Option<Line>; 2] {
-        self.copies.each_mut().map(|it| it.whole.pop_front())
+    pub fn next_line(&mut self) -> [Option<&Line>; 2] {
+        self.copies.each_mut().map(Lines::next)
     }
 }
 
@@ -89,42 +90,46 @@ impl Line {
 
 impl Lines {
     fn new(drained: Duration) -> Self {
-        let open = Line { number: 1, bytes: Vec::new(), since: drained };
-        Self { whole: VecDeque::new(), open, drained, resumed: None }
-    }
-
-    fn split(&mut self, chunk: &[u8]) {
-        for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
-            let Line { bytes, since, .. } = &mut self.open;
-            if bytes.is_empty() {
-                *since = self.drained;
-            }
-            bytes.extend_from_slice(&piece[..piece.len().min(MAX_LINE + 1 - bytes.len())]);
-            if piece.ends_with(b"\n") {
-                self.end_line();
-            }
-        }
-    }
-
-    fn end_line(&mut self) {
-        let next = Line { number: self.open.number + 1, bytes: Vec::new(), ..self.open };
-        let line = std::mem::replace(&mut self.open, next);
-        self.whole.extend((line.text() != Ok(b"")).then_some(line));
+        Self { drained, ..Self::default() }
     }
 
     /// For a look at the pipe that began at `now`.
-    fn note_look(&mut self, now: Duration, is_drained: bool) {
-        if now > self.drained + LEASE {
+    fn take(&mut self, Batch { bytes, is_all, was_full }: Batch, now: Duration) {
+        bytes.clone_into(&mut self.batch);
+        (self.split, self.since) = (0, self.drained);
+        if was_full && now > self.drained + LEASE {
             self.resumed.get_or_insert(now);
         }
-        if is_drained && self.resumed.is_none_or(|resumed| now >= resumed + SETTLING) {
+        if is_all && self.resumed.is_none_or(|resumed| now >= resumed + SETTLING) {
             (self.drained, self.resumed) = (now, None);
         }
     }
-}
 
-fn is_pipe(fd: BorrowedFd) -> bool {
-    rustix::pipe::fcntl_getpipe_size(fd).is_ok_and(|size| size <= READ_BYTES)
+    fn next(&mut self) -> Option<&Line> {
+        let Self { open, whole, .. } = self;
+        for piece in self.batch[self.split..].split_inclusive(|&byte| byte == b'\n') {
+            self.split += piece.len();
+            if open.bytes.is_empty() {
+                (open.number, open.since) = (open.number + 1, self.since);
+            }
+            let room = MAX_LINE + 1 - open.bytes.len();
+            open.bytes.extend_from_slice(&piece[..piece.len().min(room)]);
+            if !piece.ends_with(b"\n") {
+                break;
+            }
+            let is_blank = open.text().is_ok_and(<[u8]>::is_empty);
+            if !is_blank {
+                open.is_repeat = open.bytes == whole.bytes;
+                std::mem::swap(open, whole);
+                open.number = whole.number;
+            }
+            open.bytes.clear();
+            if !is_blank {
+                return Some(whole);
+            }
+        }
+        None
+    }
 }
 
 #[cfg(test)]
@@ -158,6 +163,27 @@ mod tests {
         let [(a, at_a), (bc, at_bc), (d, at_d)] = &times[..] else { panic!("{times:?}") };
         assert_eq!([&a[..], bc, d], [&b"a"[..], b"bc", b"d"]);
         assert!(*at_a <= written && *at_bc <= written && *at_d >= settled);
+    }
+
+    /// Whether a line that is written just after the first look that follows a pause is dated from after that pause.
+    fn is_fresh_after_pause(backlog: usize) -> bool {
+        let (reader, mut writer) = io::pipe().unwrap();
+        let mut inbox = Inbox::new(reader.as_fd());
+        let most = rustix::pipe::fcntl_getpipe_size(&reader).unwrap();
+        writer.write_all(&b"a\n".repeat(backlog.min(most / 2))).unwrap();
+        std::thread::sleep(LEASE + SETTLING);
+        let resumed = since_boot();
+        inbox.receive().unwrap();
+        while inbox.next_line()[0].inspect(|it| assert!(it.since + LEASE < resumed)).is_some() {}
+        writer.write_all(b"b\n").unwrap();
+        inbox.receive().unwrap();
+        inbox.next_line()[0].unwrap().since >= resumed
+    }
+
+    #[test]
+    fn a_line_from_after_a_pause_is_fresh_unless_a_full_pipe_may_have_held_it_up() {
+        assert!(is_fresh_after_pause(25));
+        assert!(!is_fresh_after_pause(usize::MAX));
     }
 
     #[test]

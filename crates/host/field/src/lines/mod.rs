@@ -5,6 +5,7 @@
 
 mod inbox;
 mod outbox;
+mod pipe;
 mod scan;
 mod sink;
 
@@ -18,12 +19,15 @@ use scan::Parser;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 /// How long an output may wait to be noticed. A scan is noticed at once.
 const POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 /// The same with no stream to follow, or on a [small machine](crate::is_small_machine), where each look takes time from
 /// the controllers. A scan may count as older by this much.
 const SLOW_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 4_000_000 };
+/// How long a backlog of scans is worked on, before the outputs have their turn.
+const TURN: Duration = Duration::from_millis(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -84,6 +88,9 @@ fn exchange(
         }
         driver.soundness()?;
         driver.take_notices().into_iter().for_each(program.noticed);
+        if inbox.as_ref().is_some_and(Inbox::has_backlog) {
+            continue;
+        }
         let scans = program.scans.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         let room = PollFd::from_borrowed_fd(program.outputs, PollFlags::OUT);
         let mut ready =
@@ -96,35 +103,56 @@ fn exchange(
     Ok(())
 }
 
-/// Each channel parses its own copy of each line that has come.
+/// Takes the lines that have come, for one turn or up to one that is refused. Each channel parses its own copy. Every
+/// line's trains are counted, and the controllers are shown the last.
 fn write_scans(
     driver: &mut Driver,
     inbox: &mut Inbox,
     [parser_a, parser_b]: &mut [Parser; 2],
     program: &mut Program,
 ) -> Result<(), crate::Error> {
+    let (began, mut taken, mut refusal) = (Instant::now(), None, None);
     loop {
         let [a, b] = inbox.next_line();
         driver.note_agreement(a.is_some() == b.is_some());
-        let Some((a, b)) = a.zip(b) else { return driver.soundness() };
-        let [names_a, names_b] = driver.names();
-        let scans = [
-            parser_a.parse::<0>(names_a, a.text(), a.since),
-            parser_b.parse::<1>(names_b, b.text(), b.since),
-        ];
-        driver.note_agreement(scans[0].is_ok() == scans[1].is_ok());
-        let outcome = match scans {
-            [Ok(a), Ok(b)] => driver.write_copies([a, b]).map_err(|it| it.to_string()),
-            [Err(cause), _] | [_, Err(cause)] => Err(cause),
-        };
-        driver.soundness()?;
-        if let Err(mut cause) = outcome {
-            if driver.lose_scan() {
-                cause += "; later lines renew nothing until each input has been named again";
+        let Some((a, b)) = a.zip(b) else { break };
+        if taken.is_some() && a.is_repeat && b.is_repeat {
+            taken = Some([a.since, b.since]);
+            // Such a line takes less time than a look at the clock.
+            if a.number % 256 != 0 {
+                continue;
             }
-            (program.refused)(a.number, &cause);
+        } else {
+            let [names_a, names_b] = driver.names();
+            let scans = [
+                parser_a.parse::<0>(names_a, a.text(), a.since),
+                parser_b.parse::<1>(names_b, b.text(), b.since),
+            ];
+            driver.note_agreement(scans[0].is_ok() == scans[1].is_ok());
+            let outcome = match scans {
+                [Ok(a), Ok(b)] => {
+                    driver.count_scan([a, b], taken.is_some()).map_err(|it| it.to_string())
+                }
+                [Err(cause), _] | [_, Err(cause)] => Err(cause),
+            };
+            match outcome {
+                Ok(()) => taken = Some([a.since, b.since]),
+                Err(cause) => refusal = Some((a.number, cause)),
+            }
+        }
+        if refusal.is_some() || began.elapsed() >= TURN {
+            break;
         }
     }
+    driver.soundness()?;
+    taken.map_or(Ok(()), |taken| driver.show_scan(taken))?;
+    if let Some((number, mut cause)) = refusal {
+        if driver.lose_scan() {
+            cause += "; later lines renew nothing until each input has been named again";
+        }
+        (program.refused)(number, &cause);
+    }
+    Ok(())
 }
 
 /// Whether a read or a write would return at once.

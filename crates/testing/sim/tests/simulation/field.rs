@@ -443,3 +443,14 @@ fn latching_scans_whole_costs_a_mesh_no_rate() {
     let slowest = cluster.saved().outputs.iter().map(since_2_s).min().unwrap();
     assert!(slowest >= 396, "{slowest} ticks in 8 s");
 }
+
+#[test]
+fn unrelated_inputs_that_no_driver_has_named_do_not_wait_for_each_other() {
+    let mut cluster = cluster(MODEL, 1, false, field(Some(SAFE)));
+    cluster.run_for(2 * SECOND).unwrap();
+    cluster.pause(NEIGHBOUR, true);
+    cluster.run_for(2 * SECOND).unwrap();
+    let before = [0, 1].map(|it| latched(&cluster, it).len());
+    cluster.run_for(2 * SECOND).unwrap();
+    assert!(latched(&cluster, 0).len() > before[0] + 90 && latched(&cluster, 1).len() == before[1]);
+}

@@ -76,7 +76,7 @@ impl HostBundle {
         Ok(Self {
             original: self.original.clone(),
             listen: self.listen,
-            is_staged: true,
+            staged_on: Some(self.plan()),
             fingerprints: Fingerprints::of(&again.0, &again.1, &Default::default()),
             ..Self::new(&self.data, &self.data, share, settings, network)?
         })

@@ -245,3 +245,43 @@ fn each_of_several_trains_in_one_pause_is_latched() {
     track.cluster.wake_all();
     assert_eq!(track.trains(), [3, 0]);
 }
+
+#[test]
+fn the_trains_that_are_counted_after_a_break_and_before_the_next_tick_are_latched() {
+    for seed in 0..16 {
+        let mut track = Track::new(seed, seed % 2 == 1, 0.0);
+        let instances = &[HOME, STANDBY][..1 + seed as usize % 2];
+        let drivers = std::mem::take(&mut track.drivers);
+        track.run(1_000);
+        instances.iter().for_each(|&it| track.cluster.pause(it, true));
+        track.drivers = drivers;
+        if seed & 2 != 0 {
+            track.cluster.cut_power(HOME);
+            track.drivers[0] = Some(track.cluster.driver(HOME, 0));
+        }
+        for _ in 0..4 {
+            track.run(300);
+            track.train(300);
+        }
+        track.is_occupied = seed & 4 != 0;
+        track.run(300);
+        instances.iter().filter(|_| seed & 10 != 0).for_each(|&it| track.restart(it));
+        track.cluster.wake_all();
+        track.run(1_000);
+        track.is_occupied = false;
+        // The break's own pulse stands for one.
+        assert_eq!(track.trains(), [4, 1], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_train_that_is_there_at_the_end_of_a_break_is_not_repeated() {
+    for seed in 0..8 {
+        let mut track = Track::new(seed, seed % 2 == 1, 0.0);
+        let drivers = std::mem::take(&mut track.drivers);
+        track.run(1_000);
+        track.drivers = drivers;
+        track.train(100 + 100 * seed);
+        assert_eq!(track.trains(), [1, 1], "seed {seed}");
+    }
+}

@@ -77,3 +77,26 @@ fn a_flag_is_false_for_a_train_that_has_left_before_it_is_latched() {
     track.cluster.wake_all();
     assert_eq!(changes(&mut track), [(0, 1), (1, 0), (0, 1)]);
 }
+
+#[test]
+fn a_flag_that_ran_ahead_as_an_ordinary_input_is_true_for_no_substitute() {
+    let model = "node main(busy, valid: bool) returns (x: bool); let x = busy and valid; tel";
+    let plain = Declared { safe: None, ..FIELD };
+    let mut track = Track::declared(model, 1, false, 0.0, |_| plain);
+    track.drivers[0] = None;
+    let mut driver = track.cluster.driver(HOME, 1);
+    for _ in 0..100 {
+        driver.scan(track.cluster.now_ns(), |input| (input == 1).then_some(1));
+        track.run(10);
+    }
+    assert!(track.input(1).values.len() > track.input(0).values.len());
+    let flagged = [Declared { valid: Some(1), ..FIELD }, Declared::default()];
+    track.cluster.cut_power(HOME);
+    track.cluster.declare_anew(HOME, |input| flagged[input as usize]);
+    track.cluster.start(HOME);
+    track.run(1_000);
+    track.drivers[0] = Some(track.cluster.driver(HOME, 0));
+    assert_eq!(track.trains()[0], 1);
+    let (busy, valid) = (track.input(0), track.input(1));
+    assert_eq!(Vec::from_iter(busy.substitutes.iter().map(|&it| valid.values[it as usize])), [0]);
+}

@@ -3,6 +3,7 @@
 mod breaks;
 mod counts;
 mod flags;
+mod leaps;
 mod reports;
 mod resumes;
 mod takeovers;

@@ -117,3 +117,24 @@ fn a_train_that_is_told_of_only_once_just_after_a_resume_is_latched() {
         assert_eq!(track.trains(), [1, 0], "seed {seed}");
     }
 }
+
+#[test]
+fn a_replacement_that_has_counted_beside_the_old_host_repeats_no_train() {
+    for has_standby in [true, false] {
+        let (mut track, replaced) = (Track::new(1, has_standby, 0.0), usize::from(has_standby));
+        let node = [HOME, STANDBY][replaced];
+        for _ in 0..5 {
+            track.train(200);
+            track.run(400);
+        }
+        track.cluster.cut_power(node);
+        let mut driver = track.cluster.driver_after(1, node, 0);
+        for scan in 0..=10 {
+            driver.scan(track.cluster.now_ns(), |input| Some(u64::from(input == 0) * scan % 2));
+        }
+        track.drivers[replaced] = Some(driver);
+        track.cluster.start(node);
+        let breaks = usize::from(!has_standby);
+        assert_eq!(track.trains(), [5 + breaks, breaks]);
+    }
+}

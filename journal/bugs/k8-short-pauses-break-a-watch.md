@@ -1,0 +1,9 @@
+# Two short pauses of a driver invented a train, and merged two
+
+Found by model-run outside testing. Two pauses of 110 ms, 12 ms apart, broke a watch whose wait is 200 ms.
+
+- **Cause.** For 20 ms after any pause, new lines were dated from before it, in case a writer had been waiting with an old line for room in the pipe.
+- **Fix.** That holds only if the pipe was found half full, or with over 128 lines, since a socket and a spliced pipe count writes and not bytes. Otherwise the first look dates all later lines.
+- **What is left.** A program that fills the pipe in a pause still loses those 20 ms. Its next line may truly be old.
+
+Test: `a_line_from_after_a_pause_is_fresh_unless_a_full_pipe_may_have_held_it_up`.
