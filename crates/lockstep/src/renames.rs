@@ -118,7 +118,8 @@ pub fn check_rights(
     if renames.is_empty() {
         return Ok(losses);
     }
-    for (grant, is_revoked) in provision::operators::Registry::open(bundles)?.list() {
+    for listed in provision::operators::Registry::open(bundles)?.list() {
+        let provision::operators::Listed { grant, is_revoked, .. } = listed;
         let (name, Some(rights), false) = (grant.badge.name, grant.rights, is_revoked) else {
             continue;
         };

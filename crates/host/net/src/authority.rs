@@ -1,9 +1,9 @@
 //! The key that signs a deployment's certificates and its replacements. No host or client has it.
 
-use crate::credentials::{Identity, Key, Member, digest, fresh_token, readers_token, unusable};
+use crate::credentials::{Identity, Key, Member, digest, fresh_token, unusable};
 use crate::identity::{ANY_HOST, Holder};
 use crate::operator::Pass;
-use crate::{Credentials, Error, Host};
+use crate::{Badge, Credentials, Error, Grant, Host, Rights};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SigningKey};
 use rustls::pki_types::ServerName;
@@ -42,7 +42,8 @@ impl Authority {
 
     /// For a client that may change nothing.
     pub fn reader(&self) -> Result<Credentials, Error> {
-        let token = readers_token(digest(&self.clients_token));
+        let (badge, rights) = (Badge::first(Badge::READER), Some(Rights::default()));
+        let token = Grant { badge, rights }.token(&[self])?;
         self.outsider(params(vec![Holder::Reader.name()])?, token)
     }
 
@@ -82,6 +83,7 @@ impl Authority {
             identity,
             member: None,
             acts_for: None,
+            issuer: None,
         })
     }
 
@@ -102,6 +104,7 @@ impl Authority {
             certificate: Some(self.certificate.clone()),
             identity: Some(self.certify(params(names)?)?),
             acts_for: None,
+            issuer: None,
             member: Some(
                 Member {
                     host: number,

@@ -2,7 +2,7 @@
 
 use crate::connector::Connector;
 use crate::dialler::{Dialler, RoundTrips};
-use crate::guard::{ACTS_FOR, PASS};
+use crate::guard::{ACTS_FOR, PASS, WARRANT};
 use crate::names::{self, AddressBook};
 use crate::{
     Endpoint, Error, Network, guard::is_loopback_authority, identity::Holder, server::PATIENCE,
@@ -62,6 +62,21 @@ impl Client {
 
     pub fn network(&self) -> &Network {
         &self.network
+    }
+
+    /// The same connections, for a console that [acts for](crate::Credentials::act_for) a caller.
+    pub(crate) fn acting_for(&self, operator: &crate::Operator) -> Self {
+        let mut network = self.network().clone();
+        network.credentials.act_for(operator);
+        Self { network: network.into(), ..self.clone() }
+    }
+
+    /// None once `revoke` has replaced the keys that this process has read.
+    fn warrant(&self, host: &crate::Host) -> Option<String> {
+        let credentials = &self.network.credentials;
+        let issuer = credentials.issuer.as_ref().filter(|_| credentials.acts_for.is_none())?;
+        let is_revoked = crate::revocations::look_up(&self.network, &credentials.badge()).ok()?;
+        issuer.warrant(host).ok().filter(|_| !is_revoked)
     }
 
     pub fn round_trips(&self) -> &RoundTrips {
@@ -181,6 +196,8 @@ impl Client {
         let host =
             directory.find(to.host).ok_or_else(|| malformed(format!("no host {}", to.host)))?;
         let address = host.authority(to.port);
+        let has_effect = crate::warden::Wish::new(method == Method::GET, path).has_effect();
+        let warrant = has_effect.then(|| self.warrant(&host)).flatten();
         let request = Request::builder().method(method).header(crate::guard::PLAN, directory.plan);
         let mut request = if credentials.certificate.is_some() {
             // No token is shown, so a stolen host learns nothing from those who call it.
@@ -193,9 +210,11 @@ impl Client {
         } else {
             return Err(Error::Credentials(format!("calling {address} needs a certificate")));
         };
-        for (name, pass) in
-            [(PASS, credentials.pass()), (ACTS_FOR, credentials.acts_for.as_deref())]
-        {
+        for (name, pass) in [
+            (PASS, credentials.pass()),
+            (ACTS_FOR, credentials.acts_for.as_deref()),
+            (WARRANT, warrant.as_deref()),
+        ] {
             request = pass.into_iter().fold(request, |request, it| request.header(name, it));
         }
         if let Some((content_type, _)) = body {

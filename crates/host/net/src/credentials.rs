@@ -19,6 +19,9 @@ pub struct Credentials {
     /// See [`Self::act_for`].
     #[serde(skip)]
     pub acts_for: Option<String>,
+    /// That of a `client` which lies beside it. Its warrant lets a host obey that cannot ask about revocations.
+    #[serde(skip)]
+    pub issuer: Option<Box<crate::Authority>>,
 }
 
 /// For TLS, as DER.
@@ -96,6 +99,7 @@ impl Credentials {
             identity: None,
             member: Some(member.into()),
             acts_for: None,
+            issuer: None,
         }
     }
 
@@ -122,11 +126,6 @@ impl fmt::Debug for Credentials {
 /// 238 bits from a cryptographic generator.
 pub(crate) fn fresh_token() -> String {
     Alphanumeric.sample_string(&mut rand::rng(), 40)
-}
-
-/// It follows from the digest of the clients' token, which every host has, and tells nothing of that.
-pub(crate) fn readers_token(clients: Key) -> String {
-    hex::encode(blake3::derive_key("lockstep readers' token", &clients.0))
 }
 
 /// The time taken to compare two digests tells nothing of the tokens.

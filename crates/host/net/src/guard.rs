@@ -1,9 +1,9 @@
 //! Who has made a request, and which routes are open to hosts. The table is in the crate's comment.
 
-use crate::credentials::{digest, readers_token};
+use crate::credentials::digest;
 use crate::identity::{Holder, Tenure};
 use crate::warden::Warden;
-use crate::{Badge, Network, Operator, Rights, revocations};
+use crate::{Badge, Network, Operator, Rights, Wardens, revocations};
 use axum::http::{Method, Request, StatusCode, header, uri::Authority};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use std::net::IpAddr;
@@ -32,6 +32,8 @@ const FOR_ANY_HOST: &str = "/peer/plan/";
 /// The headers with the pass of the caller's certificate, and with that of the operator for whom a console acts.
 pub(crate) const PASS: &str = "lockstep-pass";
 pub(crate) const ACTS_FOR: &str = "lockstep-acts-for";
+/// The header with the authority's [warrant](crate::Authority::warrant) for the called machine.
+pub(crate) const WARRANT: &str = "lockstep-warrant";
 /// The status for a caller whose plan is not the server's.
 pub const OTHER_PLAN: u16 = StatusCode::MISDIRECTED_REQUEST.as_u16();
 
@@ -44,13 +46,14 @@ pub(crate) fn reads<B>(request: &Request<B>) -> bool {
 pub(crate) enum Admitted {
     /// To a route for hosts.
     Host(Sender),
-    /// With the warden of each deployment that knows it.
+    /// With the warden of each deployment that its request is about.
     Operator(Operator, Vec<Arc<Warden>>),
+    /// It asks about an area that its bundle is not for. The warden is of one that it is for.
+    Trespasser(Operator, Arc<Warden>),
 }
 
-/// The first warden is the server's own. Any others are those of a railway's areas.
 pub(crate) fn admit<B>(
-    wardens: &[Arc<Warden>],
+    wardens: &Wardens,
     caller: Caller,
     request: &Request<B>,
 ) -> Result<Admitted, Refusal> {
@@ -63,23 +66,23 @@ pub(crate) fn admit<B>(
     {
         return Ok(admitted);
     }
-    match plan.is_some_and(|plan| *plan != wardens[0].network.directory.plan.to_string()) {
+    match plan.is_some_and(|plan| *plan != wardens.own.network.directory.plan.to_string()) {
         true => Err((StatusCode::MISDIRECTED_REQUEST, "the plan has been changed")),
         false => Ok(admitted),
     }
 }
 
 fn identify<B>(
-    wardens: &[Arc<Warden>],
+    wardens: &Wardens,
     caller: Caller,
     request: &Request<B>,
 ) -> Result<Admitted, Refusal> {
     let text = |name: &str| request.headers().get(name).map(|it| it.to_str().unwrap_or_default());
-    let (own, path) = (&wardens[0], request.uri().path());
+    let (own, path) = (&wardens.own, request.uri().path());
     let (network, for_peers) = (&own.network, path.starts_with("/peer/"));
     let of_pass = |name| Operator::of_pass(&network.credentials, text(name)?);
     let foreign = (StatusCode::UNAUTHORIZED, "the token is not this run's");
-    let mut knowing = vec![own.clone()];
+    let mut concerned = vec![own.clone()];
     let mut operator = match (caller.holder, text(header::AUTHORIZATION.as_str())) {
         (Some(Holder::Host(host, tenure)), _) => return admit_host(own, (host, tenure), path),
         (Some(Holder::Client), _) => first_bundle(Badge::CLIENT),
@@ -96,8 +99,19 @@ fn identify<B>(
             match unnamed_bearer(network, &token) {
                 Some(operator) => operator,
                 None => {
-                    knowing = wardens.iter().filter(|it| named(it).is_some()).cloned().collect();
-                    knowing.first().and_then(named).ok_or(foreign)?
+                    let mut all = wardens.all().into_iter();
+                    let (operator, home) =
+                        all.find_map(|it| Some((named(&it)?, it))).ok_or(foreign)?;
+                    concerned = wardens.concerned(path);
+                    if concerned.is_empty() {
+                        return Err((StatusCode::NOT_FOUND, "this console knows no such area"));
+                    } else if concerned
+                        .iter()
+                        .any(|it| !Arc::ptr_eq(it, &home) && named(it).is_none())
+                    {
+                        return Ok(Admitted::Trespasser(operator, home));
+                    }
+                    operator
                 }
             }
         }
@@ -113,13 +127,17 @@ fn identify<B>(
     if for_peers {
         return Err(ONLY_PEERS);
     }
-    if text(ACTS_FOR).is_some() && !own.is_revoked(&operator) {
+    if text(ACTS_FOR).is_some() {
         let unfit = "the console's bundle was issued without --serve, so it acts for nobody else";
-        operator.acts_for_others().then_some(()).ok_or((StatusCode::FORBIDDEN, unfit))?;
-        operator =
-            of_pass(ACTS_FOR).ok_or((StatusCode::FORBIDDEN, "the bundle is another area's"))?.0;
+        let is_fit = operator.acts_for_others() || path == crate::DENIAL;
+        is_fit.then_some(()).ok_or((StatusCode::FORBIDDEN, unfit))?;
+        let (caller, _) =
+            of_pass(ACTS_FOR).ok_or((StatusCode::FORBIDDEN, "the bundle is another area's"))?;
+        operator = Operator { console: operator.badge, ..caller };
+    } else if !operator.is_limited() {
+        operator.has_warrant = text(WARRANT).is_some_and(|it| network.credentials.allow_change(it));
     }
-    Ok(Admitted::Operator(operator, knowing))
+    Ok(Admitted::Operator(operator, concerned))
 }
 
 const ONLY_PEERS: Refusal =
@@ -154,7 +172,7 @@ fn admit_host(
 /// One of the two that `bundle` writes.
 fn first_bundle(name: &str) -> Operator {
     let rights = (name == Badge::READER).then(Rights::default);
-    Operator { badge: Some(Badge::first(name)), rights, pass: None }
+    Operator { badge: Some(Badge::first(name)), rights, ..Operator::OWNER }
 }
 
 fn unnamed_bearer(network: &Network, token: &str) -> Option<Operator> {
@@ -162,13 +180,7 @@ fn unnamed_bearer(network: &Network, token: &str) -> Option<Operator> {
     if digest(&credentials.token) == shown {
         return Some(Operator::OWNER);
     }
-    let clients = credentials.member.as_ref()?.clients;
-    if digest(&readers_token(clients)) != shown {
-        return (clients == shown).then(|| first_bundle(Badge::CLIENT));
-    }
-    // Whoever has had the clients' token can work out the readers'.
-    let is_spoilt = revocations::has(network, &Badge::first(Badge::CLIENT));
-    Some(first_bundle(if is_spoilt { Badge::CLIENT } else { Badge::READER }))
+    (credentials.member.as_ref()?.clients == shown).then(|| first_bundle(Badge::CLIENT))
 }
 
 /// A browser sends the token as a password. It does so for other sites' pages too, so that only lets it read.
@@ -199,7 +211,7 @@ mod tests {
         let read = || Request::get("/").header(header::HOST, "localhost");
         let admitted = |request: axum::http::request::Builder| {
             let caller = Caller { is_trusted: false, holder: None };
-            admit(&[Warden::new(network.clone())], caller, &request.body(()).unwrap()).is_ok()
+            admit(&Wardens::of(&network), caller, &request.body(()).unwrap()).is_ok()
         };
         assert!(!admitted(read()));
         assert!(!admitted(read().header(header::AUTHORIZATION, "Bearer ")));

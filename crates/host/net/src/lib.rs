@@ -31,6 +31,7 @@ mod server;
 mod tls;
 mod version;
 mod warden;
+mod wardens;
 
 pub use authority::Authority;
 pub use bytes::Bytes;
@@ -47,6 +48,7 @@ pub use packed::{Packed, unpack};
 pub use room::open_files;
 pub use server::Server;
 pub use warden::DENIAL;
+pub use wardens::{Wardens, area_in};
 
 use serde::{Deserialize, Serialize};
 

@@ -105,10 +105,20 @@ pub struct Operator {
     pub(crate) badge: Option<Badge>,
     pub(crate) rights: Option<Rights>,
     pub(crate) pass: Option<String>,
+    /// That of the console which has passed the request on.
+    pub(crate) console: Option<Badge>,
+    /// Whether it has shown that it holds the authority, which no revocation ends.
+    pub(crate) has_warrant: bool,
 }
 
 impl Operator {
-    pub(crate) const OWNER: Self = Self { badge: None, rights: None, pass: None };
+    pub(crate) const OWNER: Self =
+        Self { badge: None, rights: None, pass: None, console: None, has_warrant: false };
+
+    /// All that are on its request, its own first.
+    pub(crate) fn badges(&self) -> impl Iterator<Item = &Badge> {
+        self.badge.iter().chain(&self.console)
+    }
 
     /// Also gives the pass's key.
     pub(crate) fn of_pass(credentials: &Credentials, text: &str) -> Option<(Self, u128)> {
@@ -116,7 +126,10 @@ impl Operator {
         let signature = pass.signatures.get(&(key_of(credentials.certificate.as_ref()?) as u32))?;
         credentials.is_signed(&pass.statement(), signature).then_some(())?;
         let Grant { badge, rights } = pass.grant;
-        Some((Self { badge: Some(badge), rights, pass: Some(text.into()) }, pass.key))
+        Some((
+            Self { badge: Some(badge), rights, pass: Some(text.into()), ..Self::OWNER },
+            pass.key,
+        ))
     }
 
     /// None unless it is a named bundle's of the same deployment.
@@ -146,7 +159,7 @@ impl Operator {
 
     /// The same for a command to a stopped host, which goes by the revocations on its disk.
     pub fn may_give_offline(&self, host: &Network, command: &str) -> Result<(), Denial> {
-        match self.badge.as_ref().is_some_and(|it| revocations::has(host, it)) {
+        match self.badge.as_ref().is_some_and(|it| revocations::look_up(host, it).unwrap_or(true)) {
             true => Err(self.deny(command, Ground::Revoked)),
             false => self.may_give(command, command),
         }
@@ -177,6 +190,11 @@ impl Credentials {
     /// That of a named bundle.
     pub fn grant(&self) -> Option<Grant> {
         Pass::of_token(&self.token).map(|it| it.grant)
+    }
+
+    /// That of a bundle which may do anything.
+    pub(crate) fn badge(&self) -> Badge {
+        self.grant().map_or_else(|| Badge::first(Badge::CLIENT), |it| it.badge)
     }
 
     pub(crate) fn pass(&self) -> Option<&str> {

@@ -3,10 +3,14 @@
 //! A request holds a place of its kind until its reply is sent, and the kinds together have fewer
 //! places than there are connections. So some connection is always idle, and when all are taken
 //! the one that has been idle the longest is closed for the newcomer.
+//!
+//! Each bundle also has a few spare places of its own, so no other can keep its short requests out.
 
+use crate::Badge;
+use crate::warden::lock;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 const MAX_CONNECTIONS: usize = 8_192;
@@ -22,6 +26,8 @@ pub(crate) enum Kind {
 
 /// Of the connections, by [`Kind`].
 const EIGHTHS: [usize; 4] = [4, 1, 1, 1];
+/// A sixteenth of the connections are spare places, and it takes this many bundles to fill those.
+const SPARE_SHARES: usize = 32;
 
 /// How many files this process may open, once it has asked for all that it can have.
 pub fn open_files() -> usize {
@@ -34,6 +40,10 @@ pub fn open_files() -> usize {
 pub(crate) struct Room {
     connections: Arc<Semaphore>,
     places: [Arc<Semaphore>; EIGHTHS.len()],
+    spares: Arc<Semaphore>,
+    /// Each bundle's part of those, and its size.
+    shares: Mutex<BTreeMap<Option<Badge>, Arc<Semaphore>>>,
+    share: usize,
     idle: Mutex<Idle>,
 }
 
@@ -57,6 +67,7 @@ pub(crate) struct Seat {
 pub(crate) struct Busy {
     seat: Arc<Seat>,
     place: OwnedSemaphorePermit,
+    share: Option<OwnedSemaphorePermit>,
 }
 
 impl Room {
@@ -70,6 +81,9 @@ impl Room {
         Arc::new(Self {
             connections: places(connections),
             places: EIGHTHS.map(|eighths| places(connections * eighths / 8)),
+            spares: places(connections / 16),
+            shares: Mutex::default(),
+            share: (connections / 16 / SPARE_SHARES).max(1),
             idle: Mutex::default(),
         })
     }
@@ -98,9 +112,25 @@ impl Seat {
 
     /// Gives `None` if all places of this kind are taken.
     pub fn begin(self: &Arc<Self>, kind: Kind) -> Option<Busy> {
-        let place = self.room.place(kind)?;
+        Some(self.busy(self.room.place(kind)?, None))
+    }
+
+    /// The same in one of a bundle's spare places.
+    pub fn begin_spare(self: &Arc<Self>, badge: Option<Badge>) -> Option<Busy> {
+        let Room { spares, shares, share, .. } = &*self.room;
+        let new = || Arc::new(Semaphore::new(*share));
+        let share =
+            lock(shares).entry(badge).or_insert_with(new).clone().try_acquire_owned().ok()?;
+        Some(self.busy(spares.clone().try_acquire_owned().ok()?, Some(share)))
+    }
+
+    fn busy(
+        self: &Arc<Self>,
+        place: OwnedSemaphorePermit,
+        share: Option<OwnedSemaphorePermit>,
+    ) -> Busy {
         self.set_idle(false);
-        Some(Busy { seat: self.clone(), place })
+        Busy { seat: self.clone(), place, share }
     }
 
     fn set_idle(&self, is_idle: bool) {
@@ -116,7 +146,7 @@ impl Seat {
 
 impl Busy {
     pub fn turn_into(mut self, kind: Kind) -> Option<Self> {
-        self.place = self.seat.room.place(kind)?;
+        (self.place, self.share) = (self.seat.room.place(kind)?, None);
         Some(self)
     }
 }
@@ -131,8 +161,4 @@ impl Drop for Seat {
     fn drop(&mut self) {
         self.set_idle(false);
     }
-}
-
-fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("nothing panics while it holds this")
 }

@@ -4,8 +4,8 @@ use crate::guard::{self, Admitted, Caller, Refusal};
 use crate::identity::Holder;
 use crate::line::{Line, Socket};
 use crate::room::{Kind, Room, Seat};
-use crate::warden::Warden;
-use crate::{Credentials, Denial, Error, Network, Operator, version};
+use crate::warden::{Warden, Wish};
+use crate::{Credentials, Denial, Error, Ground, Network, Operator, Wardens, version};
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::DefaultBodyLimit;
@@ -48,8 +48,7 @@ pub struct Server {
 
 /// What all of a server's connections share.
 struct Site {
-    /// The first has the server's own network.
-    wardens: Vec<Arc<Warden>>,
+    wardens: Arc<Wardens>,
     tls: Option<TlsAcceptor>,
     /// Whether a caller on loopback may read with no token.
     trusts_loopback: bool,
@@ -59,24 +58,23 @@ struct Site {
 impl Server {
     /// Port 0 takes a free one. Needs no runtime.
     pub fn bind(network: &Network, address: SocketAddr) -> Result<Self, Error> {
-        Self::listen(std::slice::from_ref(network), network.credentials.server_tls(false)?, address)
+        Self::listen(Wardens::of(network), network.credentials.server_tls(false)?, address)
     }
 
-    /// For a console, whose own token is that of the first network. It takes the named bundles' tokens of all of them.
     /// With credentials to `show`, it speaks TLS and answers nobody without a token.
     pub fn for_console(
-        networks: &[Network],
+        wardens: Arc<Wardens>,
         show: Option<&Credentials>,
         address: SocketAddr,
     ) -> Result<Self, Error> {
         let tls = show.map(|it| it.server_tls(true)).transpose()?.flatten();
-        let mut server = Self::listen(networks, tls, address)?;
+        let mut server = Self::listen(wardens, tls, address)?;
         server.site.trusts_loopback = show.is_none();
         Ok(server)
     }
 
     fn listen(
-        networks: &[Network],
+        wardens: Arc<Wardens>,
         tls: Option<rustls::ServerConfig>,
         address: SocketAddr,
     ) -> Result<Self, Error> {
@@ -89,7 +87,7 @@ impl Server {
             // Every watch connects again at the moment that a recorder is back.
             SockRef::from(&listener).listen(connections as i32)?;
             let site = Site {
-                wardens: networks.iter().cloned().map(Warden::new).collect(),
+                wardens,
                 tls: tls.map(|config| Arc::new(config).into()),
                 trusts_loopback: true,
                 routes: Router::new(),
@@ -216,12 +214,22 @@ impl Site {
             None if guard::reads(&request) => Kind::Read,
             None => Kind::Change,
         };
-        let mut busy = seat.begin(kind).ok_or(CROWDED)?;
+        let spare = || match &admitted {
+            Admitted::Operator(operator, _) => seat.begin_spare(operator.badge.clone()),
+            _ => None,
+        };
+        let mut busy = seat.begin(kind).or_else(spare).ok_or(CROWDED)?;
         request.extensions_mut().insert(line.clone());
         sender.map(|sender| request.extensions_mut().insert(sender));
+        let request = request.map(punctual);
         let response = match admitted {
             Admitted::Host(_) => self.route(request).await,
             Admitted::Operator(operator, wardens) => self.serve(request, operator, wardens).await,
+            Admitted::Trespasser(operator, warden) => {
+                let what = Wish::new(guard::reads(&request), request.uri().path()).words();
+                reported(operator.deny(&what, Ground::NoRight).into_response(), &operator, &warden)
+                    .await
+            }
         };
         if sender.is_none() && response.size_hint().exact().is_none() {
             busy = busy.turn_into(Kind::Stream).ok_or(CROWDED)?;
@@ -233,31 +241,40 @@ impl Site {
         Ok(response.map(|body| Body::new(body.map_err(hold))))
     }
 
-    async fn route(&self, request: Request<Incoming>) -> Response {
-        let Ok(response) = self.routes.clone().call(request.map(punctual)).await;
+    async fn route(&self, request: Request<Body>) -> Response {
+        let Ok(response) = self.routes.clone().call(request).await;
         response
     }
 
     /// One warden's refusal is enough.
     async fn serve(
         &self,
-        mut request: Request<Incoming>,
+        request: Request<Body>,
         operator: Operator,
         wardens: Vec<Arc<Warden>>,
     ) -> Response {
-        let (reads, path) = (guard::reads(&request), request.uri().path());
-        let refusals = join_all(wardens.iter().map(|it| it.check(&operator, reads, path))).await;
-        request.extensions_mut().insert(operator.clone());
-        let (response, warden) = match refusals.into_iter().zip(&wardens).find(|it| it.0.is_some())
-        {
-            Some((Some(refusal), warden)) => (refusal, warden),
-            _ => (self.route(request).await, &wardens[0]),
-        };
-        if let Some(denial) = response.extensions().get::<Denial>().cloned() {
-            // As a task, so that the caller cannot prevent it by hanging up.
-            let warden = warden.clone();
-            let _ = tokio::spawn(async move { warden.report(&denial).await }).await;
+        let (is_get, (mut head, mut body)) = (guard::reads(&request), request.into_parts());
+        let wish = Wish::new(is_get, head.uri.path());
+        for warden in &wardens {
+            if let Err(denial) = warden.screen(&operator, wish) {
+                return reported(denial.into_response(), &operator, warden).await;
+            }
         }
+        if operator.badge.is_some() {
+            let (caller, all) = (operator.clone(), wardens.clone());
+            body = match arrived(body, move || all.iter().any(|it| it.is_revoked(&caller))).await {
+                Ok(body) => body,
+                Err(cause) => return (StatusCode::BAD_REQUEST, cause.to_string()).into_response(),
+            };
+            let refusals = join_all(wardens.iter().map(|it| it.check(&operator, wish))).await;
+            let first = refusals.into_iter().zip(&wardens).find(|it| it.0.is_some());
+            if let Some((Some(refusal), warden)) = first {
+                return reported(refusal, &operator, warden).await;
+            }
+        }
+        head.extensions.insert(operator.clone());
+        let response = self.route(Request::from_parts(head, body)).await;
+        let response = reported(response, &operator, &wardens[0]).await;
         if operator.badge.is_none() || response.size_hint().exact().is_some() {
             return response;
         }
@@ -266,6 +283,36 @@ impl Site {
         };
         response.map(|body| broken_off(body, revoked))
     }
+}
+
+/// The same response, once any denial in it has been written down.
+async fn reported(response: Response, operator: &Operator, warden: &Arc<Warden>) -> Response {
+    if let Some(denial) = response.extensions().get::<Denial>().cloned() {
+        // As a task, so that the caller cannot prevent it by hanging up.
+        let (operator, warden) = (operator.clone(), warden.clone());
+        let _ = tokio::spawn(async move { warden.report(&operator, &denial).await }).await;
+    }
+    response
+}
+
+/// The same body, once it has come. One that is longer than any command's is left to its route, and fails at its
+/// end if its sender has been revoked by then.
+async fn arrived(
+    body: Body,
+    is_revoked: impl FnOnce() -> bool + Send + 'static,
+) -> Result<Body, axum::Error> {
+    let (mut rest, mut first) = (body.into_data_stream(), Vec::new());
+    while first.len() <= MAX_BODY {
+        let Some(chunk) = rest.next().await else { return Ok(first.into()) };
+        first.extend_from_slice(&chunk?);
+    }
+    let end = stream::once(async {
+        match is_revoked() {
+            true => Err(axum::Error::new(crate::operator::REVOKED)),
+            false => Ok(crate::Bytes::new()),
+        }
+    });
+    Ok(Body::from_stream(stream::iter([Ok(first.into())]).chain(rest).chain(end)))
 }
 
 /// The same body, which fails once its reader's bundle has been revoked.

@@ -1,15 +1,16 @@
 //! Holds an operator's request against its rights and against the revocations, and has each denial written down.
 
 use crate::operator::Ground;
-use crate::revocations::{self, LIMIT, TRUSTED_FOR};
-use crate::{Client, Denial, Endpoint, Network, Operator};
+use crate::revocations::{self, Heard, LIMIT, TRUSTED_FOR};
+use crate::{Badge, Client, Denial, Endpoint, Network, Operator};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
 
-/// On a supervisor. `POST` a [`Denial`] by one of its host's servers or by a console: it writes that down.
+/// On a supervisor. `POST` a [`Denial`] by one of its host's servers, or by a console with the pass of the caller
+/// that it has denied: it writes that down.
 pub const DENIAL: &str = "/v1/plan/denial";
 
 /// The `POST`s that any bundle may make. They change nothing, and have a body for their question.
@@ -27,116 +28,216 @@ const COMMANDS: [(&str, Option<&str>, &str); 7] = [
 ];
 /// It follows a `/turn`, whose ticket would not outlast a question to the keepers.
 const SECOND_STEP: &str = "/set";
-/// These write a command down, and ask for its right themselves.
+/// These write a command down, and ask for its right themselves. They are needed most while keepers are down.
 const REPORTS: [&str; 2] = ["/v1/command", "/v1/doubt"];
-/// After this, the next request asks the keepers again.
+/// What changes anything under this has the authority's signature, or the host's own token.
+const OF_THE_PLAN: &str = "/v1/plan/";
+/// After this, the next command asks the keepers again.
 const RENEWAL: Duration = Duration::from_secs(1);
+/// The same after a round that too few have answered. A keeper does not listen between two plans.
+const RETRY: Duration = Duration::from_millis(100);
+/// A console's read asks again after this, and waits no longer than this.
+const MOMENT: Duration = Duration::from_millis(100);
+const UNSURE: &str = "this host cannot tell whether the bundle has been revoked, since it does not reach two of its zone's hosts with recorders that have caught up; `client` still works from its place in the bundles, beside authority.json";
 
 /// Of one deployment. The console of a railway has one for each area.
 pub(crate) struct Warden {
+    /// As it was at the start. It says who is who, and where the revocations are kept.
     pub network: Network,
-    client: OnceLock<Option<Client>>,
+    /// For the keepers of the present plan.
+    client: Mutex<Option<Client>>,
     last: Mutex<Option<Consultation>>,
+    asking: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Copy)]
 struct Consultation {
     began: Instant,
     ended: Instant,
-    is_answered: bool,
+    heard: Heard,
+}
+
+/// What a request asks for, by its head.
+#[derive(Clone, Copy)]
+pub(crate) struct Wish<'a> {
+    reads: bool,
+    path: &'a str,
+}
+
+impl<'a> Wish<'a> {
+    pub fn new(is_get: bool, path: &'a str) -> Self {
+        Self { reads: is_get || QUERIES.contains(&path), path }
+    }
+
+    fn command(self) -> Option<(&'static str, Option<&'static str>, &'static str)> {
+        COMMANDS.into_iter().find(|it| !self.reads && it.0 == self.path)
+    }
+
+    /// Whether a host grants it only with its keepers' word.
+    pub fn has_effect(self) -> bool {
+        !(self.reads || REPORTS.contains(&self.path) || self.path.starts_with(OF_THE_PLAN))
+    }
+
+    /// For a denial.
+    pub fn words(self) -> String {
+        match self.command() {
+            Some(command) => command.2.into(),
+            None if self.reads => Denial::READ.into(),
+            None if self.path == DENIAL => "report a denial".into(),
+            // Some paths end in a token.
+            None if self.path.starts_with(OF_THE_PLAN) => "change the plan or its keys".into(),
+            None => format!("POST {}", self.path),
+        }
+    }
 }
 
 impl Warden {
     pub fn new(network: Network) -> Arc<Self> {
-        Arc::new(Self { network, client: OnceLock::new(), last: Mutex::default() })
+        let (client, last, asking) = Default::default();
+        Arc::new(Self { network, client, last, asking })
     }
 
-    fn client(&self) -> Option<&Client> {
-        self.client.get_or_init(|| Client::new(&self.network).ok()).as_ref()
+    /// From now on it asks the keepers of this later plan.
+    pub fn follow(&self, network: &Network) {
+        let mut client = lock(&self.client);
+        let is_same = |it: &Network| {
+            (it.directory.plan, &it.directory.hosts, &it.credentials.token)
+                == (network.directory.plan, &network.directory.hosts, &network.credentials.token)
+        };
+        if !client.as_ref().is_some_and(|it| is_same(it.network())) {
+            *client = Client::new(network).ok();
+        }
+    }
+
+    fn client(&self) -> Option<Client> {
+        let mut client = lock(&self.client);
+        *client = client.take().or_else(|| Client::new(&self.network).ok());
+        client.clone()
     }
 
     fn is_console(&self) -> bool {
         self.network.credentials.member.is_none()
     }
 
-    pub async fn check(&self, operator: &Operator, reads: bool, path: &str) -> Option<Response> {
-        let reads = reads || QUERIES.contains(&path);
-        let command = COMMANDS.iter().find(|it| !reads && it.0 == path);
-        let what = match command {
-            Some(command) => command.2.into(),
-            None if reads => Denial::READ.into(),
-            // Some paths end in a token.
-            None if path.starts_with("/v1/plan/") => "change the plan or its keys".into(),
-            None => format!("POST {path}"),
-        };
-        // A bundle that may do anything is the last resort, so it must work while the keepers are down.
-        let is_strict = command.is_some() && operator.pass.is_some() && operator.rights.is_some();
-        let is_sure = match (is_strict, &operator.pass) {
-            (true, _) if path == SECOND_STEP => self.consult(TRUSTED_FOR, true).await,
-            (true, _) => self.consult(RENEWAL, true).await,
-            (_, Some(_)) if self.is_console() => self.consult(RENEWAL, false).await,
-            (_, Some(_)) if operator.rights.is_some() => self.consult(Duration::MAX, false).await,
-            _ if command.is_some() && operator.badge.is_some() => {
-                self.consult(Duration::MAX, false).await
-            }
-            _ => true,
-        };
-        let allowed = match command {
-            _ if self.is_revoked(operator) => Err(operator.deny(&what, Ground::Revoked)),
-            _ if reads || self.is_console() && operator.pass.is_some() => Ok(()),
-            Some((_, right, _)) => right.map_or(Ok(()), |it| operator.may_give(it, &what)),
-            None if REPORTS.contains(&path) => Ok(()),
-            None => operator.may(&what, |_| path == DENIAL && operator.acts_for_others()),
-        };
-        let unsure = "this host cannot tell whether the bundle has been revoked, since it does not reach two of its zone's hosts with recorders that have caught up";
-        match allowed {
-            Err(denial) => Some(denial.into_response()),
-            Ok(()) if is_sure || !is_strict => None,
-            Ok(()) => Some((StatusCode::SERVICE_UNAVAILABLE, unsure).into_response()),
+    /// By what is known now. It spares a request that is sure to fail the wait for its body.
+    pub fn screen(&self, operator: &Operator, wish: Wish) -> Result<(), Denial> {
+        let (what, is_denial) = (wish.words(), !wish.reads && wish.path == DENIAL);
+        // A console's report is about its caller, and is not that caller's wish.
+        let about = usize::from(is_denial && operator.console.is_some());
+        if let Some(badge) = operator.badges().skip(about).find(|it| self.has_revoked(it)) {
+            let denial = Denial { operator: badge.name.clone(), what, ground: Ground::Revoked };
+            return Err(denial.abridged());
         }
+        match wish.command() {
+            _ if wish.reads || self.is_console() && operator.pass.is_some() => Ok(()),
+            Some((_, right, _)) => right.map_or(Ok(()), |it| operator.may_give(it, &what)),
+            None if REPORTS.contains(&wish.path) => Ok(()),
+            None => operator.may(&what, |_| about > 0),
+        }
+    }
+
+    /// The decision, once the request has come whole.
+    pub async fn check(self: &Arc<Self>, operator: &Operator, wish: Wish<'_>) -> Option<Response> {
+        let is_sure = if operator.badge.is_none() || operator.has_warrant {
+            true
+        } else if self.is_console() && !self.is_blind(operator) {
+            // The hosts decide on its callers' commands.
+            let is_worth = |it: Consultation| it.heard > Heard::Few && it.began.elapsed() > MOMENT;
+            if wish.reads && self.last().is_some_and(is_worth) {
+                let _ = timeout(MOMENT, self.consult()).await;
+            }
+            true
+        } else if wish.has_effect() || self.is_blind(operator) {
+            let lately = if wish.path == SECOND_STEP { TRUSTED_FOR } else { RENEWAL };
+            // Whoever may do anything must be able to mend a zone whose keepers cannot catch up.
+            let needed = if operator.is_limited() { Heard::MostCaughtUp } else { Heard::Most };
+            self.has_heard(needed, lately).await
+        } else {
+            true
+        };
+        match self.screen(operator, wish) {
+            Err(denial) => Some(denial.into_response()),
+            Ok(()) => (!is_sure).then(|| (StatusCode::SERVICE_UNAVAILABLE, UNSURE).into_response()),
+        }
+    }
+
+    fn has_revoked(&self, badge: &Badge) -> bool {
+        revocations::has(&self.network, badge)
     }
 
     pub fn is_revoked(&self, operator: &Operator) -> bool {
-        operator.badge.as_ref().is_some_and(|it| revocations::has(&self.network, it))
+        operator.badges().any(|it| self.has_revoked(it))
     }
 
-    /// Asks the keepers, unless it has done so lately. Says whether they have answered.
-    async fn consult(&self, lately: Duration, needs_answer: bool) -> bool {
-        let (asked, mut last) = (Instant::now(), self.last.lock().await);
-        let will_do = |it: &Consultation| match (needs_answer, it.is_answered) {
-            (true, true) => it.began.elapsed() < lately,
-            (true, false) => it.ended > asked,
-            (false, _) => it.ended.elapsed() < lately,
+    /// Whether its disk fails to say, so that only the keepers can.
+    fn is_blind(&self, operator: &Operator) -> bool {
+        operator.badges().any(|it| revocations::look_up(&self.network, it).is_err())
+    }
+
+    fn last(&self) -> Option<Consultation> {
+        *lock(&self.last)
+    }
+
+    /// Asks the keepers, unless enough of them have answered lately.
+    async fn has_heard(self: &Arc<Self>, needed: Heard, lately: Duration) -> bool {
+        let asked = Instant::now();
+        let will_do = |it: Consultation| {
+            it.heard >= needed && asked - it.began < lately && it.began.elapsed() < TRUSTED_FOR
         };
-        if let Some(last) = last.filter(will_do) {
-            return last.is_answered;
+        let mut pause = Duration::ZERO;
+        while !self.last().is_some_and(will_do) {
+            if asked.elapsed() >= LIMIT {
+                return false;
+            }
+            sleep(std::mem::replace(&mut pause, RETRY)).await;
+            self.consult().await;
         }
-        let (began, Some(client)) = (Instant::now(), self.client()) else { return false };
-        let is_answered = revocations::consult(client).await && began.elapsed() < TRUSTED_FOR;
-        *last = Some(Consultation { began, ended: Instant::now(), is_answered });
-        is_answered
+        true
+    }
+
+    /// Waits for the round that is under way, or for a new one. A caller that hangs up does not end it.
+    pub async fn consult(self: &Arc<Self>) {
+        let (this, asked) = (self.clone(), Instant::now());
+        let round = async move {
+            let _turn = this.asking.lock().await;
+            this.last().is_none_or(|it| it.ended < asked).then_some(())?;
+            let (began, client) = (Instant::now(), this.client()?);
+            let heard = revocations::consult(&client).await;
+            if heard == Heard::Few && this.is_console() {
+                // It can still show what the other hosts say, so it must hear what they know.
+                tokio::spawn(revocations::ask_around(client));
+            }
+            lock(&this.last).replace(Consultation { began, ended: Instant::now(), heard })
+        };
+        let _ = tokio::spawn(round).await;
     }
 
     /// For a reply that goes on for ever.
-    pub async fn await_revocation(&self, operator: &Operator) {
+    pub async fn await_revocation(self: &Arc<Self>, operator: &Operator) {
         while !self.is_revoked(operator) {
-            tokio::time::sleep(RENEWAL).await;
-            if self.is_console() {
-                self.consult(RENEWAL, false).await;
+            sleep(RENEWAL).await;
+            if self.is_blind(operator) {
+                self.consult().await;
             }
         }
     }
 
     /// Tells the first supervisor that answers.
-    pub async fn report(&self, denial: &Denial) {
-        let own = self.network.credentials.member.as_ref().map(|it| vec![it.host]);
-        let Some(client) = self.client() else { return };
-        for &host in own.as_ref().unwrap_or(&self.network.directory.keepers) {
-            if let Ok(()) =
-                client.post_json(Endpoint::supervisor(host), DENIAL, denial, LIMIT).await
-            {
-                break;
+    pub async fn report(&self, operator: &Operator, denial: &Denial) -> Option<()> {
+        let (client, hosts) = match (&self.network.credentials.member, self.client()?) {
+            (Some(own), client) => (client, vec![own.host]),
+            (None, it) => (it.acting_for(operator), it.network().directory.keepers.clone()),
+        };
+        for host in hosts {
+            match client.post_json::<()>(Endpoint::supervisor(host), DENIAL, denial, LIMIT).await {
+                Ok(()) | Err(crate::Error::Refused { status: 403, .. }) => break,
+                Err(_) => {}
             }
         }
+        Some(())
     }
+}
+
+pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("nothing panics while it holds this")
 }

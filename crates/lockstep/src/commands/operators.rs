@@ -1,5 +1,5 @@
 use net::Rights;
-use provision::operators::Registry;
+use provision::operators::{Listed, Registry};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -14,12 +14,18 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let all = Registry::open(&args.bundles)?.list();
-    let width = all.iter().map(|it| it.0.badge.name.len()).max().unwrap_or(0);
-    for (grant, is_revoked) in all {
-        let state = match is_revoked {
+    let width = all.iter().map(|it| it.grant.badge.name.len()).max().unwrap_or(0);
+    for Listed { grant, is_revoked, is_revoking, areas } in all {
+        let mut state = match is_revoked {
             true => "revoked".into(),
             false => format!("may {}", describe(grant.rights.as_ref())),
         };
+        if !areas.is_empty() {
+            state += &format!(" (in {})", areas.join(", "));
+        }
+        if is_revoking {
+            state += " (a `revoke` of this name has yet to reach all hosts with recorders)";
+        }
         writeln!(io::stdout(), "{:width$}  {state}", grant.badge.name)?;
     }
     Ok(())

@@ -28,6 +28,11 @@ pub fn run(Args { name, bundles, unlisted }: Args) -> anyhow::Result<()> {
         !untold.are_too_many,
         "{name} is not surely revoked, since two hosts with recorders of one zone could not be told. Give the command again once more of these answer: {hosts}"
     );
+    anyhow::ensure!(
+        untold.keepers.is_empty(),
+        "{name} is not surely revoked. No host takes its commands now, but one lost or old disk could undo that until all hosts with recorders have been told. Give the command again once these answer, or have been replaced: {}",
+        untold.keepers.join(", ")
+    );
     match &*hosts {
         "" => eprintln!("{name} is revoked on every host"),
         _ => eprintln!(

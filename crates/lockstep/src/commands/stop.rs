@@ -4,13 +4,14 @@ use deploy::api::{self, Farewell, Moves};
 use deploy::change::reaching;
 use deploy::{Cluster, Form, moves};
 use futures_util::future::join_all;
-use net::{Client, Error};
+use net::{Client, Error, Reply};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const LIMIT: Duration = Duration::from_secs(3);
 /// A host does not listen between two plans.
 const SWITCH: Duration = Duration::from_secs(2);
+const LONGEST: Duration = api::LINGER.saturating_add(LIMIT.saturating_mul(2));
 const POLL: Duration = Duration::from_millis(20);
 
 /// End a run on all its hosts, and wait until it has ended. Nothing saved is lost.
@@ -38,7 +39,7 @@ fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {
     }
     let mut hosts = cluster.network.directory.all();
     let (mut asked, mut failures) = (Moves::new(), BTreeMap::new());
-    let mut retired = BTreeSet::new();
+    let (mut retired, mut stopping, mut endings) = (BTreeSet::new(), Vec::new(), Vec::new());
     let runtime = net::runtime_for(hosts.len())?;
     // Each host names those that it knows, which the bundle may not.
     loop {
@@ -51,16 +52,14 @@ fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {
             break;
         }
         let client = Client::new(&reaching(&cluster.network, &due))?;
-        if !cluster.manifest.local {
-            runtime
-                .spawn(hold_until_all_have_parted(client.clone(), due.keys().copied().collect()));
-        }
         let outcomes =
-            runtime.block_on(join_all(due.keys().map(|&it| stop(&cluster, &client, it))));
+            runtime.block_on(join_all(due.keys().map(|&it| order(&cluster, &client, it))));
         for (&number, outcome) in due.keys().zip(outcomes) {
             failures.remove(&number);
             match outcome {
-                Ok(farewell) => {
+                Ok((farewell, ending)) => {
+                    stopping.push((number, client.clone()));
+                    endings.extend(ending);
                     moves::merge(&mut hosts, farewell.hosts);
                     retired.extend(farewell.retired);
                 }
@@ -69,6 +68,11 @@ fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {
         }
         asked.extend(due);
     }
+    runtime.spawn(hold_until_all_have_parted(endings));
+    let ends = stopping.iter().map(async |(host, client)| {
+        await_end(&cluster, client, *host).await.err().map(|error| (*host, error))
+    });
+    failures.extend(runtime.block_on(join_all(ends)).into_iter().flatten());
     failures
         .retain(|it, error| !(retired.contains(it) && matches!(error, Error::Unreachable { .. })));
     failures.iter().for_each(|(it, error)| eprintln!("host {}: {error}", hosts[it].name));
@@ -93,42 +97,60 @@ fn await_restore(mut cluster: Cluster) -> Result<Cluster, deploy::Error> {
 }
 
 /// Keeps each host up until the last has passed on its events, which it needs the others for.
-async fn hold_until_all_have_parted(client: Client, hosts: Vec<u32>) {
-    let hold = async |host| {
-        let mut reply = client.stream(api::supervisor(host), api::ENDING, LIMIT).await.ok()?;
+async fn hold_until_all_have_parted(endings: Vec<Reply>) {
+    let hold = async |mut reply: Reply| {
         let mut said = Vec::new();
         while said != api::ENDING_LINES.concat().as_bytes() {
             said.extend(reply.chunk().await.ok()??);
         }
         Some(reply)
     };
-    join_all(hosts.into_iter().map(hold)).await;
+    join_all(endings.into_iter().map(hold)).await;
 }
 
-/// A local run has ended when its directory is free; a host has when it took the order and no
-/// longer listens.
-async fn stop(cluster: &Cluster, client: &Client, host: u32) -> Result<Farewell, Error> {
-    let mut farewell = Farewell::default();
-    let (local, began, mut accepted) = (cluster.manifest.local, Instant::now(), false);
-    while began.elapsed() < api::LINGER + 2 * LIMIT {
-        let answer = match accepted {
-            false => client.post(api::supervisor(host), api::STOP, "", LIMIT).await,
-            true => client.get(api::supervisor(host), api::MOVES, LIMIT).await,
+/// Also gives a stream that keeps the host listening. Those that have yet to take their order may need to ask it
+/// whether the bundle is revoked.
+async fn order(
+    cluster: &Cluster,
+    client: &Client,
+    host: u32,
+) -> Result<(Farewell, Option<Reply>), Error> {
+    let (local, began, to) = (cluster.manifest.local, Instant::now(), api::supervisor(host));
+    let attempt = async || {
+        let ending = match local {
+            true => None,
+            false => match client.stream(to, api::ENDING, LIMIT / 3).await {
+                Err(error @ Error::Unreachable { .. }) => return Err(error),
+                opened => opened.ok(),
+            },
         };
-        match answer {
-            Ok(_) if accepted => {}
+        Ok((client.post(to, api::STOP, "", LIMIT).await?, ending))
+    };
+    while began.elapsed() < LONGEST {
+        match attempt().await {
             // An earlier release answers with nothing.
-            Ok(body) => {
-                (accepted, farewell) = (true, serde_json::from_slice(&body).unwrap_or_default())
+            Ok((body, ending)) => {
+                return Ok((serde_json::from_slice(&body).unwrap_or_default(), ending));
             }
-            _ if cluster.is_stopped() => return Ok(farewell),
+            _ if cluster.is_stopped() => return Ok(Default::default()),
             Err(error @ Error::Refused { status: 403, .. }) => return Err(error),
-            Err(Error::Unreachable { .. }) if accepted && !local => return Ok(farewell),
             // A local run that holds its directory and does not listen is starting or ending.
-            Err(error) if !accepted && !local && began.elapsed() > SWITCH => return Err(error),
-            Err(_) => {}
+            Err(error) if !local && began.elapsed() > SWITCH => return Err(error),
+            Err(_) => tokio::time::sleep(POLL).await,
         }
-        tokio::time::sleep(POLL).await;
+    }
+    Err(Error::TimedOut)
+}
+
+/// A local run has ended when its directory is free; a host has when it no longer listens.
+async fn await_end(cluster: &Cluster, client: &Client, host: u32) -> Result<(), Error> {
+    let began = Instant::now();
+    while began.elapsed() < LONGEST {
+        match client.get(api::supervisor(host), api::MOVES, LIMIT).await {
+            Err(_) if cluster.is_stopped() => return Ok(()),
+            Err(Error::Unreachable { .. }) if !cluster.manifest.local => return Ok(()),
+            _ => tokio::time::sleep(POLL).await,
+        }
     }
     Err(Error::TimedOut)
 }

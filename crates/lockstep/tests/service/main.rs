@@ -28,6 +28,7 @@ mod repair;
 mod repeated_backup;
 mod replay;
 mod retiring;
+mod revocations;
 mod safe_values;
 mod spares;
 mod stopping;

@@ -116,14 +116,16 @@ fn a_set_whose_client_never_reports_it_is_an_event_with_its_operators_name() {
 fn a_revocation_holds_on_hosts_that_were_down_or_frozen_or_have_lost_their_disks() {
     let mut it = deployment(4);
     issue(&it, "desk", "--set on --may stop");
+    issue(&it, "yard", "--may stop");
     let watch = it.spawn("watch --dir desk sum");
     watch.line().unwrap();
     let [first, second, third] = it.seats();
     let other = (1..=4).find(|it| ![first, second, third].contains(it)).unwrap();
     let frozen = it.hosts[other - 1].as_ref().unwrap().pid();
     signal(frozen, Signal::STOP);
+    it.expect(0, "will hear of it", "revoke yard --bundles bundles");
     it.kill(first);
-    it.expect(0, "will hear of it", "revoke desk --bundles bundles");
+    it.expect(1, "No host takes its commands now", "revoke desk --bundles bundles");
     watch.expect(1, "has been revoked");
 
     // Alone, a host cannot know.
@@ -134,6 +136,7 @@ fn a_revocation_holds_on_hosts_that_were_down_or_frozen_or_have_lost_their_disks
     assert_stop_is_denied(&it, "desk", first);
     signal(frozen, Signal::CONT);
     assert_stop_is_denied(&it, "desk", other);
+    assert_stop_is_denied(&it, "yard", other);
     await_recorders(&it);
     it.wipe(second);
     it.start(second);
@@ -206,7 +209,7 @@ fn a_keeper_on_an_empty_or_old_disk_and_one_that_missed_a_revocation_take_no_com
         it.start(1);
         await_recorders(&it);
         it.kill(3);
-        it.ok(&format!("revoke {name} --bundles bundles"));
+        it.expect(1, "No host takes its commands now", &format!("revoke {name} --bundles bundles"));
         it.kill(2);
         it.wipe(1);
         if !is_wiped {

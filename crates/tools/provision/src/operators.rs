@@ -2,6 +2,7 @@
 
 use crate::bundles;
 use deploy::{At, Cluster, DirLock, Error, api, areas, inventory, names, stored};
+use futures_util::future::try_join_all;
 use net::revocations::{self, Revocation};
 use net::{Authority, Badge, Client, Grant, Network, Rights};
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,8 @@ struct Area {
     authority: Authority,
     client: Client,
     issued: Issued,
+    /// Those whose revocation all hosts with recorders have stored.
+    surely_revoked: BTreeSet<Badge>,
     _lock: DirLock,
 }
 
@@ -41,37 +44,61 @@ struct Area {
 #[derive(Default)]
 pub struct Untold {
     pub hosts: Vec<String>,
+    /// Those of them with recorders. While there is one, a single bad disk could undo the revocation.
+    pub keepers: Vec<String>,
     /// Whether they have two recorders of some zone. The hosts of that zone may then take the bundle still.
     pub are_too_many: bool,
 }
 
+/// A name's last bundle, in all areas in which it has the same rights and standing.
+pub struct Listed {
+    pub grant: Grant,
+    pub is_revoked: bool,
+    /// Whether a `revoke` of this name has yet to succeed, so that this or an earlier bundle may still work.
+    pub is_revoking: bool,
+    /// Empty if that is all of them.
+    pub areas: Vec<String>,
+}
+
 impl Registry {
-    /// It learns from the hosts what another copy of the bundles has revoked.
+    /// It learns from the hosts what another copy of the bundles has revoked, and sends them what they lack.
     pub fn open(bundles: &Path) -> Result<Self, Error> {
         let mut dirs =
             Vec::from_iter(areas::list(bundles)?.into_iter().map(|it| (Some(it.0), it.1)));
         dirs.extend(dirs.is_empty().then(|| (None, bundles.into())));
-        let areas = dirs.into_iter().map(Area::open).collect::<Result<Vec<_>, _>>()?;
+        let mut areas = dirs.into_iter().map(Area::open).collect::<Result<Vec<_>, _>>()?;
         let runtime = net::runtime_for(areas.iter().flat_map(Area::hosts).count()).at(bundles)?;
-        let ask = |(host, client)| async move { drop(revocations::ask(&client, host).await) };
-        runtime.block_on(async {
-            JoinSet::from_iter(areas.iter().flat_map(Area::hosts).map(ask)).join_all().await
-        });
+        runtime.block_on(try_join_all(areas.iter_mut().map(Area::compare_with_hosts)))?;
         Ok(Self { areas, runtime })
     }
 
-    /// Each name's last bundle, and whether that has been revoked.
-    pub fn list(&self) -> Vec<(Grant, bool)> {
-        let mut all = BTreeMap::<&String, (Grant, bool)>::new();
+    /// In the order of their names.
+    pub fn list(&self) -> Vec<Listed> {
+        let mut all = Vec::<Listed>::new();
         for area in &self.areas {
+            let mut unsure = revocations::all(&area.cluster.network);
+            unsure.retain(|it| !area.surely_revoked.contains(&it.badge));
             for (name, grant) in &area.issued {
-                if all.get(name).is_none_or(|it| it.1) {
-                    let is_revoked = revocations::has(&area.cluster.network, &grant.badge);
-                    all.insert(name, (grant.clone(), is_revoked));
+                let is_revoked = area.surely_revoked.contains(&grant.badge);
+                let is_revoking = !is_revoked && unsure.iter().any(|it| it.badge.name == *name);
+                let is_alike = |it: &&mut Listed| {
+                    (&it.grant.badge.name, &it.grant.rights, it.is_revoked, it.is_revoking)
+                        == (name, &grant.rights, is_revoked, is_revoking)
+                };
+                let areas = Vec::from_iter(area.name.clone());
+                match all.iter_mut().find(is_alike) {
+                    Some(listed) => listed.areas.extend(areas),
+                    None => {
+                        all.push(Listed { grant: grant.clone(), is_revoked, is_revoking, areas })
+                    }
                 }
             }
         }
-        all.into_values().collect()
+        for listed in all.iter_mut().filter(|it| it.areas.len() == self.areas.len()) {
+            listed.areas.clear();
+        }
+        all.sort_by(|a, b| a.grant.badge.name.cmp(&b.grant.badge.name));
+        all
     }
 
     /// The first generation after all that are known to have been revoked.
@@ -87,10 +114,17 @@ impl Registry {
             return Err(Error::Refused(format!(
                 "`{name}` is the name of a bundle that `bundle` wrote"
             )));
-        } else if self.list().iter().any(|(it, is_revoked)| it.badge.name == name && !is_revoked) {
-            return Err(Error::Refused(format!(
-                "`{name}` has a bundle already; `revoke` that first"
-            )));
+        }
+        if let Some(it) =
+            self.list().iter().find(|it| it.grant.badge.name == name && !it.is_revoked)
+        {
+            let remedy = match it.is_revoking {
+                true => {
+                    "its `revoke` has yet to succeed, so give that again or choose another name"
+                }
+                false => "`revoke` that first",
+            };
+            return Err(Error::Refused(format!("`{name}` has a bundle already; {remedy}")));
         }
         let inputs = || {
             let all = self.areas.iter().flat_map(|it| &it.cluster.manifest.inputs);
@@ -128,7 +162,7 @@ impl Registry {
     }
 
     /// Revokes every bundle of this name. `is_from_elsewhere` if another copy of the bundles has issued it.
-    pub fn revoke(&self, name: &str, is_from_elsewhere: bool) -> Result<Untold, Error> {
+    pub fn revoke(&mut self, name: &str, is_from_elsewhere: bool) -> Result<Untold, Error> {
         check_name(name)?;
         let issued = || self.areas.iter().flat_map(|it| it.issued.values()).map(|it| &it.badge);
         let listed = issued().filter(|it| it.name == name).map(|it| it.generation).max();
@@ -142,13 +176,14 @@ impl Registry {
         let last = self.next_badge(name).generation.max(listed.unwrap_or(0));
         let badge = |generation| Badge { name: name.into(), generation };
         let mut untold = Untold::default();
-        for area in &self.areas {
+        for area in &mut self.areas {
             let signed = (0..=last).map(|it| area.authority.revoke(badge(it)));
             let store =
                 revocations::store(&area.cluster.network, signed.collect::<Result<_, _>>()?);
             area.renew(badge(last + 1))?;
             self.runtime.block_on(store).at(&area.cluster.dir)?;
-            self.runtime.block_on(area.tell_hosts(&mut untold));
+            let failed = self.runtime.block_on(area.tell_hosts(BTreeSet::new()))?;
+            area.count_untold(&failed, &mut untold);
         }
         if !untold.hosts.is_empty() {
             std::thread::sleep(revocations::TRUSTED_FOR);
@@ -195,7 +230,11 @@ impl Area {
         if file.exists() {
             issued.extend(stored::read_json::<Issued>(&file)?);
         }
-        Ok(Self { name, dir, cluster, authority, client: Client::new(&network)?, issued, _lock })
+        // Without it, the hosts say so again.
+        let surely_revoked =
+            stored::read_json(&dir.join(names::SURELY_REVOKED)).unwrap_or_default();
+        let client = Client::new(&network)?;
+        Ok(Self { name, dir, cluster, authority, client, issued, surely_revoked, _lock })
     }
 
     fn hosts(&self) -> impl Iterator<Item = (u32, Client)> {
@@ -242,8 +281,24 @@ impl Area {
         self.note(&grant)
     }
 
-    async fn tell_hosts(&self, untold: &mut Untold) {
+    async fn compare_with_hosts(&mut self) -> Result<(), Error> {
+        let ask = |(host, client)| async move {
+            revocations::ask(&client, host).await.err().map(|_| host)
+        };
+        let silent = JoinSet::from_iter(self.hosts().map(ask)).join_all().await;
+        self.tell_hosts(silent.into_iter().flatten().collect()).await.map(drop)
+    }
+
+    fn keepers(&self) -> BTreeSet<u32> {
+        self.cluster.manifest.zones.as_flattened().iter().map(|it| it.endpoint.host).collect()
+    }
+
+    /// Sends all revocations to the hosts that have not `failed` already, and adds those that fail now.
+    async fn tell_hosts(&mut self, mut failed: BTreeSet<u32>) -> Result<BTreeSet<u32>, Error> {
         let all = revocations::all(&self.cluster.network);
+        if all.is_empty() {
+            return Ok(failed);
+        }
         let tell = |(host, client): (u32, Client)| {
             let (to, all): (_, Vec<Revocation>) = (api::supervisor(host), all.clone());
             async move {
@@ -254,14 +309,24 @@ impl Area {
                     .map(|_| host)
             }
         };
-        let failed = JoinSet::from_iter(self.hosts().map(tell)).join_all().await;
-        let failed = BTreeSet::from_iter(failed.into_iter().flatten());
+        let told = JoinSet::from_iter(self.hosts().filter(|it| !failed.contains(&it.0)).map(tell));
+        failed.extend(told.join_all().await.into_iter().flatten());
+        let has_news = all.iter().any(|it| !self.surely_revoked.contains(&it.badge));
+        if has_news && self.keepers().is_disjoint(&failed) {
+            self.surely_revoked.extend(all.into_iter().map(|it| it.badge));
+            stored::write_json(&self.dir.join(names::SURELY_REVOKED), &self.surely_revoked)?;
+        }
+        Ok(failed)
+    }
+
+    fn count_untold(&self, failed: &BTreeSet<u32>, untold: &mut Untold) {
         let lacking = |zone: &[deploy::Service; 3]| {
             zone.iter().filter(|it| failed.contains(&it.endpoint.host)).count()
         };
         untold.are_too_many |= self.cluster.manifest.zones.iter().any(|it| lacking(it) > 1);
         // A new host that has yet to start will ask the keepers first.
-        let present = failed.iter().filter_map(|it| self.cluster.network.directory.hosts.get(it));
-        untold.hosts.extend(present.map(|it| it.name.clone()));
+        let name = |it| Some(self.cluster.network.directory.hosts.get(&it)?.name.clone());
+        untold.hosts.extend(failed.iter().copied().filter_map(name));
+        untold.keepers.extend((&self.keepers() & failed).into_iter().filter_map(name));
     }
 }

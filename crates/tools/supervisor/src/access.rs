@@ -4,11 +4,11 @@ use super::Host;
 use crate::quota::Quota;
 use axum::extract::{RawQuery, State};
 use axum::routing::{get, post};
-use axum::{Json, Router, http::StatusCode};
+use axum::{Extension, Json, Router, http::StatusCode};
 use deploy::events::{Fact, Notice};
 use futures_util::future::join_all;
 use net::revocations::{self, Listing, Revocation};
-use net::{Client, Denial};
+use net::{Client, Denial, Operator};
 use rand::seq::IteratorRandom;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,8 +34,11 @@ pub fn routes(host: Arc<Host>) -> Router {
         Json(Listing { revocations, has_caught_up })
     };
     let quotas = Arc::new(Quotas::default());
-    let note = async move |State(host): State<Arc<Host>>, Json(denial): Json<Denial>| {
-        let denial = denial.abridged();
+    let note = async move |State(host): State<Arc<Host>>,
+                           by: Extension<Operator>,
+                           Json(denial): Json<Denial>| {
+        // Only the host's own servers name somebody else.
+        let denial = Denial { operator: by.name().unwrap_or(denial.operator), ..denial }.abridged();
         if quotas.admit(&denial, Instant::now()) {
             host.events.note(Fact::Denied(denial));
         }
@@ -54,9 +57,11 @@ async fn take(
     let is_revoked = |badge: &net::Badge| revocations::has(&host.bundle.network, badge);
     let news = Vec::from_iter(all.iter().map(|it| it.badge.clone()).filter(|it| !is_revoked(it)));
     let stored = revocations::store(&host.bundle.network, all).await;
-    for badge in news.into_iter().filter(is_revoked) {
+    let (taken, unsigned) = news.into_iter().partition::<Vec<_>, _>(is_revoked);
+    for badge in taken {
         host.events.note(Fact::Notice(Notice::Revoked(badge)));
     }
+    crate::claims::require(unsigned.is_empty(), "a revocation lacks the authority's signature")?;
     stored.map(Json).map_err(|cause| (StatusCode::INSUFFICIENT_STORAGE, cause.to_string()))
 }
 
@@ -64,11 +69,12 @@ async fn take(
 pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
     let (client, directory) = (Client::new(&host.bundle.network)?, &host.bundle.network.directory);
     let mark = revocations::mark_of_whole_set(&host.bundle.network).expect("a host has data");
-    let is_copy = host.driver.is_put_back() && !HAS_CAUGHT_UP.load(Relaxed);
-    if is_copy {
+    let is_sound = revocations::load(client.network()) && !host.driver.is_put_back();
+    let may_lack = !is_sound && !HAS_CAUGHT_UP.load(Relaxed);
+    if may_lack {
         let _ = std::fs::remove_file(&mark);
     }
-    let mut is_marked = !is_copy && mark.exists();
+    let mut is_marked = !may_lack && mark.exists();
     let mut others = BTreeSet::from_iter(directory.keepers.iter().copied());
     let is_keeper = others.remove(&host.bundle.number());
     // What a lost disk had is on only one other keeper for sure, and it may be either.
@@ -80,8 +86,10 @@ pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
         let ask = async |it| revocations::ask(&client, it).await.ok().map(|_| it);
         let heard = join_all(hosts.into_iter().map(ask)).await;
         unheard.retain(|&it| !heard.contains(&Some(it)));
-        if unheard.is_empty() {
-            HAS_CAUGHT_UP.store(true, Relaxed);
+        HAS_CAUGHT_UP.fetch_or(unheard.is_empty(), Relaxed);
+        // This mends what the disk has lost, damaged or refused.
+        let stored = revocations::store(client.network(), revocations::all(client.network())).await;
+        if unheard.is_empty() && stored.is_ok() {
             let mark = mark.clone();
             is_marked = is_marked || spawn_blocking(move || leave_mark(&mark)).await?.is_ok();
         }

@@ -206,6 +206,7 @@ impl Cluster {
                 Form::Released | Form::Backup => Network::loopback(),
             };
             network.credentials = network.credentials.of_client();
+            network.credentials.issuer = issuer(dir, &network.credentials).map(Box::new);
             network.directory.plan = manifest.run;
             let seats = manifest.zones.iter().take(1).flatten();
             network.directory.keepers = seats.map(|it| it.endpoint.host).collect();
@@ -382,4 +383,13 @@ impl Cluster {
         let [status] = client.post_json(supervisor, api::ORDER, &order, limit).await?;
         Ok(NodeStatus { name: name.into(), ..status })
     }
+}
+
+/// The authority of a `client` that is in its place among the bundles. No copy has that.
+fn issuer(dir: &Path, credentials: &net::Credentials) -> Option<net::Authority> {
+    credentials.certificate.as_ref()?;
+    let dir = dir.canonicalize().ok()?;
+    let bundles = dir.parent().filter(|it| names::client_dir(it) == dir)?;
+    let authority: net::Authority = stored::read_json(&bundles.join(names::AUTHORITY)).ok()?;
+    authority.issued(credentials).then_some(authority)
 }

@@ -48,6 +48,8 @@ pub const STARTED: &str = "started";
 pub const AUTHORITY: &str = "authority.json";
 /// Beside the bundles: the named bundles that have been issued from there.
 pub const OPERATORS: &str = "operators.json";
+/// Beside the bundles: those whose revocation every host with a recorder has stored.
+pub const SURELY_REVOKED: &str = "revoked.json";
 /// These two are in a named bundle, for other programs.
 pub const TOKEN: &str = "token";
 pub const TRUST_ANCHOR: &str = "ca.pem";

@@ -1,8 +1,9 @@
 //! Where a console listens.
 
 use deploy::Error;
-use net::{Network, Server};
+use net::{Network, Server, Wardens};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 
 /// An address for TLS, or none for plain HTTP on loopback.
 #[derive(Clone, Copy)]
@@ -27,15 +28,20 @@ impl Listen {
         }
     }
 
-    /// `networks` are as for [`Server::for_console`]. It shows the certificate of the last.
-    pub fn on_first(self, networks: &[Network], ports: &[u16]) -> Result<Server, Error> {
-        let shown = networks.last().filter(|_| self.0.is_some());
+    /// It shows the certificate of `shown`, if it speaks TLS.
+    pub fn on_first(
+        self,
+        wardens: &Arc<Wardens>,
+        shown: &Network,
+        ports: &[u16],
+    ) -> Result<Server, Error> {
+        let shown = self.0.map(|_| shown);
         if shown.is_some_and(|it| public_name(it).is_none()) {
             let cause = "--listen needs a bundle that `lockstep issue` has written with --serve";
             return Err(Error::Refused(cause.into()));
         }
         let bind = |port| {
-            Server::for_console(networks, shown.map(|it| &it.credentials), self.socket(port))
+            Server::for_console(wardens.clone(), shown.map(|it| &it.credentials), self.socket(port))
         };
         let (&last, others) = ports.split_last().unwrap_or((&0, &[]));
         Ok(others.iter().find_map(|&port| bind(port).ok()).map_or_else(|| bind(last), Ok)?)

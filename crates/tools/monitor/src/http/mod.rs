@@ -10,6 +10,7 @@ mod incidents;
 mod listen;
 mod past;
 mod railway;
+mod revocations;
 mod site;
 mod values;
 
@@ -31,7 +32,6 @@ use listen::Listen;
 use serde::Serialize;
 use site::{Current, Guarded, PERIOD, Sites};
 use std::net::IpAddr;
-use std::slice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,6 +40,7 @@ const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Console {
     server: net::Server,
+    wardens: Arc<net::Wardens>,
     listen: Listen,
     site: Arc<Site>,
 }
@@ -54,9 +55,10 @@ impl Console {
         ports: &[u16],
     ) -> Result<Self, deploy::Error> {
         let site = Arc::new(Site::open(dir)?);
-        let listen = Listen(listen);
+        let (listen, wardens) = (Listen(listen), net::Wardens::of(&site.cluster.network));
         Ok(Self {
-            server: listen.on_first(slice::from_ref(&site.cluster.network), ports)?,
+            server: listen.on_first(&wardens, &site.cluster.network, ports)?,
+            wardens,
             listen,
             site,
         })
@@ -71,23 +73,30 @@ impl Console {
         dismissed: impl Future,
     ) -> Result<(), deploy::Error> {
         let mut dismissed = std::pin::pin!(dismissed);
-        let Self { mut server, listen, mut site } = self;
+        let Self { mut server, mut wardens, listen, mut site } = self;
         let (port, sites) = (server.port(), Arc::new(Sites::new(site.clone())));
         site.ending.follow(&site.cluster, &site.client);
         loop {
             announce(&listen.url(&site.cluster.network, port), site.token());
             let routes = routes(Guarded { sites: sites.clone(), token: Some(site.token().into()) });
+            let is_deployment = site.cluster.network.credentials.certificate.is_some();
             drop(site);
+            let follow = || {
+                if is_deployment {
+                    tokio::spawn(sites.clone().inform(wardens.clone(), None));
+                }
+            };
             // Connections outlive their server, so whoever follows values goes on.
             tokio::select! {
-                outcome = server.serve(routes) => {
+                outcome = revocations::informed(&wardens, follow, server.serve(routes)) => {
                     let address = listen.socket(port);
                     return Ok(outcome.map_err(|cause| net::Error::Listen { address, cause })?);
                 }
                 () = sites.new_token.notified() => site = sites.last().await,
                 _ = &mut dismissed => break,
             }
-            server = listen.on_first(slice::from_ref(&site.cluster.network), &[port])?;
+            wardens = net::Wardens::of(&site.cluster.network);
+            server = listen.on_first(&wardens, &site.cluster.network, &[port])?;
         }
         sites.unsent.closed().await;
         Ok(())

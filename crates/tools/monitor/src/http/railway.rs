@@ -28,6 +28,7 @@ const USABLE: Duration = Duration::from_secs(2);
 
 pub struct RailwayConsole {
     server: net::Server,
+    wardens: Arc<net::Wardens>,
     url: String,
     token: String,
     railway: Arc<Railway>,
@@ -55,14 +56,17 @@ impl RailwayConsole {
     /// Takes the first of `ports` that is free. Port 0 stands for any.
     pub fn bind(dir: &Path, listen: Option<IpAddr>, ports: &[u16]) -> Result<Self, deploy::Error> {
         // No area's token may command another area, so this console draws one of its own.
-        let (listen, mut networks) = (super::Listen(listen), vec![net::Network::loopback()]);
+        let (listen, own) = (super::Listen(listen), net::Network::loopback());
         // The page says what is wrong with an area's bundle.
-        let areas = deploy::areas::list(dir)?.into_iter();
-        networks.extend(areas.flat_map(|it| deploy::Cluster::read(&it.1)).map(|it| it.network));
-        let server = listen.on_first(&networks, ports)?;
-        let url = listen.url(&networks[networks.len() - 1], server.port());
+        let read =
+            |(name, dir): (_, PathBuf)| Some((name, deploy::Cluster::read(&dir).ok()?.network));
+        let areas = Vec::from_iter(deploy::areas::list(dir)?.into_iter().filter_map(read));
+        let wardens = net::Wardens::of_railway(&own, &areas);
+        let shown = areas.last().map_or(&own, |it| &it.1);
+        let server = listen.on_first(&wardens, shown, ports)?;
+        let url = listen.url(shown, server.port());
         let railway = Arc::new(Railway { dir: dir.into(), areas: Mutex::default() });
-        Ok(Self { server, url, token: networks[0].credentials.token.clone(), railway })
+        Ok(Self { server, wardens, url, token: own.credentials.token, railway })
     }
 
     /// Calls `announce` with the page's address and the token.
@@ -73,8 +77,10 @@ impl RailwayConsole {
             .route("/v1/areas", get(areas))
             .route("/metrics", get(scrape))
             .fallback(of_area)
-            .with_state(self.railway);
-        self.server.serve(routes.merge(assets::routes(assets::RAILWAY))).await
+            .with_state(self.railway.clone());
+        let server = self.server.serve(routes.merge(assets::routes(assets::RAILWAY)));
+        super::revocations::informed(&self.wardens, || self.railway.inform(&self.wardens), server)
+            .await
     }
 }
 
@@ -93,6 +99,20 @@ impl Railway {
             *known = listed.into_iter().map(area).collect();
         }
         known.clone()
+    }
+
+    /// Tells the wardens its present areas, and their plans. No area waits for another.
+    fn inform(&self, wardens: &Arc<net::Wardens>) {
+        let areas = self.areas();
+        wardens.retain_areas(|name| areas.contains_key(name));
+        for (name, area) in areas {
+            let wardens = wardens.clone();
+            tokio::spawn(async move {
+                if let Ok((sites, _)) = area.open().await {
+                    sites.clone().inform(wardens, Some(name)).await;
+                }
+            });
+        }
     }
 
     async fn look(&self, patience: Duration) -> Vec<(String, Found)> {
@@ -181,14 +201,10 @@ async fn of_area(
             "this is a railway's console; ask one of its areas, under /areas/NAME/".to_owned(),
         )
     };
-    let target = request
-        .uri()
-        .path_and_query()
-        .and_then(|it| it.as_str().strip_prefix("/areas/"))
-        .ok_or_else(missing)?;
-    let (name, rest) = target.split_at(target.find('/').unwrap_or(target.len()));
+    let target = request.uri().path_and_query();
+    let (name, rest) = target.and_then(|it| net::area_in(it.as_str())).ok_or_else(missing)?;
     let area = railway.areas().remove(name).ok_or_else(missing)?;
-    if rest.is_empty() {
+    if !rest.starts_with('/') {
         return Ok(Redirect::temporary(&format!("{name}/")).into_response());
     }
     *request.uri_mut() = rest.parse().map_err(|_| missing())?;

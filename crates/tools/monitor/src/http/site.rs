@@ -153,6 +153,13 @@ impl Sites {
         self.last.lock().await.clone()
     }
 
+    /// Tells the wardens which hosts the present plan has.
+    pub async fn inform(self: Arc<Self>, wardens: Arc<net::Wardens>, area: Option<String>) {
+        if let Ok(site) = self.current().await {
+            wardens.follow(area.as_deref(), &site.cluster.network);
+        }
+    }
+
     pub async fn current(&self) -> Result<Arc<Site>, deploy::Error> {
         let mut last = self.last.lock().await;
         if last.imprint != Imprint::of(&self.dir) {

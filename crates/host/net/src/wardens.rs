@@ -1,0 +1,73 @@
+//! A server's wardens, and which of them have a say in a request.
+
+use crate::Network;
+use crate::warden::{Warden, lock};
+use futures_util::future::join_all;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+pub struct Wardens {
+    pub(crate) own: Arc<Warden>,
+    /// None unless the server is a railway's console.
+    areas: Option<Mutex<BTreeMap<String, Arc<Warden>>>>,
+}
+
+/// Splits a railway's `/areas/NAME/REST` into the name and `/REST`.
+pub fn area_in(target: &str) -> Option<(&str, &str)> {
+    let target = target.strip_prefix("/areas/")?;
+    Some(target.split_at(target.find(['/', '?']).unwrap_or(target.len())))
+}
+
+impl Wardens {
+    pub fn of(network: &Network) -> Arc<Self> {
+        Arc::new(Self { own: Warden::new(network.clone()), areas: None })
+    }
+
+    /// The token of `own` holds for all areas. A named bundle's holds for those that have signed it.
+    pub fn of_railway(own: &Network, areas: &[(String, Network)]) -> Arc<Self> {
+        let areas = areas.iter().cloned().map(|(name, it)| (name, Warden::new(it))).collect();
+        Arc::new(Self { own: Warden::new(own.clone()), areas: Some(Mutex::new(areas)) })
+    }
+
+    /// Tells a console's wardens the present plan of its deployment, or of one of its areas.
+    pub fn follow(&self, area: Option<&str>, network: &Network) {
+        let is_its =
+            |it: &Warden| it.network.credentials.certificate == network.credentials.certificate;
+        if let Some((name, areas)) = area.zip(self.areas.as_ref()) {
+            let mut areas = lock(areas);
+            match areas.get(name).filter(|it| is_its(it)) {
+                Some(warden) => warden.follow(network),
+                None => drop(areas.insert(name.into(), Warden::new(network.clone()))),
+            }
+        } else if is_its(&self.own) {
+            self.own.follow(network);
+        }
+    }
+
+    pub fn retain_areas(&self, is_present: impl Fn(&str) -> bool) {
+        self.areas.iter().for_each(|it| lock(it).retain(|name, _| is_present(name)));
+    }
+
+    /// Asks for the revocations. A console must do so every second, since it has no supervisor for that.
+    pub async fn consult(self: Arc<Self>) {
+        let mut all = self.all();
+        all.retain(|it| it.network.credentials.certificate.is_some());
+        join_all(all.iter().map(Warden::consult)).await;
+    }
+
+    /// Those whose named bundles it takes.
+    pub(crate) fn all(&self) -> Vec<Arc<Warden>> {
+        match &self.areas {
+            Some(areas) => lock(areas).values().cloned().collect(),
+            None => vec![self.own.clone()],
+        }
+    }
+
+    /// Those of all deployments that the answer to this path is about.
+    pub(crate) fn concerned(&self, path: &str) -> Vec<Arc<Warden>> {
+        match self.areas.as_ref().zip(area_in(path)) {
+            Some((areas, (name, _))) => Vec::from_iter(lock(areas).get(name).cloned()),
+            None => self.all(),
+        }
+    }
+}
