@@ -30,6 +30,7 @@ pub struct Lacks {
 impl Lacks {
     /// What a status has room for.
     pub const MOST_INPUTS: u16 = (1 << 14) - 1;
+    pub const MOST_LAMPS: u32 = (1 << 21) - 1;
 }
 
 /// A count, if one has been made. It takes one byte.
@@ -93,12 +94,15 @@ pub struct Lamps {
     pub wiring: u64,
     /// It advances while drivers vouch for their lamps, and is 0 while none does.
     pub heartbeat: u8,
+    /// The union of the marks of the lamps for which the heartbeat does not count.
+    pub doubts: u16,
 }
 
 impl Lamps {
     /// What a status has room for.
     pub const LAST_EPOCH: u64 = (1 << 28) - 1;
     pub const WIRING_BITS: u32 = 35;
+    pub const DOUBT_BITS: u32 = 14;
     /// Any more streams share their bits with these.
     pub const BITS: usize = u64::BITS as usize;
 

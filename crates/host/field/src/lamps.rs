@@ -146,16 +146,23 @@ impl Driver {
         a
     }
 
-    /// For a device with one watchdog for several controllers' lamps, which either host's writes feed. It tells
-    /// the other host the last `time` at which this driver was able to put out all that it has lit. Give zero before
-    /// the first sample, and None once there is no more need.
-    pub fn vouch(&mut self, time: Option<Duration>) {
-        each!(self.vouch(time));
+    /// For a device with one watchdog for several lamps, which either host's writes feed. It tells the other
+    /// host the last `time` at which this driver was able to put out all that it has lit. Give zero before
+    /// the first sample, and None once there is no more need. Each of the `doubts` leaves out some lamps of one
+    /// controller, by one of their streams and their [mark](crate::mark).
+    pub fn vouch(&mut self, time: Option<Duration>, doubts: &[(Stream, u16)]) {
+        each!(self.vouch(time, doubts));
     }
 
-    /// When the other host's driver of the same lamps last [vouched](Self::vouch), as far as any of their controllers has heard.
-    pub fn other_vouched(&self) -> Option<Duration> {
-        self.a.other_vouched().min(self.b.other_vouched())
+    /// When the other host's driver of the same lamps last [vouched](Self::vouch), as far as the stream's controller
+    /// has heard. None if it then doubted the lamps with this `mark`.
+    pub fn other_vouched(&self, stream: Stream, mark: u16) -> Option<Duration> {
+        self.a.other_vouched(stream, mark).min(self.b.other_vouched(stream, mark))
+    }
+
+    /// Whether a change may have moved the stream to another host.
+    pub fn may_be_elsewhere(&self, stream: Stream) -> bool {
+        self.a.may_be_elsewhere(stream) || self.b.may_be_elsewhere(stream)
     }
 
     /// How many starts of the controllers it has joined. Each may alter the age limit, and a stream's controller and planned age.

@@ -42,7 +42,7 @@ pub use driver::{Driver, Input, Scan};
 pub use lamps::{Output, Stream};
 pub use linker::{LinkCell, LinkHosts};
 pub use protocol::Instance;
-pub use protocol::field::{LEASE, MAX_DRIVERS, Tenure};
+pub use protocol::field::{LEASE, MAX_DRIVERS, Tenure, mark};
 
 use std::io;
 use std::path::PathBuf;

@@ -5,7 +5,7 @@ use crate::Error;
 use crate::cycle::{Head, Plan};
 use crate::inputs::Inputs;
 use crate::layout::Layout;
-use crate::map::{Mapped, Row, fault};
+use crate::map::{Mapped, Row, fault, host_of};
 use crate::needs::Fit;
 use crate::outputs::Outputs;
 use crate::requests::Span;
@@ -77,8 +77,8 @@ impl Channel {
             let (span, most) = if is_output(row) {
                 taken.add_fallback(row).map_err(refuse)?;
                 let (stream, most) = (outputs.driver.listen(name)?, limits.most_written(table));
-                // Each host may have a port of its own at the device. It must allow the other's writes as long.
-                let host = server.rsplit_once(':').map(|it| it.0);
+                // Each gateway must allow the other's writes as long.
+                let host = host_of(server);
                 outputs
                     .driver
                     .wire(stream, (host, row.place, limits.timeout_ms, row.holds == Some(true)))?;

@@ -1,11 +1,12 @@
 //! Refuses a map whose cycles miss a deadline under the controllers' plan.
 
 use crate::cycle::{HYSTERESIS, Timing};
+use crate::feeders;
 use crate::layout::Fault;
 use crate::needs::{Fit, Output, Placed, ms};
 use field::LEASE;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 use trace::counted;
 
@@ -19,7 +20,7 @@ pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
     check_lease(fit)?;
     let note = check_lamps(fit)?;
     check_watchdog(fit)?;
-    check_feeders(fit)?;
+    feeders::check(fit)?;
     Ok(note)
 }
 
@@ -27,7 +28,7 @@ pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
 pub fn unguarded(fit: &Fit) -> HashSet<usize> {
     let lasts = fit.timing.answer + ms(fit.needs.watchdog_ms.unwrap_or(0));
     let late = fit.lamps().filter(|(_, placed)| placed.age + lasts > fit.max_age).map(|it| it.0);
-    late.chain(fed_by_other_host(fit).map(|it| it.0)).map(|it| it.head).collect()
+    late.map(|it| it.head).chain(feeders::unguarded(fit)).collect()
 }
 
 fn check_lease(Fit { needs, timing, .. }: &Fit) -> Result<(), Fault> {
@@ -141,28 +142,6 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
         point.line,
         format!("{cause}. Set the device's watchdog, and `watchdog_ms`, to {setting}"),
     ))
-}
-
-/// Any write feeds a unit's watchdog. So if this host dies, the other host's writes would keep a lamp lit that no
-/// standby takes over. Gives each such lamp, with an output of its unit that the other host writes.
-fn fed_by_other_host<'a>(fit: &'a Fit) -> impl Iterator<Item = (&'a Output, &'a Output)> {
-    let shared = fit.outputs.iter().filter(|it| !it.1.is_sole);
-    let shared = BTreeMap::from_iter(shared.map(|it| (it.0.unit, it.0)));
-    let lamps = fit.lamps().filter(|it| it.1.is_sole);
-    lamps.filter_map(move |(lamp, _)| Some((lamp, *shared.get(&lamp.unit)?)))
-}
-
-fn check_feeders(fit: &Fit) -> Result<(), Fault> {
-    let Some((Output { row: lamp, .. }, Output { row: other, .. })) = fed_by_other_host(fit).next()
-    else {
-        return Ok(());
-    };
-    let cause = format!(
-        "`{}` has no standby, and would stay lit for good if this host died, since the other host's writes \
-         of `{}` on line {} would feed its unit's watchdog. Put it on another unit, or give it a standby",
-        lamp.name, other.name, other.line
-    );
-    Err((lamp.line, cause))
 }
 
 fn requests(timing: &Timing) -> String {

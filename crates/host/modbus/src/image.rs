@@ -11,7 +11,7 @@ use crate::needs::Needs;
 use crate::requests::Span;
 use crate::troubles::Troubles;
 use field::{LEASE, since_boot};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 /// The channels sample one after the other, so they may differ for a moment, as at a change of model.
@@ -95,7 +95,7 @@ impl Cells {
             self.note_veto(Veto(None));
             return None;
         }
-        let effect = match outputs[0].unguarded.len() {
+        let effect = match outputs[0].unguarded.union(&outputs[0].barred).count() {
             0 => String::new(),
             count => format!(", so it keeps {} at the safe value", trace::counted(count, "head")),
         };
@@ -164,7 +164,7 @@ impl Cells {
 impl Image for Cells {
     fn sample(&mut self) {
         if !self.is_ending {
-            let outcome = self.channel.outputs.driver.sample();
+            let outcome = self.channel.outputs.sample();
             let outcome = outcome.and(self.monitor.channel.outputs.driver.sample());
             self.keep(outcome);
         }
@@ -191,8 +191,8 @@ impl Image for Cells {
         self.keep(outcome);
     }
 
-    fn vouch(&mut self, now: Duration) {
-        self.channel.outputs.vouch(now);
+    fn vouch(&mut self, now: Duration, doubted: &BTreeSet<u8>) {
+        self.channel.outputs.vouch(now, doubted);
     }
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {

@@ -6,6 +6,7 @@
 //! | `requests` | neighbouring addresses, joined within a device's limits |
 //! | `layout` | maps on which a lamp or a record could be seen in parts |
 //! | `needs`, `deadlines` | what a map asks of the plan, and maps whose cycles take too long |
+//! | `feeders`, `vouching` | who may feed a unit's watchdog, and what the gateways of a pair tell each other of it |
 //! | `registry` | changes that a running gateway's map would not fit |
 //! | `channel`, `inputs`, `outputs` | a device's rows, and the drivers of their signals |
 //! | [`cycle`] | the fixed cycle, as a state machine with no clock or socket |
@@ -19,6 +20,7 @@ mod connection;
 pub mod cycle;
 mod deadlines;
 mod device;
+mod feeders;
 mod image;
 mod inputs;
 mod layout;
@@ -29,6 +31,7 @@ mod outputs;
 mod registry;
 mod requests;
 mod troubles;
+mod vouching;
 
 pub use map::{Place, Table};
 pub use registry::check_change;

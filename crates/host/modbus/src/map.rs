@@ -268,6 +268,11 @@ fn server(device: &str) -> Result<String, String> {
     Ok(format!("{host}:{port}"))
 }
 
+/// What the two hosts of a pair know a device by, since each may have a port of its own there.
+pub fn host_of(server: &str) -> Option<&str> {
+    server.rsplit_once(':').map(|it| it.0)
+}
+
 /// Refuses two names of one device, whose rows could overlap unseen. Look-ups end at the first that
 /// fails, since each may then take seconds.
 pub fn check_names(map: &Path, devices: &[Mapped]) -> Result<(), Error> {

@@ -34,7 +34,7 @@ pub struct Output {
     pub unit: u8,
     pub head: usize,
     request: usize,
-    holds: bool,
+    pub holds: bool,
 }
 
 /// What a plan makes of one stream.
@@ -45,6 +45,24 @@ pub struct Placed {
     pub age: Duration,
 }
 
+/// Where a plan has a mapped stream.
+pub enum Whereabouts {
+    Here(Placed),
+    /// Or else dropped, since a host knows only its own share of the plan.
+    Elsewhere,
+    Dropped,
+}
+
+impl Whereabouts {
+    pub fn new(placed: Option<Placed>, may_be_elsewhere: impl FnOnce() -> bool) -> Self {
+        match placed {
+            Some(placed) => Self::Here(placed),
+            None if may_be_elsewhere() => Self::Elsewhere,
+            None => Self::Dropped,
+        }
+    }
+}
+
 /// A device under one plan.
 pub struct Fit<'a> {
     pub needs: &'a Needs,
@@ -53,6 +71,8 @@ pub struct Fit<'a> {
     pub blocks: Vec<Block>,
     /// Without those that a change has dropped.
     pub outputs: Vec<(&'a Output, Placed)>,
+    /// Those that a change may have given to another host.
+    pub elsewhere: Vec<&'a Output>,
     /// The units that both hosts may write at once, since they have outputs of several controllers with standbys.
     pub split_units: BTreeSet<u8>,
 }
@@ -93,8 +113,16 @@ impl Needs {
     }
 
     /// `place` is asked about each row's stream, in the order of their places.
-    pub fn fit(&self, max_age: Duration, mut place: impl FnMut(&str) -> Option<Placed>) -> Fit<'_> {
-        let outputs = Vec::from_iter(self.outputs.iter().map(|it| (it, place(&it.row.name))));
+    pub fn fit(&self, max_age: Duration, mut place: impl FnMut(&str) -> Whereabouts) -> Fit<'_> {
+        let mut elsewhere = Vec::new();
+        let outputs = Vec::from_iter(self.outputs.iter().map(|it| match place(&it.row.name) {
+            Whereabouts::Here(placed) => (it, Some(placed)),
+            Whereabouts::Elsewhere => {
+                elsewhere.push(it);
+                (it, None)
+            }
+            Whereabouts::Dropped => (it, None),
+        }));
         let blocks = Vec::from_iter(outputs.chunk_by(|a, b| a.0.request == b.0.request).map(block));
         let slots = blocks.iter().map(|block| block.slots);
         let timing =
@@ -106,7 +134,7 @@ impl Needs {
                 split_units.insert(output.unit);
             }
         }
-        Fit { needs: self, max_age, timing, blocks, outputs, split_units }
+        Fit { needs: self, max_age, timing, blocks, outputs, elsewhere, split_units }
     }
 }
 
@@ -118,7 +146,10 @@ impl Fit<'_> {
     /// The [life](crate::cycle::Sharing::life) of each head that has one. It is the same for all lamps of
     /// a controller, so that one write puts them out.
     pub fn lives(&self) -> HashMap<usize, Duration> {
-        let exposed = || self.lamps().filter(|it| self.split_units.contains(&it.0.unit));
+        let neighbours = self.outputs.windows(2).map(|it| (it[0].0, it[1].0));
+        let neighbours = neighbours.filter(|(a, b)| a.unit == b.unit && a.head != b.head);
+        let crowded = BTreeSet::from_iter(neighbours.map(|it| it.0.unit));
+        let exposed = || self.lamps().filter(|it| !it.1.is_sole && crowded.contains(&it.0.unit));
         let mut oldest = HashMap::<_, Duration>::new();
         for (_, Placed { controller, age, .. }) in exposed() {
             oldest.entry(controller).and_modify(|it| *it = *age.max(it)).or_insert(*age);

@@ -2,14 +2,15 @@
 
 use crate::coding::Coding;
 use crate::cycle::{Duty, Live, Order, Sharing};
-use crate::deadlines;
 use crate::layout::{Fault, Layout, check_unnamed};
-use crate::map::{Row, Table};
-use crate::needs::{Fit, Needs, Placed};
+use crate::map::{Row, Table, host_of};
+use crate::needs::{Fit, Needs, Placed, Whereabouts};
 use crate::requests::{self, Point, Span};
 use crate::troubles::Troubles;
+use crate::vouching::Vouching;
+use crate::{deadlines, feeders};
 use field::{Driver, Output, Stream, Tenure, since_boot};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 use trace::record_of;
@@ -26,7 +27,10 @@ pub struct Outputs {
     /// What the present plan makes of the heads. Those that are unguarded are never lit.
     lives: HashMap<usize, Duration>,
     pub unguarded: HashSet<usize>,
-    vouched: Duration,
+    /// These are left safe, and then alone.
+    pub barred: HashSet<usize>,
+    split_units: BTreeSet<u8>,
+    vouching: Vouching,
 }
 
 /// What one point shows.
@@ -63,8 +67,9 @@ fn lamp_name<T>(point: &Point<T>) -> &str {
 
 impl Outputs {
     pub fn new(driver: Driver) -> Self {
-        let (requests, heads, lamps, lives, unguarded, vouched) = Default::default();
-        Self { driver, requests, heads, lamps, lives, unguarded, vouched }
+        let (requests, heads, lamps, lives, unguarded) = Default::default();
+        let (barred, split_units, vouching) = Default::default();
+        Self { driver, requests, heads, lamps, lives, unguarded, barred, split_units, vouching }
     }
 
     /// Rows come in the order of their places.
@@ -145,20 +150,32 @@ impl Outputs {
     pub fn fit<'a>(&self, needs: &'a Needs) -> Fit<'a> {
         let (driver, mut points) = (&self.driver, self.requests.iter().flatten());
         needs.fit(driver.max_age(), |_| {
-            let stream = points.next()?.state.stream;
+            let stream = points.next().expect("each row has a point").state.stream;
             let (is_sole, age) = (driver.is_sole(stream), driver.planned_age(stream));
-            Some(Placed { controller: driver.stream_controller(stream)?.into(), is_sole, age })
+            let placed = driver.stream_controller(stream).map(|it| Placed {
+                controller: it.into(),
+                is_sole,
+                age,
+            });
+            Whereabouts::new(placed, || driver.may_be_elsewhere(stream))
         })
     }
 
     pub fn adopt(&mut self, fit: &Fit) {
         (self.lives, self.unguarded) = (fit.lives(), deadlines::unguarded(fit));
-        self.vouch(self.vouched);
+        (self.barred, self.split_units) = (feeders::barred(fit), fit.split_units.clone());
+        let (host, points) = (host_of(&fit.needs.server), self.requests.iter().flatten());
+        let points = points.filter(|_| !self.lives.is_empty());
+        let points = points.map(|it| (it.place.unit, it.state.stream, (host, it.place, &it.name)));
+        self.vouching.regroup(&mut self.driver, points.collect());
     }
 
-    pub fn vouch(&mut self, now: Duration) {
-        self.vouched = now;
-        self.driver.vouch((!self.lives.is_empty()).then_some(now));
+    pub fn sample(&mut self) -> Result<(), field::Error> {
+        self.driver.sample().map(|()| self.vouching.listen(&self.driver))
+    }
+
+    pub fn vouch(&mut self, now: Duration, doubted: &BTreeSet<u8>) {
+        self.vouching.vouch(&mut self.driver, now, doubted);
     }
 
     /// Takes the safe values that a change has given a head, if the map can express them all.
@@ -186,20 +203,25 @@ impl Outputs {
         let head = &mut self.heads[number];
         let Lamp { name, streams, kept_up, .. } = &mut self.lamps[head.lamp];
         let Tenure { epoch, leads_until, is_undecided, .. } = self.driver.tenure(streams[0]);
-        let sharing = (!self.driver.is_sole(streams[0])).then(|| Sharing {
-            leads_until,
-            is_undecided,
-            vouched: self.driver.other_vouched().unwrap_or_default(),
-            life: self.lives.get(&number).copied(),
-        });
+        let (unit, is_barred) = (head.span.first.unit, self.barred.contains(&number));
         let duty = match self.driver.due_together(streams, margin, false) {
-            Some(_) if streams.iter().all(|&it| self.driver.tenure(it).repeats) => Duty::Lead,
+            Some(_) if !is_barred && streams.iter().all(|&it| self.driver.tenure(it).repeats) => {
+                Duty::Lead
+            }
             Some(_) => Duty::Answer { is_due: true },
             None if self.driver.due_together(streams, margin, true).is_some() => {
                 Duty::Answer { is_due: false }
             }
             None => Duty::Leave,
         };
+        // With one controller to a unit, the other host's lamps lie beside this one's only as it takes them over.
+        let is_exposed = self.split_units.contains(&unit) || !matches!(duty, Duty::Answer { .. });
+        let sharing = (!self.driver.is_sole(streams[0])).then(|| Sharing {
+            leads_until,
+            is_undecided,
+            vouched: self.vouching.heard(unit),
+            life: self.lives.get(&number).copied().filter(|_| is_exposed),
+        });
         if std::mem::replace(&mut head.epoch, epoch) != epoch || duty == Duty::Leave {
             head.shown = None;
         }
@@ -220,7 +242,7 @@ impl Outputs {
             };
             troubles.note(None, &format!("`{name}` is held at its safe value"), &cause);
         }
-        let until = until.filter(|_| !self.unguarded.contains(&number));
+        let until = until.filter(|_| !is_barred && !self.unguarded.contains(&number));
         let live =
             until.and_then(|until| Some(Live { words: self.live(number, troubles)?, until }));
         let safe = self.encode(number, |source| source.safe).unwrap_or_default();

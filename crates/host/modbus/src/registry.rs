@@ -3,7 +3,7 @@
 //! A gateway has no connection to its host's supervisor. It leaves its [`Needs`] in a file beside the
 //! catalogue, and locks that file for as long as it runs.
 
-use crate::needs::{Needs, Placed};
+use crate::needs::{Needs, Placed, Whereabouts};
 use crate::{Error, deadlines, map};
 use field::Instance;
 use field::catalogue::Catalogue;
@@ -68,6 +68,8 @@ pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
                 (!port.is_paired || !others.is_empty(), Duration::from_millis(*age));
             Some(Placed { controller: port.controller.clone(), is_sole, age })
         };
+        let place =
+            |name: &str| Whereabouts::new(place(name), || next.may_be_elsewhere(name, instance));
         for needs in &devices {
             let fit = needs.fit(Duration::from_millis(next.max_age_ms), place);
             deadlines::check(&fit)

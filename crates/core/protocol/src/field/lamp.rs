@@ -247,7 +247,7 @@ mod tests {
 
     fn relieved(epoch: u64, streams: u64) -> Role {
         Role {
-            other: Lamps { epoch, streams, wiring: 1, heartbeat: 0 },
+            other: Lamps { epoch, streams, wiring: 1, ..Lamps::default() },
             alike: 1,
             ..Role::default()
         }

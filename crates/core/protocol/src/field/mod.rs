@@ -38,7 +38,7 @@ pub use ledger::{Ledger, MOST_OWED, Mark, SOURCES};
 pub use linker::{LinkId, LinkLimit, LinkedInput, Linker, Producer, Relayed, SourceTick, Telling};
 pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
-pub use pulse::{Pulse, Wiring};
+pub use pulse::{Pulse, Wiring, mark};
 pub(crate) use reports::{CHALLENGE_BYTES, report_bytes};
 pub use role::{Role, sample_role};
 pub use scanner::{LONGEST_SILENCE, Scanner, Written, latest_points};

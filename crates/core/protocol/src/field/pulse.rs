@@ -8,8 +8,8 @@
 //! only once all of them have written it, and that relieves the other host only if its drivers have
 //! the same [`Wiring`].
 //!
-//! A driver whose device has one watchdog for several controllers' lamps also *vouches*: it shows when it
-//! was last able to put out whatever it has lit.
+//! A driver whose device has one watchdog for several lamps also *vouches*: it shows when it
+//! was last able to put out whatever it has lit, but for the lamps that it *doubts*.
 
 use super::cells::{Shape, put_time, take_time};
 use super::heartbeat::heartbeat;
@@ -22,7 +22,7 @@ use core::ops::Range;
 use core::time::Duration;
 use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
-use quorum::Lamps;
+use quorum::{Lacks, Lamps};
 
 /// Some of a controller's streams, by their places. A pulse has a cell for each such part.
 type Places = [u64; WORDS];
@@ -30,7 +30,7 @@ const WORDS: usize = 16;
 pub(super) const STREAMS_PER_PULSE: usize = WORDS * Lamps::BITS;
 
 pub(super) fn pulse_bytes(streams: usize) -> usize {
-    (6 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
+    (7 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
 }
 
 /// A digest of some lamps, in any order.
@@ -52,6 +52,17 @@ impl Sum for Wiring {
     }
 }
 
+/// Three bits that stand for some lamps among a driver's doubts, from a `hash` of them. Marks that overlap can
+/// only make sound lamps seem doubted.
+pub fn mark(mut hash: u64) -> u16 {
+    let mut bits = Vec::from_iter(0..Lamps::DOUBT_BITS);
+    (0..3).fold(0, |mark, _| {
+        let (count, rest) = (bits.len() as u64, hash);
+        hash /= count;
+        mark | 1 << bits.swap_remove((rest % count) as usize)
+    })
+}
+
 /// A driver's end. It must be the only one in its seat.
 #[derive(Clone, Debug)]
 pub struct Pulse {
@@ -61,6 +72,7 @@ pub struct Pulse {
     streams: BTreeMap<usize, Followed>,
     next_at: Duration,
     vouched: Duration,
+    doubts: u16,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,12 +94,14 @@ struct Shown {
     unwritten: u64,
     /// Zero for a driver that need not vouch.
     vouched: Duration,
+    doubts: u16,
 }
 
 impl Shown {
     fn put(self, lamps: &Places, out: &mut Vec<u8>) {
         put_time(out, self.until);
         put_time(out, self.vouched);
+        out.put(u32::from(self.doubts));
         let words = lamps.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
         let numbers = [self.wiring.0, self.followed, self.epoch, self.unwritten];
         numbers.iter().chain(&lamps[..words]).for_each(|&number| out.put(number));
@@ -97,6 +111,7 @@ impl Shown {
         let shown = Self {
             until: take_time(&mut bytes)?,
             vouched: take_time(&mut bytes)?,
+            doubts: bytes.number::<u32>()? as u16,
             wiring: Wiring(bytes.number()?),
             followed: bytes.number()?,
             epoch: bytes.number()?,
@@ -109,7 +124,7 @@ impl Shown {
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
         let (cells, (streams, next_at, vouched)) = (shape.pulse_cells(seat), Default::default());
-        Self { seat, cells, streams, next_at, vouched }
+        Self { seat, cells, streams, next_at, vouched, doubts: 0 }
     }
 
     /// Takes on the controller's stream number `place`. Only one with a safe value is a lamp. One
@@ -129,6 +144,11 @@ impl Pulse {
     /// When the driver last vouched, for the next [`Self::show`]. None if it need not.
     pub fn set_vouched(&mut self, time: Option<Duration>) {
         self.vouched = time.map_or(Duration::ZERO, |it| it.max(Duration::from_millis(1)));
+    }
+
+    /// The marks of the lamps for which that does not hold.
+    pub fn set_doubts(&mut self, marks: u16) {
+        self.doubts = marks & ((1 << Lamps::DOUBT_BITS) - 1);
     }
 
     /// Whether [`Self::show`] would write.
@@ -155,6 +175,7 @@ impl Pulse {
         let shown = Shown {
             until: self.next_at + (max_age / 2).max(2 * LEASE),
             vouched: self.vouched,
+            doubts: self.doubts,
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
             epoch,
@@ -174,9 +195,10 @@ impl Pulse {
         Role { alike: role.alike & u16::from(is_wired) << self.seat, ..role }
     }
 
-    /// When this driver's counterpart on the other host last vouched, if the role says so.
-    pub fn other_vouched(&self, role: Role) -> Option<Duration> {
-        (role.vouched_seats >> self.seat & 1 == 1).then_some(role.vouched)
+    /// When this driver's counterpart on the other host last vouched for the lamps with this `mark`, if the role says so.
+    pub fn other_vouched(&self, role: Role, mark: u16) -> Option<Duration> {
+        let is_doubted = role.other.doubts & mark == mark;
+        (role.vouched_seats >> self.seat & 1 == 1 && !is_doubted).then_some(role.vouched)
     }
 }
 
@@ -234,7 +256,7 @@ impl Pulses {
     /// How many streams have no driver of their lamp.
     pub fn lacks(&self, shape: Shape) -> u32 {
         let served = self.served.as_flattened().iter().map(|it| it.count_ones()).sum();
-        (shape.streams as u32).saturating_sub(served)
+        (shape.streams as u32).saturating_sub(served).min(Lacks::MOST_LAMPS)
     }
 
     /// The places of those streams.
@@ -267,6 +289,7 @@ impl Pulses {
             streams: followed & !unwritten,
             wiring,
             heartbeat: vouched.map_or(0, heartbeat),
+            doubts: self.alive().fold(0, |all, seat| all | seat.shown.doubts),
         }
     }
 

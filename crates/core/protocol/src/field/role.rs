@@ -17,7 +17,7 @@ use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
 use quorum::{Epoch, Lamps, SEATS, Writer, WriterPhase};
 
-pub(super) const ROLE_BYTES: usize = 8 * MAX_VARINT;
+pub(super) const ROLE_BYTES: usize = 9 * MAX_VARINT;
 
 /// The default is that of an instance that knows nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,7 +39,7 @@ impl Role {
     pub const SOLE: Self = Self {
         epoch: 0,
         leads_until: Duration::MAX,
-        other: Lamps { epoch: 0, streams: 0, wiring: 0, heartbeat: 0 },
+        other: Lamps { epoch: 0, streams: 0, wiring: 0, heartbeat: 0, doubts: 0 },
         alike: 0,
         vouched: Duration::ZERO,
         vouched_seats: 0,
@@ -51,6 +51,7 @@ impl Role {
         out.put(self.other.epoch);
         out.put(self.other.streams);
         out.put(self.other.wiring);
+        out.put(u32::from(self.other.doubts));
         out.put(u32::from(self.alike));
         put_time(out, self.vouched);
         out.put(u32::from(self.vouched_seats));
@@ -66,6 +67,7 @@ pub fn sample_role(port: &mut impl Port) -> Option<Role> {
         streams: bytes.number()?,
         wiring: bytes.number()?,
         heartbeat: 0,
+        doubts: bytes.number::<u32>()? as u16,
     };
     let (alike, vouched) = (bytes.number::<u32>()? as u16, take_time(&mut bytes)?);
     let vouched_seats = bytes.number::<u32>()? as u16;
@@ -119,6 +121,7 @@ impl Lead {
         let noted = log.other_note().map(|note| note.lamps).unwrap_or_default();
         // The recorders keep the last note of an instance that has died.
         let other = if noted.epoch > self.led { noted } else { Lamps::default() };
+        let other = Lamps { doubts: noted.doubts, ..other };
         let mut heartbeats = self.heartbeats.map(|it| it.at);
         heartbeats.sort_unstable();
         let vouched = heartbeats[1];

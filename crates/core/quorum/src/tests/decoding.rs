@@ -33,9 +33,10 @@ fn the_largest_of_everything_fits() {
         streams: most,
         wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
         heartbeat: u8::MAX,
+        doubts: (1 << crate::Lamps::DOUBT_BITS) - 1,
     };
     let note = crate::Note {
-        lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: u32::MAX },
+        lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: crate::Lacks::MOST_LAMPS },
         unheard: crate::Unheard::new(Some(usize::MAX)),
         lamps,
         timing: crate::Timing::Late,

@@ -28,9 +28,8 @@ pub(crate) struct Followed {
     /// How many of the streams have been found fit for a handover.
     checked: usize,
     pub ties: Vec<Tie>,
-    /// When this driver last vouched for its lamps, and when its counterpart on the other host did.
+    /// When this driver last vouched for its lamps.
     vouched: Option<Duration>,
-    other_vouched: Option<Duration>,
     /// How many starts of the host it has joined.
     starts: u64,
     /// Until then, a lamp can change only with its port's cells.
@@ -139,6 +138,10 @@ impl Channel {
         }
     }
 
+    pub fn may_be_elsewhere(&self, Stream(number): Stream) -> bool {
+        self.host.catalogue().may_be_elsewhere(self.streams.name(number), self.host.scope.instance)
+    }
+
     pub fn stream_controller(&self, Stream(number): Stream) -> Option<&str> {
         let &(port, _) = self.streams.entries[number].places.first()?;
         Some(&self.host.port(port).controller)
@@ -187,12 +190,21 @@ impl Channel {
         Tenure { epoch: tenure.epoch, repeats: tenure.repeats, leads_until, is_undecided }
     }
 
-    pub fn vouch(&mut self, time: Option<Duration>) {
+    pub fn vouch(&mut self, time: Option<Duration>, doubts: &[(Stream, u16)]) {
         self.followed.vouched = time;
+        for &port in &self.followed.ports {
+            let is_its = |it: &&(Stream, u16)| self.port_of(it.0) == Some(port);
+            let marks = doubts.iter().filter(is_its).fold(0, |all, it| all | it.1);
+            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.set_doubts(marks));
+        }
     }
 
-    pub fn other_vouched(&self) -> Option<Duration> {
-        self.followed.other_vouched
+    pub fn other_vouched(&self, stream: Stream, mark: u16) -> Option<Duration> {
+        self.links[self.port_of(stream)?].other_vouched(mark)
+    }
+
+    fn port_of(&self, Stream(number): Stream) -> Option<usize> {
+        Some(self.streams.entries[number].places.first()?.0)
     }
 
     pub fn starts(&self) -> u64 {
@@ -320,8 +332,6 @@ impl Channel {
         let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
         for &port in &ports {
             self.links[port].exchange_pulse(began, max_age, self.followed.vouched);
-            let latest = &mut self.followed.other_vouched;
-            *latest = self.links[port].other_vouched().max(*latest);
         }
         let now = SIDE.now();
         for &number in &self.followed.sampled {
@@ -448,6 +458,8 @@ impl Channel {
     pub(crate) fn restart_lamps(&mut self, is_same_run: bool) -> Result<(), Error> {
         let max_age = self.max_age();
         self.followed.starts += 1;
+        // The doubts that went with its last word have gone with the pulses.
+        self.followed.vouched = self.followed.vouched.and(Some(Duration::ZERO));
         self.followed.ties.iter_mut().for_each(Tie::clear);
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);

@@ -128,8 +128,8 @@ impl Link {
         self.role = sample_role(cells).unwrap_or(self.role);
     }
 
-    pub fn other_vouched(&self) -> Option<Duration> {
-        self.pulse.as_ref()?.other_vouched(self.role)
+    pub fn other_vouched(&self, mark: u16) -> Option<Duration> {
+        self.pulse.as_ref()?.other_vouched(self.role, mark)
     }
 
     pub fn role(&self, place: usize) -> Role {

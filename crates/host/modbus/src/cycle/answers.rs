@@ -19,11 +19,12 @@ impl Cycle {
         if let Link::Open { answers, .. } = &mut self.link {
             *answers = answers.saturating_add(1);
         }
-        self.failures = 0;
+        (self.failures, self.has_fallen_silent) = (0, false);
         self.unanswered.clear();
         if let Answer::Absent = answer {
             image.trouble(Some(unit), "no answer", "its serial gateway cannot reach it");
             self.miss(&asked);
+            self.vouch(now, image);
             return self.units.note_connection_works();
         }
         self.units.note_connection_works();
@@ -40,7 +41,6 @@ impl Cycle {
                         image.note_shown(number, is_live);
                     }
                 }
-                self.tally.has_written[0] = true;
                 None
             }
             Answer::Done(words) if is_believed && !is_spare && !self.is_scan_withheld => {
@@ -57,15 +57,18 @@ impl Cycle {
             _ => Some(Failure::Lost),
         };
         self.pass(&asked, failure);
-        self.vouch(self.tally.has_written.contains(&true), now, image);
+        self.vouch(now, image);
     }
 
-    /// A gateway vouches while its writes get through, or while it has none to make.
-    pub(super) fn vouch(&self, can_write: bool, now: Duration, image: &mut impl Image) {
-        let is_in_hand = |head: &Head| !head.is_undecided() && (can_write || head.can_wait());
-        if self.plan.heads.iter().all(is_in_hand) {
-            image.vouch(now);
-        }
+    /// A gateway vouches for each unit to which its writes get through, or for which it has none to make.
+    pub(super) fn vouch(&self, now: Duration, image: &mut impl Image) {
+        let unit = |head: &Head| head.span.first.unit;
+        let units = self.plan.heads.chunk_by(|a, b| unit(a) == unit(b));
+        let doubted = units.filter(|heads| {
+            let is_reached = !self.is_unreachable() && !self.units.is_silent(unit(&heads[0]));
+            !heads::are_tended(heads, is_reached, &self.timing, now)
+        });
+        image.vouch(now, &doubted.map(|heads| unit(&heads[0])).collect());
     }
 
     pub(super) fn time_out(&mut self, asked: Asked, image: &mut impl Image) {

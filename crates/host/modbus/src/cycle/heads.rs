@@ -21,7 +21,7 @@ pub struct Head {
     pub(super) wish: Option<Wish>,
     /// The cycle in which it was last sent.
     pub(super) tried: u64,
-    /// The safe value of a lamp that the gateway does not lead.
+    /// The safe value of a lamp that the gateway does not lead, or leaves as the last leader left it.
     safe: Option<Vec<u16>>,
     /// Whether it is sent that along with a neighbour that falls.
     falls_along: bool,
@@ -122,7 +122,7 @@ impl Head {
         self.wish.is_some() || self.is_lit()
     }
 
-    pub(super) fn is_undecided(&self) -> bool {
+    fn is_undecided(&self) -> bool {
         self.epoch.is_none() || !self.holds && self.sharing.is_some_and(|it| it.is_undecided)
     }
 
@@ -164,7 +164,7 @@ impl Head {
     }
 
     /// Whether it would come to no harm if no more writes got through.
-    pub(super) fn can_wait(&self) -> bool {
+    fn can_wait(&self) -> bool {
         !self.is_lit() && (self.wish.is_none() || self.is_repeat())
     }
 
@@ -193,7 +193,11 @@ impl Head {
                         is_live: true,
                     });
             }
-            Duty::Lead => self.wish = self.lead(order, timing, now),
+            Duty::Lead => {
+                let safe = order.safe.clone();
+                self.wish = self.lead(order, timing, now);
+                self.safe = self.wish.is_none().then_some(safe);
+            }
             Duty::Answer { is_due } if !self.holds => self.answer(order, is_due, timing, now),
             _ => {
                 (self.stage, self.lit_until) = (Stage::Nothing, None);
@@ -300,6 +304,20 @@ pub(super) fn fill(heads: &mut [Head]) {
     }
 }
 
+/// Whether the gateway will put out in time all that it answers for among one unit's heads. A lamp that is refused
+/// beside others that are not has a fault of its own, which the other gateway could not get past either.
+pub(super) fn are_tended(heads: &[Head], is_reached: bool, timing: &Timing, now: Duration) -> bool {
+    let owed = || heads.iter().filter(|head| !head.holds && !head.can_wait());
+    let rest = timing.write_gap() + LEASE;
+    let get_through = || {
+        owed().all(|head| head.failure != Some(Failure::Lost))
+            && owed().any(|head| !head.is_refused())
+            && heads.iter().any(|head| now < head.acknowledged + rest)
+    };
+    !heads.iter().any(Head::is_undecided)
+        && (owed().next().is_none() || is_reached && get_through())
+}
+
 /// A gateway's part in one unit's watchdog.
 #[derive(Default)]
 pub(super) struct Watchdog {
@@ -311,8 +329,8 @@ pub(super) struct Watchdog {
 /// A gateway that has fed a unit's watchdog does that watchdog's job for the lamps that it does not lead: it
 /// puts them out unless the other gateway keeps vouching for them. Returns whether that is a trouble.
 ///
-/// A rescue feeds the watchdog too. So it takes along the lamps that are halfway to a rescue of their own,
-/// or two lamps' rescues would call for each other for ever.
+/// A rescue feeds the watchdog too. So it takes along the lamps that are a third of the way to a rescue of their
+/// own, or two lamps' rescues would call for each other for ever.
 pub(super) fn rescue(
     heads: &mut [Head],
     watchdog: &mut Watchdog,
@@ -320,7 +338,7 @@ pub(super) fn rescue(
     now: Duration,
 ) -> bool {
     let is_covered =
-        |rescued, (known, patience): (Duration, Duration)| rescued > known + patience / 2;
+        |rescued, (known, patience): (Duration, Duration)| rescued > known + patience / 3;
     if heads.iter().any(|head| head.wish.is_some() && !head.rests(now)) {
         watchdog.fed = watchdog.fed.max(now);
     }

@@ -2,6 +2,7 @@
 
 use super::{Head, Timing};
 use crate::requests::Span;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ pub trait Image {
     fn order(&mut self, head: usize, margin: Duration) -> Order;
     /// The device has acknowledged the last order's live value, or else its safe one.
     fn note_shown(&mut self, head: usize, is_live: bool);
-    /// The gateway reaches the device, and will put out in time whatever it has lit.
-    fn vouch(&mut self, now: Duration);
+    /// The gateway will put out in time whatever it has lit, except on the units that are `doubted`.
+    fn vouch(&mut self, now: Duration, doubted: &BTreeSet<u8>);
     /// Gives the reads of a unit's scan, which counts from now.
     fn begin_scan(&mut self, unit: u8) -> Vec<Span>;
     /// The answer to the next of those reads. A scan counts only once it has them all.

@@ -12,7 +12,7 @@ const SLOW_CYCLES: u32 = 3;
 impl Cycle {
     pub(super) fn begin_cycle(&mut self, now: Duration, image: &mut impl Image) {
         let last = std::mem::take(&mut self.tally);
-        (self.tally.deaths[1], self.tally.has_written[1]) = (last.deaths[0], last.has_written[0]);
+        self.tally.deaths[1] = last.deaths[0];
         self.timing.writes = last.writes.max(self.plan.timing.writes);
         self.timing.reads = last.reads.max(self.plan.timing.reads);
         self.judge_speed(&last, image);

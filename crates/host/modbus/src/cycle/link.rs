@@ -44,6 +44,7 @@ impl Cycle {
                 let mut order = std::mem::take(&mut self.order);
                 order.sort_by_key(|&block| self.units.is_silent(self.unit_of(block)));
                 self.order = order;
+                self.has_fallen_silent = true;
                 self.units.revive();
                 self.restart();
                 self.close(now)
@@ -53,6 +54,10 @@ impl Cycle {
             }
             Link::Open { .. } => return None,
         })
+    }
+
+    pub(super) fn is_unreachable(&self) -> bool {
+        self.failures > 0 || self.has_fallen_silent
     }
 
     fn is_connection_silent(&self, now: Duration) -> bool {

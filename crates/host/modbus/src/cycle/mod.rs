@@ -62,8 +62,6 @@ struct Tally {
     /// The time that those answers took.
     answering: Duration,
     has_missed: bool,
-    /// Whether a write has been acknowledged in it, and in the cycle before.
-    has_written: [bool; 2],
     /// How many sound units have fallen silent in it, and in the cycle before.
     deaths: [u32; 2],
 }
@@ -78,6 +76,8 @@ pub struct Cycle {
     link: Link,
     /// How many connections have failed since the last answer.
     failures: u32,
+    /// Whether a connection has been given up as silent since then.
+    has_fallen_silent: bool,
     /// When each request since the last answer was sent. They may all still be in the socket.
     unanswered: Vec<Duration>,
     /// A request that was lost with its connection. Its answer does no harm if the next is the same.
@@ -106,6 +106,7 @@ impl Cycle {
             units: Units::default(),
             link: Link::Closed { until: Duration::ZERO },
             failures: 0,
+            has_fallen_silent: false,
             unanswered: Vec::new(),
             lost: None,
             transaction,
@@ -146,6 +147,10 @@ impl Cycle {
     /// What to do now.
     pub fn poll(&mut self, now: Duration, image: &mut impl Image) -> Action<'_> {
         let timeout = self.timing.timeout;
+        if self.is_unreachable() {
+            // Its silence would tell against the same streams on other devices.
+            self.vouch(now, image);
+        }
         if let Some(asked) = self.asked.take_if(|it| now >= it.sent + timeout) {
             self.time_out(asked, image);
         } else if let Some(asked) = &self.asked {
@@ -202,7 +207,7 @@ impl Cycle {
         image.sample();
         let is_needed = (0..self.plan.blocks.len())
             .any(|block| self.plan_block(block, now, image).iter().any(Head::needs_writes));
-        self.vouch(false, now, image);
+        self.vouch(now, image);
         is_needed
     }
 

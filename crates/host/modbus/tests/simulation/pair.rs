@@ -1,9 +1,10 @@
-//! The two gateways of a pair of hosts, on one unit with a lamp of each of several controllers.
+//! The two gateways of a pair of hosts, on units with a lamp of each of several controllers.
 
 use crate::device::{Device, Happening, Request};
 use crate::world::{GREEN, LEASE, Map, RED, ms, plan};
 use modbus::Span;
 use modbus::cycle::{Action, Cycle, Duty, Event, Image, Live, Order, Sharing};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Values, confirmations of a lead and heartbeats all come once a tick.
@@ -31,8 +32,9 @@ pub struct Host {
     pub is_deaf: bool,
     /// Whether its gateway is a new one, which has not yet found out whose the lamps are.
     pub is_undecided: bool,
-    vouched: Duration,
-    other_vouched: Duration,
+    /// For each unit.
+    vouched: Vec<Duration>,
+    other_vouched: Vec<Duration>,
 }
 
 impl Image for Host {
@@ -48,7 +50,7 @@ impl Image for Host {
         let sharing = Sharing {
             leads_until: ms(leads_until),
             is_undecided: self.is_undecided,
-            vouched: self.other_vouched,
+            vouched: self.other_vouched[head * self.vouched.len() / self.instances.len()],
             life: (self.instances.len() > 1).then_some(ms(self.life)),
         };
         let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
@@ -57,8 +59,11 @@ impl Image for Host {
 
     fn note_shown(&mut self, _: usize, _: bool) {}
 
-    fn vouch(&mut self, now: Duration) {
-        self.vouched = now;
+    fn vouch(&mut self, now: Duration, doubted: &BTreeSet<u8>) {
+        (0..)
+            .zip(&mut self.vouched)
+            .filter(|it| !doubted.contains(&it.0))
+            .for_each(|it| *it.1 = now);
     }
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
@@ -101,24 +106,33 @@ pub struct Pair {
     pub life: u64,
     pub sides: [Side; 2],
     pub lamps: Vec<Lamp>,
-    fed: u64,
+    fed: Vec<u64>,
 }
 
 impl Pair {
     /// Each lamp is Green, and is led by the side that `leaders` gives. A new value has 200 ms to spare.
     pub fn new(map: Map, leaders: &[usize]) -> Self {
-        let map = Map { units: 1, writes: 1, heads: leaders.len() as u16, ..map };
+        let units = usize::from(map.units);
+        let map = Map { writes: 1, heads: (leaders.len() / units) as u16, ..map };
         let timing = cycle(map).timing();
         let life = timing.margin().max(timing.rescue()).as_millis() as u64 + 200;
         let sides = [(); 2].map(|()| {
             let instances = vec![Instance::default(); leaders.len()];
             let mut port = Device::default();
             (port.answer, port.accepts_in) = (map.answer, map.answer);
-            let host = Host { life, reads: map.reads, instances, ..Host::default() };
+            let [vouched, other_vouched] = [(); 2].map(|()| vec![Duration::ZERO; units]);
+            let host = Host {
+                life,
+                reads: map.reads,
+                instances,
+                vouched,
+                other_vouched,
+                ..Host::default()
+            };
             Side { host, port, cycle: Some(cycle(map)), connection: 0 }
         });
         let lamps = vec![Lamp { aspect: GREEN, ..Lamp::default() }; leaders.len()];
-        let mut pair = Self { map, now: 1_000_000, life, sides, lamps, fed: 0 };
+        let mut pair = Self { map, now: 1_000_000, life, sides, lamps, fed: vec![0; units] };
         for (lamp, &side) in leaders.iter().enumerate() {
             pair.take_over(lamp, side);
             pair.relieve(lamp, 1 - side);
@@ -155,6 +169,7 @@ impl Pair {
     }
 
     pub fn run(&mut self, time: u64) {
+        let heads = usize::from(self.map.heads);
         for _ in 0..time {
             self.now += 1;
             for side in 0..2 {
@@ -165,11 +180,14 @@ impl Pair {
                     }
                 }
                 if self.now.is_multiple_of(TICK) && !self.sides[side].host.is_deaf {
-                    self.sides[side].host.other_vouched = self.sides[1 - side].host.vouched;
+                    self.sides[side].host.other_vouched = self.sides[1 - side].host.vouched.clone();
                 }
                 for write in self.sides[side].step(self.now) {
-                    self.fed = self.now;
-                    for (address, lamp) in (0..).step_by(2).zip(&mut self.lamps) {
+                    let unit = usize::from(write.unit);
+                    self.fed[unit] = self.now;
+                    for (address, lamp) in
+                        (0..).step_by(2).zip(&mut self.lamps[unit * heads..][..heads])
+                    {
                         let word = write.word(address).unwrap_or(lamp.shown);
                         lamp.changes.extend((word != lamp.shown).then_some(side));
                         lamp.falls.extend((word != lamp.shown && word == RED).then_some(self.now));
@@ -177,9 +195,10 @@ impl Pair {
                     }
                 }
             }
-            // The longest watchdog that a map may declare.
-            let has_tripped = self.now >= self.fed + self.life - self.map.answer;
-            for lamp in &mut self.lamps {
+            for (number, lamp) in self.lamps.iter_mut().enumerate() {
+                // The longest watchdog that a map may declare.
+                let has_tripped =
+                    self.now >= self.fed[number / heads] + self.life - self.map.answer;
                 lamp.shown = if has_tripped { RED } else { lamp.shown };
                 let is_too_old = self.now >= lamp.until[usize::from(lamp.shown)];
                 lamp.late += u64::from(lamp.shown != RED && is_too_old);

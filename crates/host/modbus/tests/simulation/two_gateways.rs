@@ -56,6 +56,28 @@ fn the_lamps_of_a_gateway_that_no_longer_reaches_the_device_are_put_out_in_time(
 }
 
 #[test]
+fn a_unit_that_only_one_gateway_reaches_has_the_others_lamp_put_out_and_no_other_unit_does() {
+    for (moment, reads, reports_absence) in (0..60).map(|it| (it, it as u16 % 2, it % 3 == 0)) {
+        let mut pair = Pair::new(Map { units: 2, reads, ..GATEWAY }, &[0, 1, 0, 1]);
+        pair.run(moment);
+        pair.sides[1].port.reports_absence = reports_absence;
+        pair.sides[1].port.dead.insert(1);
+        pair.lamps[3].aspect = RED;
+        pair.run(5 * pair.life);
+        let lamps = Vec::from_iter(pair.lamps.iter().map(|it| (it.changes.len(), it.late)));
+        assert_eq!(lamps, [(0, 0), (0, 0), (0, 0), (1, 0)], "{moment}");
+    }
+}
+
+#[test]
+fn a_unit_that_is_dead_for_both_gateways_costs_the_other_unit_no_lamp() {
+    let mut pair = Pair::new(Map { units: 2, ..GATEWAY }, &[0, 1, 0, 1]);
+    pair.sides.iter_mut().for_each(|side| side.port.dead.extend([1]));
+    pair.run(5 * pair.life);
+    assert!(pair.lamps[..2].iter().all(|lamp| lamp.shown == GREEN && lamp.changes.is_empty()));
+}
+
+#[test]
 fn a_new_gateway_does_not_vouch_for_the_lamps_that_it_has_not_taken_on() {
     assert_rescued(|pair| pair.restart(1));
 }

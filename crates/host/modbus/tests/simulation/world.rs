@@ -126,7 +126,7 @@ impl Image for Field {
         assert!(is_live || lamp.shown == RED, "head {head} is said to be safe, and is not");
     }
 
-    fn vouch(&mut self, _: Duration) {}
+    fn vouch(&mut self, _: Duration, _: &BTreeSet<u8>) {}
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
         self.scan = (self.now, 0);

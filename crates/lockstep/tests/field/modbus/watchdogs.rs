@@ -12,29 +12,86 @@ fn two_lamps() -> Sandbox {
     site
 }
 
-#[test]
-fn a_lamp_with_no_standby_is_refused_on_a_unit_that_another_host_writes() {
-    let (site, (device, address)) = (two_lamps(), device(Limits::default()));
-    let hosts = [("main", "['hut']\nstandby = 'spare'"), ("spare", "['post']"), ("third", "[]")];
-    let tables = (1..).zip(hosts).map(|(number, (name, controllers))| {
+/// `main` has `hut`, and `spare` has `post`. Each host's table ends with its entry of `standbys`.
+fn place(site: &Sandbox, standbys: [&str; 2]) {
+    let hosts =
+        [("main", "['hut']", standbys[0]), ("spare", "['post']", standbys[1]), ("third", "[]", "")];
+    let tables = (1..).zip(hosts).map(|(number, (name, controllers, standby))| {
         let address = format!("{}.{number}", site.subnet());
-        format!("[[host]]\nname = '{name}'\naddress = '{address}'\ncontrollers = {controllers}\n")
+        format!("[[host]]\nname = '{name}'\naddress = '{address}'\ncontrollers = {controllers}\n{standby}\n")
     });
     site.write("hosts.toml", &String::from_iter(tables));
+}
+
+fn deploy(site: &Sandbox, standbys: [&str; 2]) -> [Background; 3] {
+    place(site, standbys);
     site.ok(
         "bundle model.lus --placement placement.csv --hosts hosts.toml --out b --safe safe.csv",
     );
-    let _hosts = hosts.map(|(name, _)| site.spawn(&format!("host b/hosts/{name}")));
+    let hosts = ["main", "spare", "third"].map(|name| site.spawn(&format!("host b/hosts/{name}")));
     site.ok("begin --bundles b");
-    let start = |map: &str| {
-        site.spawn(&format!(
-            "modbus --dir b/hosts/spare/data --map {}",
-            write_map(&site, address, map)
-        ))
-    };
+    hosts
+}
+
+fn spare_gateway(site: &Sandbox, device: SocketAddr, map: &str) -> Background {
+    site.spawn(&format!("modbus --dir b/hosts/spare/data --map {}", write_map(site, device, map)))
+}
+
+#[test]
+fn a_lamp_with_no_standby_is_refused_on_a_unit_that_another_host_writes() {
+    let (site, (device, address)) = (two_lamps(), device(Limits::default()));
+    let _hosts = deploy(&site, ["standby = 'spare'", ""]);
+    let start = |map: &str| spare_gateway(&site, address, map);
     start(MAP).expect(2, ":3: `y` has no standby, and would stay lit for good");
+    start("signal,table,address,fallback\nx,coil,0\ny,coil,1,hold")
+        .expect(2, ":3: `y` has no standby, and its writes would feed");
     let _gateway = start(&MAP.replace("x,coil,0,1", "x,coil,0,2"));
     await_words(&device, GREEN, &[1]);
+}
+
+#[test]
+fn a_change_that_leaves_a_units_lamps_on_two_hosts_is_refused() {
+    let (site, (device, address)) = (two_lamps(), device(Limits::default()));
+    let _hosts = deploy(&site, ["standby = 'spare'", "standby = 'main'"]);
+    let gateway = spare_gateway(&site, address, MAP);
+    eventually("it writes", || take_writes(&device).pop());
+    place(&site, ["", ""]);
+    let change = "change model.lus --placement placement.csv --hosts hosts.toml --bundles b --yes";
+    site.expect(2, ":2: `x` leaves this host while `y` on line 3 stays", change);
+    drop(gateway);
+    let _gateway = spare_gateway(&site, address, &MAP.replace("x,coil,0,1", "x,coil,0,2"));
+    site.ok(change);
+}
+
+/// The track of `y` is wired only to the home, so the new leader has no value of `y`.
+#[test]
+fn a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value() {
+    let model = "node main(a: bool) returns (x, y: bool); let x = true; y = a; tel";
+    let (site, _run) =
+        hut(model, "a x y", "x,false\ny,false", "--standby --field a --max-age-ms 3000");
+    let (device, home) = device(Limits::default());
+    let spare = device.listen(0).unwrap();
+    device.set(CLEAR, &[1]);
+    let start = |address, map: &str, instance| {
+        let map = write_map(&site, address, map);
+        site.spawn(&format!("modbus --dir run --map {map} --instance {instance}"))
+    };
+    let tracks = start(device.listen(0).unwrap(), "signal,table,address\na,discrete,3", "home");
+    let (lamps, _other) = (start(home, MAP, "home"), start(spare, MAP, "standby"));
+    await_words(&device, RED, &[1, 1]);
+    site.await_more("run", 50);
+    // The home keeps the lead for its track's sake, until the value on the lamp is too old.
+    drop(lamps);
+    std::thread::sleep(ms(3_000));
+    device.take_record();
+    site.signal("hut", Signal::STOP);
+    drop(tracks);
+    let mut writes = Vec::new();
+    eventually("the new leader has written for a while", || {
+        writes.extend(take_writes(&device));
+        (writes.len() >= 10).then_some(())
+    });
+    assert!(writes[..10].iter().any(|it| it.word(GREEN).is_some()), "{writes:?}");
 }
 
 /// The standby's gateway lights `x`, and the home's lights `y`.

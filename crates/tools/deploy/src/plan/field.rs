@@ -358,6 +358,8 @@ impl HostBundle {
             clock_offsets: catalogue::clock_offsets(),
             max_age_ms: field.max_age_ms,
             fed: fed.map(|(_, column)| column.name.clone()).collect(),
+            has_all_streams: self.is_local()
+                || streams.signals.len().max(1) == self.settings.ages_ms.len(),
             inputs: inputs.signals,
             streams: streams.signals,
             ports,
