@@ -1,5 +1,4 @@
-//! One copy of all that the gateway knows of a device: its rows, checked against the model, and the
-//! drivers of their signals. Each device has two, which share no memory.
+//! The first channel's view of a device: its rows, checked against the model, and the drivers of their signals.
 
 use crate::Error;
 use crate::cycle::{Head, Plan};
@@ -33,19 +32,14 @@ struct Taken {
 }
 
 /// A channel for each device. Each unit's inputs get [another](Driver::another) driver like `first`,
-/// and so a lease of their own. Channels that `only_watch` play no part in a lamp's handover.
-pub fn load(
-    map: &Path,
-    devices: &[Mapped],
-    first: &Driver,
-    only_watch: bool,
-) -> Result<Vec<Channel>, Error> {
+/// and so a lease of their own.
+pub fn load(map: &Path, devices: &[Mapped], first: &Driver) -> Result<Vec<Channel>, Error> {
     let signals = devices.iter().flat_map(|it| &it.rows).map(|it| it.signal.clone());
     let (signals, mut taken) = (HashSet::from_iter(signals), Taken::default());
     let refuse = |(line, cause): (u64, String)| fault(map, line, cause);
     let mut channels = Vec::new();
     for device in devices {
-        let mut channel = Channel::new(map, device, first, only_watch, &mut taken)?;
+        let mut channel = Channel::new(map, device, first, &mut taken)?;
         channel.outputs.arrange(&mut taken.layout, &signals).map_err(refuse)?;
         channel.units.values().try_for_each(|it| taken.add_unit(it)).map_err(refuse)?;
         channels.push(channel);
@@ -59,7 +53,6 @@ impl Channel {
         map: &Path,
         Mapped { server, limits, rows, .. }: &Mapped,
         first: &Driver,
-        only_watch: bool,
         taken: &mut Taken,
     ) -> Result<Self, Error> {
         let another = |is_wanted: &dyn Fn(&Row) -> bool| {
@@ -67,9 +60,6 @@ impl Channel {
         };
         let is_output = |row: &Row| first.has_stream(&row.signal);
         let (mut outputs, mut units) = (Outputs::new(another(&is_output)?), BTreeMap::new());
-        if only_watch {
-            outputs.driver.only_watch();
-        }
         let mut last: Option<(Span, u64)> = None;
         for row in rows {
             let refuse = |cause| fault(map, row.line, cause);

@@ -57,6 +57,9 @@ impl Device {
                     return Err(self.cells.into_error().unwrap_or(Error::NotLeftSafe));
                 }
                 Action::Connect => {
+                    if self.cycle.is_unreachable() {
+                        self.cells.monitor.note_break();
+                    }
                     let server = self.cells.troubles.server.clone();
                     let opening = Connection::open(server, self.address.take());
                     self.socket = Socket::Opening(Box::pin(opening));
@@ -67,10 +70,13 @@ impl Device {
                         unreachable!("the cycle sends only on an open connection")
                     };
                     let was_second_try = std::mem::take(&mut self.is_second_try);
-                    let outcome = match self.cells.monitor.check_request(frame) {
+                    let Cells { monitor, channel, .. } = &mut self.cells;
+                    let outcome = match monitor.check_request(frame, &channel.outputs.driver) {
                         Ok(other) => connection
                             .send(frame, by.into_iter().chain(other).min())
                             .map(|is_sent| if is_sent { Event::Sent } else { Event::Late }),
+                        // Its value may have run out while this process stood still.
+                        Err(_) if by.is_some_and(|by| by <= since_boot()) => Ok(Event::Late),
                         Err(veto) if was_second_try => {
                             self.cells.note_veto(veto);
                             Ok(Event::Vetoed)
@@ -103,7 +109,7 @@ impl Device {
         self.cells.troubles.tell_ended();
         if self.cycle.timing() != self.cells.monitor.timing {
             self.cells.note_fault(None);
-        } else if let Some(place) = self.cells.monitor.find_forgotten(since_boot()) {
+        } else if let Some(place) = self.cells.monitor.find_forgotten() {
             self.cells.note_fault(Some(place));
         }
         if self.cells.error.is_some() || stop.load(Ordering::Relaxed) {
@@ -144,7 +150,7 @@ impl Device {
             }
             Socket::Open(connection) => match connection.receive().await {
                 Ok([first, second]) => {
-                    self.cells.monitor.hear(&second);
+                    self.cells.monitor.hear(&second, since_boot());
                     self.handle(Ok(Event::Received(&first)));
                 }
                 Err(cause) => self.handle(Err(cause)),
@@ -153,6 +159,9 @@ impl Device {
     }
 
     fn handle(&mut self, outcome: io::Result<Event>) {
+        if let Ok(Event::Sent) = outcome {
+            self.cells.monitor.note_sent();
+        }
         match outcome {
             Ok(event) => self.cycle.handle(event, since_boot(), &mut self.cells),
             Err(cause) => {

@@ -14,8 +14,8 @@ use field::{LEASE, since_boot};
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-/// The channels sample one after the other, so they may differ for a moment, as at a change of model.
-/// They are at fault if they keep differing about one place for this long, and this often.
+/// One veto may be a passing upset, or that of a scan in the middle of which the plan has changed.
+/// The channels are at fault if they keep differing about one place for this long, and this often.
 const DISPUTE: (Duration, u32) = (Duration::from_millis(500), 10);
 
 pub struct Cells {
@@ -28,8 +28,8 @@ pub struct Cells {
     pub is_ending: bool,
     /// Each channel's.
     pub needs: [Needs; 2],
-    /// How many starts of the controllers each channel had joined when the map was last checked.
-    starts: Option<[u64; 2]>,
+    /// How many starts of the controllers it had joined when the map was last checked.
+    starts: Option<u64>,
     /// Why the map would be refused under the present plan.
     misfit: Option<String>,
     reading: Option<Reading>,
@@ -67,9 +67,8 @@ impl Cells {
     /// A change of model waits for each driver to join it, and the controllers take a driver that
     /// stops looking for a dead one. So call this also while the device is silent.
     pub fn review(&mut self) {
-        let outcome = self.channel.review().and_then(|notices| {
+        let outcome = self.channel.review().map(|notices| {
             notices.iter().for_each(|notice| self.troubles.say(None, &notice.to_string()));
-            self.monitor.channel.review().map(drop)
         });
         self.keep(outcome);
     }
@@ -80,22 +79,14 @@ impl Cells {
         if let Some(misfit) = &self.misfit {
             self.troubles.note(None, misfit, "");
         }
-        let outputs = [&mut self.channel.outputs, &mut self.monitor.channel.outputs];
-        let starts = Some(outputs.each_ref().map(|it| it.driver.starts()));
+        let outputs = &mut self.channel.outputs;
+        let starts = Some(outputs.driver.starts());
         if starts == self.starts {
             return None;
         }
-        let [first, second] = [0, 1].map(|it| {
-            let fit = outputs[it].fit(&self.needs[it]);
-            outputs[it].adopt(&fit);
-            fit
-        });
-        if first.timing != second.timing {
-            // One channel may have joined a moment before the other.
-            self.note_veto(Veto(None));
-            return None;
-        }
-        let effect = match outputs[0].unguarded.union(&outputs[0].barred).count() {
+        let [first, second] = self.needs.each_ref().map(|needs| outputs.fit(needs));
+        outputs.adopt(&first);
+        let effect = match outputs.unguarded.union(&outputs.barred).count() {
             0 => String::new(),
             count => format!(", so it keeps {} at the safe value", trace::counted(count, "head")),
         };
@@ -140,7 +131,7 @@ impl Cells {
         let driver = &mut self.channel.units.get_mut(&unit).expect("it has a scan").driver;
         let name = |input| driver.input_signal(input).column.name.as_str();
         let values = reading.values.iter().map(|&(input, bits)| (name(input), bits));
-        if let Err(veto) = self.monitor.check_scan(unit, values) {
+        if let Err(veto) = self.monitor.check_scan(unit, driver, values) {
             return self.note_veto(veto);
         }
         match driver.write(&reading.scan) {
@@ -165,17 +156,16 @@ impl Image for Cells {
     fn sample(&mut self) {
         if !self.is_ending {
             let outcome = self.channel.outputs.sample();
-            let outcome = outcome.and(self.monitor.channel.outputs.driver.sample());
             self.keep(outcome);
         }
     }
 
     fn order(&mut self, head: usize, margin: Duration) -> Order {
         let mut order = self.channel.outputs.order(head, margin, &mut self.troubles);
+        let until = self.monitor.follow(head, &self.channel.outputs.driver);
         if let Some(live) = order.live.as_mut().filter(|live| live.words != order.safe) {
             // A lamp falls in time if either channel says so.
-            live.until =
-                live.until.min(self.monitor.channel.outputs.until(head).unwrap_or(live.until));
+            live.until = live.until.min(until.unwrap_or(live.until));
             if let Err(cause) = cells::punctual::prepare() {
                 let what =
                     "cannot make the timer that lamps need, so they stay at their safe values";

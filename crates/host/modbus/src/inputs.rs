@@ -31,15 +31,19 @@ impl Inputs {
 
     /// Rows come in the order of their places.
     pub fn add(&mut self, row: &Row, most: usize) -> Result<Span, String> {
+        let point = self.point(row)?;
+        let span = point.span();
+        requests::add(&mut self.requests, point, most);
+        Ok(span)
+    }
+
+    pub fn point(&self, row: &Row) -> Result<Point<Input>, String> {
         if row.holds.is_some() {
             return Err(format!("`{}` is an input, so it takes no `fallback`", row.signal));
         }
         let input = self.driver.input(&row.signal).map_err(|cause| cause.to_string())?;
         let coding = Coding::new(row, &self.driver.input_signal(input).column.kind, true)?;
-        let point = Point::new(row, coding, input);
-        let span = point.span();
-        requests::add(&mut self.requests, point, most);
-        Ok(span)
+        Ok(Point::new(row, coding, input))
     }
 
     /// The controllers of its inputs, each with a line of the map.

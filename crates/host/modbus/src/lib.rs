@@ -74,10 +74,9 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// The two `drivers` must have been opened separately, so that the channels share nothing. No
-    /// cycle is shorter than the `period`. `tell` hears of each device's troubles as they begin and end.
+    /// No cycle is shorter than the `period`. `tell` hears of each device's troubles as they begin and end.
     pub fn new(
-        drivers: &[Driver; 2],
+        driver: &Driver,
         map: &Path,
         period: Duration,
         tell: fn(String),
@@ -87,22 +86,22 @@ impl Gateway {
         // A pipe can be read only once.
         let again = if map.is_file() { map::read(map)? } else { mapped.clone() };
         map::check_names(map, &mapped)?;
-        let first = channel::load(map, &mapped, &drivers[0], false)?.into_iter().zip(&mapped);
-        let second = channel::load(map, &again, &drivers[1], true)?.into_iter().zip(&again);
+        let first = channel::load(map, &mapped, driver)?.into_iter().zip(&mapped);
         let (mut loaded, mut notes) = (Vec::new(), Vec::new());
-        for ((mut channel, device), (other, again)) in first.zip(second) {
+        for ((mut channel, device), again) in first.zip(&again) {
             let needs = Needs::new(device, &channel, period).map_err(refuse)?;
             let fit = channel.outputs.fit(&needs);
             notes.extend(deadlines::check(&fit).map_err(refuse)?);
             channel.outputs.adopt(&fit);
             let plan = channel.plan(fit, device.limits.has_single_writes == Some(true));
-            let needs = [needs, Needs::new(again, &other, period).map_err(refuse)?];
-            let timing = other.outputs.fit(&needs[1]).timing;
+            let needs = [needs, Needs::new(again, &channel, period).map_err(refuse)?];
+            let timing = channel.outputs.fit(&needs[1]).timing;
+            let monitor = Monitor::new(again, &mut channel, timing).map_err(refuse)?;
             let troubles = Troubles::new(&device.server, tell);
-            loaded.push((plan, Cells::new(channel, Monitor::new(other, timing), needs, troubles)));
+            loaded.push((plan, Cells::new(channel, monitor, needs, troubles)));
         }
         let devices = loaded.iter().map(|(_, cells)| &cells.needs[0]).collect();
-        let (dir, instance) = drivers[0].opened_on();
+        let (dir, instance) = driver.opened_on();
         let entry = registry::Entry { map: map.display().to_string(), instance, devices };
         let _registration = registry::register(&dir, &entry)?;
         notes.into_iter().for_each(|note| tell(refuse(note).to_string()));

@@ -1,106 +1,223 @@
 //! The second channel, which keeps one bad bit in the gateway from a lamp or a scan.
 //!
-//! It has its own reading of the map and the catalogue, and checks the cells' checksums itself. It
-//! decodes each write from the very bytes that are to leave, and each answer from its own copy. None
-//! of that uses the code that made the write or the scan.
+//! It has its own reading of the map. It decodes each write from the very bytes that are to leave, and each
+//! answer from its own copy. None of that uses the code that made the write or the scan.
+//!
+//! It takes values from the first channel's drivers, which have two channels of their own. So both see the same
+//! samples and the same plan, and no timing can make them differ.
 
 use crate::channel::Channel;
 use crate::coding::{Coding, Format, Order};
 use crate::cycle::Timing;
-use crate::map::{Place, Table};
-use crate::outputs::Source;
-use crate::requests::Point;
-use field::Output;
-use std::collections::HashMap;
+use crate::layout::Fault;
+use crate::map::{Limits, Mapped, Place, Row, Table};
+use crate::outputs::{self, Source, lamp_name};
+use crate::requests::{self, Point, Span};
+use field::{Driver, Input, Output, Stream};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::time::Duration;
 use trace::Kind;
 
 pub struct Monitor {
-    pub channel: Channel,
     pub timing: Timing,
+    /// In the order of their places, as are each unit's inputs.
+    heads: Vec<Head>,
+    inputs: BTreeMap<u8, Vec<Point<Input>>>,
     /// The read that is under way, by its bytes up to the function code.
     asked: Option<([u8; 8], Place)>,
     /// The answers of the scan that is being read.
     answers: Vec<(Place, Vec<u16>)>,
-    /// For each lamp's head that was last sent a live value: when that is too old.
-    lit_until: Vec<Option<Duration>>,
-    /// For each unit: how many writes it has acknowledged in a row, while a head was left lit too long.
-    passed_over: HashMap<u8, u32>,
+    /// The heads of the last request that has passed.
+    passed: Range<usize>,
     /// The unit of a write that is not acknowledged yet.
     writing: Option<u8>,
+}
+
+struct Head {
+    points: Vec<Point<Source>>,
+    /// Those of its whole output or record on this device.
+    streams: Vec<Stream>,
+    /// When the lamp's value is too old, in the last write that has passed and in the last that has left. None for
+    /// the safe value.
+    passed_until: Option<Duration>,
+    lit_until: Option<Duration>,
+    /// The words of those two writes.
+    passed_words: Vec<u16>,
+    lit_words: Vec<u16>,
+    /// How many writes its unit has acknowledged in a row, since that value has been too old.
+    passed_over: usize,
 }
 
 /// Where the channels differ.
 pub struct Veto(pub Option<Place>);
 
-impl Monitor {
-    pub fn new(channel: Channel, timing: Timing) -> Self {
-        let (asked, answers, passed_over, writing) = Default::default();
-        let lit_until = vec![None; channel.outputs.heads.len()];
-        Self { channel, timing, asked, answers, lit_until, passed_over, writing }
+impl Head {
+    fn new(points: Vec<Point<Source>>) -> Self {
+        let (streams, passed_until, lit_until, passed_words, lit_words, passed_over) =
+            Default::default();
+        Self { points, streams, passed_until, lit_until, passed_words, lit_words, passed_over }
     }
 
-    /// A lamp that the first channel has left lit, while its other writes keep the watchdog from tripping.
-    pub fn find_forgotten(&mut self, now: Duration) -> Option<Place> {
-        let (outputs, mut overdue) = (&self.channel.outputs, HashMap::new());
-        for (head, until) in self.lit_until.iter_mut().enumerate() {
-            until.take_if(|_| !outputs.driver.tenure(outputs.points(head)[0].state.stream).repeats);
-            let first = outputs.heads[head].span.first;
-            overdue.extend(until.filter(|&until| until < now).map(|_| (first.unit, first)));
+    fn first(&self) -> Place {
+        self.points[0].place
+    }
+
+    fn until(&self, driver: &Driver) -> Option<Duration> {
+        self.streams.iter().map(|&it| outputs::until(driver.output(it))).min()?
+    }
+
+    /// None unless these words stand for its live value.
+    fn lasts_until(&self, words: &[u16], driver: &Driver) -> Option<Duration> {
+        let live = |source: &Source| match driver.output(source.stream) {
+            Output::Live { bits, .. } => Some(bits),
+            _ => None,
+        };
+        self.until(driver).filter(|_| self.shows(words, driver, live))
+    }
+
+    fn shows(&self, words: &[u16], driver: &Driver, bits: impl Fn(&Source) -> Option<u64>) -> bool {
+        self.points.iter().all(|point| {
+            let kind = &driver.stream_signal(point.state.stream).column.kind;
+            bits(&point.state).is_some_and(|it| stands_for(point, self.first(), words, it, kind))
+        })
+    }
+}
+
+impl Monitor {
+    /// `device` is its own reading of the map, which the `first` channel has accepted.
+    pub fn new(device: &Mapped, first: &mut Channel, timing: Timing) -> Result<Self, Fault> {
+        let (heads, inputs, asked, answers, passed, writing) = Default::default();
+        let mut monitor = Self { timing, heads, inputs, asked, answers, passed, writing };
+        let mut writes = Vec::new();
+        for row in &device.rows {
+            monitor
+                .add(row, device.limits, first, &mut writes)
+                .map_err(|cause| (row.line, cause))?;
         }
-        self.passed_over.retain(|unit, _| overdue.contains_key(unit));
-        let most = outputs.heads.len() as u32;
-        overdue.into_values().find(|it| *self.passed_over.entry(it.unit).or_default() > most)
+        let mut lamps = HashMap::<String, BTreeSet<_>>::new();
+        for point in writes.iter().flatten() {
+            lamps.entry(lamp_name(point).into()).or_default().insert(point.state.stream);
+        }
+        for points in writes {
+            let heads = points.chunk_by(|a, b| lamp_name(a) == lamp_name(b));
+            let (sizes, mut points) = (Vec::from_iter(heads.map(<[_]>::len)), points.into_iter());
+            for size in sizes {
+                let mut head = Head::new(points.by_ref().take(size).collect());
+                head.streams.extend(&lamps[lamp_name(&head.points[0])]);
+                monitor.heads.push(head);
+            }
+        }
+        Ok(monitor)
+    }
+
+    fn add(
+        &mut self,
+        row: &Row,
+        limits: Limits,
+        first: &mut Channel,
+        writes: &mut Vec<Vec<Point<Source>>>,
+    ) -> Result<(), String> {
+        let (driver, Place { unit, table, .. }) = (&mut first.outputs.driver, row.place);
+        match first.units.get(&unit).filter(|_| !driver.has_stream(&row.signal)) {
+            Some(inputs) => self.inputs.entry(unit).or_default().push(inputs.point(row)?),
+            None => {
+                let stream = driver.listen(&row.signal).map_err(|cause| cause.to_string())?;
+                requests::add(
+                    writes,
+                    first.outputs.point(row, stream)?,
+                    limits.most_written(table),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// For whenever the first channel settles what a head is to show. Gives when its live value is too old.
+    pub fn follow(&mut self, head: usize, driver: &Driver) -> Option<Duration> {
+        let head = &mut self.heads[head];
+        outputs::renew_safe(&mut head.points, driver);
+        head.lit_until.take_if(|_| !head.streams.iter().all(|&it| driver.tenure(it).repeats));
+        // A value that has not changed need not be written again.
+        if head.lit_until.is_some()
+            && let Some(until) = head.lasts_until(&head.lit_words, driver)
+        {
+            (head.lit_until, head.passed_over) = (Some(until), 0);
+            return Some(until);
+        }
+        head.until(driver)
+    }
+
+    /// A lamp that the first channel has left lit, while its other writes keep the watchdog from tripping. This
+    /// counts writes and not time: however slowly a sound gateway runs, each head has its turn in this cycle or the next.
+    pub fn find_forgotten(&self) -> Option<Place> {
+        let is_forgotten =
+            |it: &&Head| it.lit_until.is_some() && it.passed_over > 2 * self.heads.len();
+        self.heads.iter().find(is_forgotten).map(Head::first)
+    }
+
+    /// For when a cycle may have been cut short, so that heads have lost their turns.
+    pub fn note_break(&mut self) {
+        self.heads.iter_mut().for_each(|head| head.passed_over = 0);
+    }
+
+    fn heads_of(&mut self, unit: u8) -> impl Iterator<Item = &mut Head> {
+        self.heads.iter_mut().filter(move |head| head.first().unit == unit)
     }
 
     /// Passes a read, and a write that gives whole heads their safe or their live values. Returns the
     /// time by which it must have left.
-    pub fn check_request(&mut self, frame: &[u8]) -> Result<Option<Duration>, Veto> {
+    pub fn check_request(
+        &mut self,
+        frame: &[u8],
+        driver: &Driver,
+    ) -> Result<Option<Duration>, Veto> {
         let (first, words) = decode_request(frame).ok_or(Veto(None))?;
-        self.writing.take().and_then(|failed| self.passed_over.remove(&failed));
+        if let Some(failed) = self.writing.take() {
+            self.heads_of(failed).for_each(|head| head.passed_over = 0);
+        }
+        (self.asked, self.passed) = (None, 0..0);
         let Some(words) = words else {
             self.asked = frame.first_chunk().map(|&start| (start, first));
             return Ok(None);
         };
-        (self.asked, self.writing) = (None, Some(first.unit));
-        self.check_write(first, &words).ok_or(Veto(Some(first)))
+        self.check_write(first, &words, driver).ok_or(Veto(Some(first)))
     }
 
-    fn check_write(&mut self, mut place: Place, mut words: &[u16]) -> Option<Option<Duration>> {
-        let heads = &self.channel.outputs.heads;
-        let mut head = heads.binary_search_by_key(&place, |it| it.span.first).ok()?;
-        let mut send_by = None;
+    fn check_write(
+        &mut self,
+        mut place: Place,
+        mut words: &[u16],
+        driver: &Driver,
+    ) -> Option<Option<Duration>> {
+        let first = self.heads.binary_search_by_key(&place, Head::first).ok()?;
+        let (mut next, mut send_by) = (first, None);
         while !words.is_empty() {
-            let span = self.channel.outputs.heads.get(head)?.span;
+            let head = self.heads.get_mut(next)?;
+            let span = Span::of(&head.points);
             let own = words.split_off(..span.count).filter(|_| span.first == place)?;
-            self.channel.outputs.renew_safe(head);
-            let outputs = &self.channel.outputs;
-            if self.shows(head, own, |source| source.safe) {
-                self.lit_until[head] = None;
-            } else {
-                let live = |source: &Source| match outputs.driver.output(source.stream) {
-                    Output::Live { bits, .. } => Some(bits),
-                    _ => None,
-                };
-                let until = outputs.until(head).filter(|_| self.shows(head, own, live))?;
-                self.lit_until[head] = Some(until).filter(|_| !outputs.holds(head));
-                let margin = match outputs.holds(head) {
-                    true => self.timing.silence(),
-                    false => self.timing.margin(),
-                };
+            head.passed_until = None;
+            own.clone_into(&mut head.passed_words);
+            if !head.shows(own, driver, |source| source.safe) {
+                let (until, holds) =
+                    (head.lasts_until(own, driver)?, head.points[0].state.safe.is_none());
+                head.passed_until = Some(until).filter(|_| !holds);
+                let margin = if holds { self.timing.silence() } else { self.timing.margin() };
                 send_by = send_by.into_iter().chain([until.saturating_sub(margin)]).min();
             }
-            (head, place.address) = (head + 1, span.end() as u16);
+            (next, place.address) = (next + 1, span.end() as u16);
         }
+        self.passed = first..next;
         Some(send_by)
     }
 
-    fn shows(&self, head: usize, words: &[u16], bits: impl Fn(&Source) -> Option<u64>) -> bool {
-        let (outputs, points) = (&self.channel.outputs, self.channel.outputs.points(head));
-        points.iter().all(|point| {
-            let kind = &outputs.driver.stream_signal(point.state.stream).column.kind;
-            bits(&point.state).is_some_and(|it| stands_for(point, points[0].place, words, it, kind))
-        })
+    /// The last request that has passed has left.
+    pub fn note_sent(&mut self) {
+        for head in &mut self.heads[self.passed.clone()] {
+            (head.lit_until, head.passed_over) = (head.passed_until, 0);
+            head.lit_words.clone_from(&head.passed_words);
+            self.writing = Some(head.first().unit);
+        }
     }
 
     pub fn begin_scan(&mut self) {
@@ -108,10 +225,11 @@ impl Monitor {
     }
 
     /// Keeps its own copy of the answer to the read that is under way.
-    pub fn hear(&mut self, frame: &[u8]) {
+    pub fn hear(&mut self, frame: &[u8], now: Duration) {
         if let Some(unit) = self.writing.take_if(|_| matches!(frame.get(7), Some(5 | 6 | 15 | 16)))
         {
-            self.passed_over.entry(unit).and_modify(|count| *count += 1);
+            let overdue = self.heads_of(unit).filter(|it| it.lit_until.is_some_and(|it| it < now));
+            overdue.for_each(|head| head.passed_over += 1);
         }
         let Some((start, first)) = self.asked else { return };
         if let [high, low, _, _, _, _, unit, function, count, data @ ..] = frame
@@ -128,19 +246,20 @@ impl Monitor {
     pub fn check_scan<'a>(
         &self,
         unit: u8,
+        driver: &Driver,
         mut scan: impl Iterator<Item = (&'a str, u64)>,
     ) -> Result<(), Veto> {
-        let inputs = self.channel.units.get(&unit).ok_or(Veto(None))?;
+        let inputs = self.inputs.get(&unit).ok_or(Veto(None))?;
         let mut answers = self.answers.iter().peekable();
         let mut answer = None;
-        for point in inputs.requests.iter().flatten() {
-            if inputs.driver.is_dropped(point.state) {
+        for point in inputs {
+            if driver.is_dropped(point.state) {
                 continue;
             }
             while let Some(next) = answers.next_if(|(first, _)| *first <= point.place) {
                 answer = Some(next);
             }
-            let kind = &inputs.driver.input_signal(point.state).column.kind;
+            let kind = &driver.input_signal(point.state).column.kind;
             let agrees = answer.zip(scan.next()).is_some_and(|((first, words), (name, bits))| {
                 name == point.name && stands_for(point, *first, words, bits, kind)
             });

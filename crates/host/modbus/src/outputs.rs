@@ -61,7 +61,7 @@ struct Lamp {
     kept_up: Duration,
 }
 
-fn lamp_name<T>(point: &Point<T>) -> &str {
+pub fn lamp_name<T>(point: &Point<T>) -> &str {
     record_of(&point.name).unwrap_or(&point.name)
 }
 
@@ -74,6 +74,13 @@ impl Outputs {
 
     /// Rows come in the order of their places.
     pub fn add(&mut self, row: &Row, stream: Stream, most: usize) -> Result<Span, String> {
+        let point = self.point(row, stream)?;
+        let span = point.span();
+        requests::add(&mut self.requests, point, most);
+        Ok(span)
+    }
+
+    pub fn point(&self, row: &Row, stream: Stream) -> Result<Point<Source>, String> {
         let (signal, name) = (self.driver.stream_signal(stream), &row.signal);
         let holds = row.holds == Some(true);
         if !row.place.table.is_writable() {
@@ -89,10 +96,7 @@ impl Outputs {
         if safe.is_some_and(|safe| coding.encode(safe, &signal.column.kind).is_none()) {
             return Err(format!("the safe value of `{name}` does not fit its register"));
         }
-        let point = Point::new(row, coding, Source { stream, safe });
-        let span = point.span();
-        requests::add(&mut self.requests, point, most);
-        Ok(span)
+        Ok(Point::new(row, coding, Source { stream, safe }))
     }
 
     /// Finds the heads, once all rows have been added. `mapped` has the signals of all devices.
@@ -178,29 +182,9 @@ impl Outputs {
         self.vouching.vouch(&mut self.driver, now, doubted);
     }
 
-    /// Takes the safe values that a change has given a head, if the map can express them all.
-    pub fn renew_safe(&mut self, head: usize) {
-        let Head { request, points, .. } = &self.heads[head];
-        let points = &mut self.requests[*request][points.clone()];
-        let new = |point: &Point<Source>| {
-            let signal = self.driver.stream_signal(point.state.stream);
-            let fits = |&bits: &u64| point.coding.encode(bits, &signal.column.kind).is_some();
-            point.state.safe.and_then(|old| signal.safe.filter(|new| *new == old || fits(new)))
-        };
-        if points.iter().all(|point| new(point).is_some()) {
-            points.iter_mut().for_each(|point| point.state.safe = new(point));
-        }
-    }
-
-    /// When a head's value is too old, if it has a live one.
-    pub fn until(&self, head: usize) -> Option<Duration> {
-        let streams = &self.lamps[self.heads[head].lamp].streams;
-        streams.iter().map(|&it| until(self.driver.output(it))).min()?
-    }
-
     pub fn order(&mut self, number: usize, margin: Duration, troubles: &mut Troubles) -> Order {
-        self.renew_safe(number);
         let head = &mut self.heads[number];
+        renew_safe(&mut self.requests[head.request][head.points.clone()], &self.driver);
         let Lamp { name, streams, kept_up, .. } = &mut self.lamps[head.lamp];
         let Tenure { epoch, leads_until, is_undecided, .. } = self.driver.tenure(streams[0]);
         let (unit, is_barred) = (head.span.first.unit, self.barred.contains(&number));
@@ -298,6 +282,18 @@ impl Outputs {
     }
 }
 
-fn until(output: Output) -> Option<Duration> {
+/// Takes the safe values that a change has given a head's points, if the map can express them all.
+pub fn renew_safe(points: &mut [Point<Source>], driver: &Driver) {
+    let new = |point: &Point<Source>| {
+        let signal = driver.stream_signal(point.state.stream);
+        let fits = |&bits: &u64| point.coding.encode(bits, &signal.column.kind).is_some();
+        point.state.safe.and_then(|old| signal.safe.filter(|new| *new == old || fits(new)))
+    };
+    if points.iter().all(|point| new(point).is_some()) {
+        points.iter_mut().for_each(|point| point.state.safe = new(point));
+    }
+}
+
+pub fn until(output: Output) -> Option<Duration> {
     if let Output::Live { until, .. } = output { Some(until) } else { None }
 }

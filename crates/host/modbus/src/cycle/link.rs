@@ -56,7 +56,8 @@ impl Cycle {
         })
     }
 
-    pub(super) fn is_unreachable(&self) -> bool {
+    /// Whether a connection has failed since the last answer.
+    pub fn is_unreachable(&self) -> bool {
         self.failures > 0 || self.has_fallen_silent
     }
 
