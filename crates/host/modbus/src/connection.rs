@@ -1,30 +1,45 @@
 //! A TCP connection, as frames of Modbus.
 
-use crate::cycle::HEADER;
+use crate::cycle::{HEADER, Timing};
+use cells::punctual::{Outbox, resend_after};
+use rustix::net::sockopt::set_tcp_user_timeout;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinSet;
+
+/// No request has this function code, so no device carries one out that has it.
+const NO_FUNCTION: u8 = 0;
 
 pub struct Connection {
     socket: TcpStream,
+    /// The writes that have a deadline.
+    outbox: Outbox,
     /// Each channel has its own copy from the kernel.
     inboxes: [Vec<u8>; 2],
 }
 
 impl Connection {
     /// With no `known` address, it looks the name up, and takes the first address that accepts.
-    pub async fn open(server: String, known: Option<SocketAddr>) -> io::Result<Self> {
+    pub async fn open(
+        server: String,
+        known: Option<SocketAddr>,
+        timing: Timing,
+    ) -> io::Result<Self> {
         let socket = match known {
-            Some(address) => TcpStream::connect(address).await?,
-            None => connect_to_any(lookup_host(server).await?).await?,
+            Some(address) => connect(address, timing).await?,
+            None => connect_to_any(lookup_host(server).await?, timing).await?,
         };
         // A write that we have given up on must not be delivered later.
         socket.set_zero_linger()?;
         socket.set_nodelay(true)?;
-        Ok(Self { socket, inboxes: Default::default() })
+        // Nor while this process is paused, and so cannot reset the connection.
+        set_tcp_user_timeout(&socket, timing.timeout.as_millis() as u32)?;
+        // A connection is given up once as many requests are unanswered as there are units.
+        let outbox = Outbox::new(timing.units as u16 + 1)?;
+        Ok(Self { socket, outbox, inboxes: Default::default() })
     }
 
     pub fn address(&self) -> Option<SocketAddr> {
@@ -36,7 +51,7 @@ impl Connection {
         let sent = match deadline {
             Some(deadline) => {
                 let left = || deadline.saturating_sub(field::since_boot());
-                cells::punctual::send(self.socket.as_fd(), frame, left)?
+                self.outbox.send(self.socket.as_fd(), frame, left)?
             }
             None => self.socket.try_write(frame)?,
         };
@@ -72,8 +87,25 @@ impl Connection {
     }
 }
 
-async fn connect_to_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
-    let mut attempts: JoinSet<_> = addresses.map(TcpStream::connect).collect();
+impl Drop for Connection {
+    /// The reset would only queue up behind a write that waits for a cable to be plugged in again.
+    fn drop(&mut self) {
+        // It can fail only for a slot that has never been used, and those come last.
+        let _ = self.outbox.spoil(HEADER as u8 + 1, NO_FUNCTION);
+    }
+}
+
+async fn connect(address: SocketAddr, timing: Timing) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    resend_after(socket.as_fd(), timing.answer);
+    socket.connect(address).await
+}
+
+async fn connect_to_any(
+    addresses: impl Iterator<Item = SocketAddr>,
+    timing: Timing,
+) -> io::Result<TcpStream> {
+    let mut attempts: JoinSet<_> = addresses.map(|it| connect(it, timing)).collect();
     let mut outcome = Err(io::Error::other("its name has no address"));
     while outcome.is_err()
         && let Some(attempt) = attempts.join_next().await

@@ -61,7 +61,7 @@ impl Device {
                         self.cells.monitor.note_break();
                     }
                     let server = self.cells.troubles.server.clone();
-                    let opening = Connection::open(server, self.address.take());
+                    let opening = Connection::open(server, self.address.take(), timing);
                     self.socket = Socket::Opening(Box::pin(opening));
                 }
                 Action::Close => self.socket = Socket::Closed,
