@@ -153,6 +153,7 @@ outdated, with the test that keeps its scenario.
 | [changing-a-running-plan](changing-a-running-plan.md) | How is a model changed while it runs? |
 | [gap-at-a-change](gap-at-a-change.md) | Where does the pause at a change go? |
 | [own-ticks](own-ticks.md) | How do unlinked regions change at different ticks? |
+| [what-shares-a-tick](what-shares-a-tick.md) | Which columns must be at one tick, and what is the present where they are not? |
 | [old-releases-in-one-crate](old-releases-in-one-crate.md) | Where does the code for old releases belong? |
 | [formats-of-0.5](formats-of-0.5.md) | Does the data of each earlier release open and go on? |
 | [named-operators](named-operators.md) | How are a desk's rights checked and revoked? |

@@ -361,6 +361,20 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Regions
 
+- [K75: a counter that is carried by proof jumps](k75-proved-counter-jumps.md)
+- [K76: a new `valid` flag is false for past ticks](k76-new-flag-is-false-for-the-past.md)
+- [K77: a change is checked on a past state of the region that is ahead](k77-change-checks-a-past-state.md)
+- [K78: `replay` shows a constant before its change](k78-replay-shows-a-constant-early.md)
+- [K79: `--keep` drops a removed station's newest ticks](k79-keep-drops-new-ticks.md)
+- [K81: a new sensor stalls the station that is ahead](k81-new-sensor-stalls-a-station.md)
+- [K82: a new link stalls another region](k82-new-link-stalls-a-region.md)
+- [K83: a restore on another placement stalls a station](k83-restore-stalls-a-station.md)
+- [K91: an input file that ends too soon stops the region that is ahead](k91-short-file-ends-a-region.md)
+- [K92: an ended stream blocks every change](k92-ended-stream-blocks-changes.md)
+- [K93: `change` calls a sound history unfounded](k93-sound-history-called-unfounded.md)
+- [K94: a rename is refused after a change at two ticks](k94-rename-drops-timers.md)
+- [K95: a rename joins unrelated stations](k95-rename-joins-stations.md)
+
 ### Changes and properties
 
 ### History

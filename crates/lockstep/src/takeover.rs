@@ -95,14 +95,16 @@ pub fn blame(error: service::Error) -> anyhow::Error {
     match error {
         Client(error) => crate::exit::blame(error),
         service::Error::Carry(refusal) => crate::exit::Refusal(refusal.into()).into(),
-        service::Error::BreaksProperties(_) | service::Error::NameInUse { .. } => {
-            crate::exit::Refusal(error.into()).into()
-        }
+        service::Error::BreaksProperties(_)
+        | service::Error::NameInUse { .. }
+        | service::Error::StateAhead { .. }
+        | service::Error::TiedApart { .. } => crate::exit::Refusal(error.into()).into(),
         service::Error::Abandoned(ref cause)
             if matches!(
                 **cause,
                 service::Error::BreaksProperties(_)
                     | service::Error::NameInUse { .. }
+                    | service::Error::StateAhead { .. }
                     | service::Error::Unfit { .. }
             ) =>
         {

@@ -129,6 +129,10 @@ impl Draft {
         }
         let field = earlier.map(|it| it.settings.field.clone()).unwrap_or_default();
         let run_options = area.explain(launch.run_options(field, &planned))?;
+        if let Some((_, ended)) = &past {
+            let tied = service::check_ties(ended, &planned, &run_options.field);
+            area.explain(tied.map_err(takeover::blame))?;
+        }
         Ok(Self { area, planned, run_options, past })
     }
 

@@ -121,8 +121,9 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     };
     let graph = launch.placement.flatten(&model, &change.begins())?;
     let planned = launch.plan((text, graph), deployment.as_ref(), Some(&cluster))?;
-    change.check_names(&planned).map_err(blame)?;
     let run_options = run_options(launch, &cluster, &planned)?;
+    change.tie(&planned, &run_options.field).map_err(blame)?;
+    change.check_ticks(&planned).map_err(blame)?;
     if let (Course::Even(carry), None) = (&change.course, &run_options.file) {
         renames::check(&launch.field, &cluster, (carry, &planned.graph, &run_options.field))?;
     }

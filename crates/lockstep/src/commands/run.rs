@@ -143,6 +143,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
             let field = cluster.settings.field.clone();
             let run_options = launch.run_options(field, &planned)?;
             let run_options = RunOptions { standby: args.standby, ..run_options };
+            service::check_ties(&ended, &planned, &run_options.field).map_err(takeover::blame)?;
             ("resuming", dir.take_over(&planned, automatic, &run_options, (&handover, &ended))?)
         }
         Some((cluster, Some(origin))) => {

@@ -9,6 +9,7 @@ mod checker;
 mod crosscheck;
 mod endings;
 mod every_step;
+mod far_apart;
 mod files;
 mod full_disk;
 mod going_back;

@@ -64,6 +64,14 @@ pub struct Carry {
     has_run: bool,
 }
 
+/// What goes with a state whose regions are at different ticks.
+pub struct Apart<'a> {
+    /// By old memory, a number that it shares with those at the same tick.
+    pub groups: Vec<usize>,
+    /// A state at one tick, by which memories of different groups are compared. Those of one class read no input.
+    pub level: &'a Checkpoint,
+}
+
 /// The names of the state, by what becomes of it.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Listing {
@@ -96,7 +104,17 @@ impl Carry {
         migration: &Migration,
         now: &Checkpoint,
     ) -> Result<Self, Refusal> {
-        let (carry, draft) = Self::drafted(old, new, migration, now)?;
+        Self::of_regions([old, new], migration, now, None)
+    }
+
+    /// The same if the regions of `now` may be `apart`.
+    pub fn of_regions(
+        models: [&Model; 2],
+        migration: &Migration,
+        now: &Checkpoint,
+        apart: Option<&Apart>,
+    ) -> Result<Self, Refusal> {
+        let (carry, draft) = Self::with_draft(models, migration, now, apart)?;
         if draft.is_confirmed() { Ok(carry) } else { Err(Refusal::Unconfirmed(draft)) }
     }
 
@@ -107,18 +125,30 @@ impl Carry {
         migration: &Migration,
         now: &Checkpoint,
     ) -> Result<(Self, Draft), Refusal> {
+        Self::with_draft([old, new], migration, now, None)
+    }
+
+    fn with_draft(
+        [old, new]: [&Model; 2],
+        migration: &Migration,
+        now: &Checkpoint,
+        apart: Option<&Apart>,
+    ) -> Result<(Self, Draft), Refusal> {
         let renames = migration.renames(Both { old, new })?;
         let (old, new) = rayon::join(
             || Graph::new(old, &renames).map(Side::new),
             || Graph::new(new, &Default::default()).map(Side::new),
         );
         let sides = Both { old: old?, new: new? };
-        let (both @ Both { old, new }, present) = (sides.each_ref(), Present::new(&sides.old, now));
+        let both @ Both { old, new } = sides.each_ref();
+        let mut present = Present::new(old, now);
+        present.groups = apart.map_or(&[], |it| &it.groups);
+        let level = apart.map(|it| Present::new(old, it.level).memories);
         let mut answers = Answers::read(migration, both, &renames)?;
         let mut reasons = suggestions::for_new_inputs(both, &mut answers);
         let pairs = Pairs::new(both, &answers.renamed_columns(both));
         let behind_values = answers.behind_values(both);
-        let proof = Proof::new(both, &pairs, &present.memories, |memory, twin| {
+        let proof = Proof::new(both, &pairs, (&present, level.as_ref()), |memory, twin| {
             let (state, kinds) =
                 (new.state_of[memory], [&old.memory_kinds[twin], &new.memory_kinds[memory]]);
             let agrees = |answer: Answer| {

@@ -11,6 +11,7 @@ use crate::classes::{Class, atoms, classes, digest};
 use crate::names::Side;
 use crate::numbered::{Both, Numbered};
 use crate::pairs::Pairs;
+use crate::values::Present;
 use reference::Value;
 use reference::rule::Leaf;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -29,12 +30,12 @@ pub struct Proof {
 }
 
 impl Proof {
-    /// `present` has the old memories' values. `is_overruled` says whether a row, or a type that is too narrow,
-    /// keeps a new memory from taking an old memory's value.
+    /// `present` has the old memories' values, and those at one tick if its groups are [apart](crate::Apart).
+    /// `is_overruled` says whether a row, or a type that is too narrow, keeps a new memory from taking an old memory's value.
     pub fn new(
         sides: Both<&Side>,
         pairs: &Pairs,
-        present: &Numbered<Value>,
+        present: (&Present, Option<&Numbered<Value>>),
         is_overruled: impl Fn(u32, u32) -> bool,
     ) -> Self {
         let (classes, twins) = find_twins(sides, pairs, present);
@@ -81,7 +82,7 @@ fn depends_on(side: &Side, memories: impl Iterator<Item = u32>) -> Numbered<bool
 fn find_twins(
     sides: Both<&Side>,
     pairs: &Pairs,
-    present: &Numbered<Value>,
+    present: (&Present, Option<&Numbered<Value>>),
 ) -> (Both<Numbered<Class>>, Numbered<Option<u32>>) {
     let (Both { old, new }, graphs) = (sides, sides.map(|it| &it.graph));
     let mut inputs = Vec::from_iter((0..new.input_count).filter_map(|input| {
@@ -93,9 +94,7 @@ fn find_twins(
     let atoms = atoms(graphs, inputs.into_iter());
     let unmarked = classes(graphs, atoms.each_ref(), None);
 
-    let text =
-        |(memory, value): (u32, &Value)| value.map(|it| old.memory_kinds[memory].format(it)).ok();
-    let marks = Numbered::from_iter(present.numbered().map(|it| digest([text(it)])));
+    let marks = marks(old, &unmarked.old, present);
     let class_of = |classes: &Both<Numbered<Class>>, memory, twin| {
         (classes.old[old.leaf_of(twin)] == classes.new[new.leaf_of(memory)]).then_some(twin)
     };
@@ -120,6 +119,29 @@ fn find_twins(
     let twins =
         twins.numbered().map(|(memory, twin)| class_of(&marked, memory, (*twin)?)).collect();
     (marked, twins)
+}
+
+/// For each old memory, a number that it shares with those of its class that have the same value at the same tick.
+fn marks(
+    old: &Side,
+    classes: &Numbered<Class>,
+    (present, level): (&Present, Option<&Numbered<Value>>),
+) -> Numbered<u128> {
+    let mut seen = FxHashMap::<_, Vec<_>>::default();
+    let mark = |memory: u32| {
+        let of = |values: &Numbered<Value>| {
+            digest([values[memory].map(|it| old.memory_kinds[memory].format(it)).ok()])
+        };
+        let own = of(&present.memories);
+        let Some(later) = level.map(of) else { return own };
+        // Two of one group may differ now, and no longer at that later tick.
+        let key = (classes[old.leaf_of(memory)], present.groups[memory as usize], later);
+        let seen = seen.entry(key).or_default();
+        let rank = seen.iter().position(|&it| it == own).unwrap_or(seen.len());
+        seen.extend((rank == seen.len()).then_some(own));
+        digest([later, rank as u128])
+    };
+    old.all_memories().map(mark).collect()
 }
 
 /// Gives each new memory that lacks a twin an old memory of its class, unless those that are left differ in their

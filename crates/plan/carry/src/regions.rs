@@ -21,7 +21,13 @@ impl Carry {
         let mut join = |leaf: Leaf, source: Option<Leaf>| {
             source.inspect(|&source| _ = regions.union(sides[1].1 + leaf, source));
         };
+        // Such a `->` only says that tick 0 is past, which holds in every region.
+        let has_started = |memory: u32| {
+            let clocks = old.instances[old.memories[memory].place.instance].clocks;
+            self.has_run && old.is_arrow(memory) && clocks.active.or(clocks.reset).is_none()
+        };
         let leaf_of = |source| match source {
+            Source::Memory(memory) if has_started(memory) => None,
             Source::Memory(memory) => Some(old.leaf_of(memory)),
             Source::Variable(leaf) => Some(leaf),
             Source::Afresh | Source::Value(_) | Source::Computed => None,

@@ -39,6 +39,7 @@ pub use plan::manifest::{
 pub use plan::model_text::ModelText;
 pub use plan::opening::Opening;
 pub use plan::settings::{InputMode, Settings};
+pub use plan::ties::Ties;
 pub use plan::{areas, links, plan_info, share};
 pub use plan_info::PlanInfo;
 pub use quorum::Instance;

@@ -73,6 +73,10 @@ impl Ends {
         }
     }
 
+    pub fn is_idle(&self, input: usize) -> bool {
+        self.idle.contains_key(&input)
+    }
+
     /// The columns that are not idle.
     pub fn awaited(&self) -> impl Iterator<Item = &Track> {
         self.all().enumerate().filter(|it| !self.idle.contains_key(&it.0)).map(|it| it.1)
@@ -150,6 +154,21 @@ impl Ends {
         to: u64,
     ) -> Result<(), Error> {
         self.replay(timeline, replay, to, |tick, saved, step| self.compare(tick, saved, &step))
+    }
+
+    /// The same for a replay that serves only some streams, and may pass the ends of the others.
+    pub fn follow_some(
+        &self,
+        (timeline, replay): (&mut Timeline, &mut Replay),
+        to: u64,
+        serves: impl Fn(usize) -> bool,
+    ) -> Result<(), Error> {
+        let mut own = Vec::new();
+        self.replay(timeline, replay, to, |tick, saved, step| {
+            own.clear();
+            own.extend(saved.iter().enumerate().map(|(at, it)| it.filter(|_| serves(at))));
+            self.compare(tick, &own, &step)
+        })
     }
 
     /// Runs a replay on past the last column, and compares the values of the regions that are ahead.

@@ -18,6 +18,7 @@ mod rehearsal;
 mod resume;
 mod salvage;
 mod sweep;
+mod ties;
 
 pub use backup::backup;
 pub use change::{Change, Course, Crosschecker, Outlook};
@@ -25,6 +26,7 @@ pub use checker::Checker;
 pub use ends::WrongValue;
 pub use rehearsal::rehearse;
 pub use resume::Resumption;
+pub use ties::check_ties;
 
 /// Hears what is being done, how far that is, and where it will end.
 pub type Tell<'a> = &'a (dyn Fn(&str, u64, u64) + Sync);
@@ -65,6 +67,16 @@ pub enum Error {
         (end - tick).div_ceil(trace::TICK_HZ as u64)
     )]
     NameInUse { name: String, end: u64, tick: u64 },
+    #[error(
+        "the region of `{name}` is at about tick {tick}, and would be joined to a part of the old model that was at tick {end} when it last had a stream. Drop that part by another change first, or wait {} s",
+        (end - tick).div_ceil(trace::TICK_HZ as u64)
+    )]
+    StateAhead { name: String, end: u64, tick: u64 },
+    #[error(
+        "`{ahead}` is {} s ahead of `{behind}`, and would stand still for that long, since the two must now take their ticks together. Go on with the earlier placement, --field, --safe and links, and then `change` them",
+        lead / trace::TICK_HZ as u64
+    )]
+    TiedApart { ahead: String, behind: String, lead: u64 },
     #[error("the recorders of zone {0} have started again")]
     Reopened(usize),
     #[error(

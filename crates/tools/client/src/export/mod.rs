@@ -2,6 +2,7 @@
 //!
 //! An export holds what was committed when it began, however long it takes.
 
+mod tenure;
 mod variables;
 mod waveform;
 

@@ -1,5 +1,6 @@
 //! Any variable of the model, worked out from the committed inputs.
 
+use super::tenure::{Cell, Tenure};
 use super::{Format, Options, Sheet};
 use crate::columns::{merge, select_merged};
 use crate::replay::{Replay, ticks_of_memories};
@@ -8,7 +9,7 @@ use crate::{Error, rows};
 use deploy::Cluster;
 use deploy::past::{Edition, sole_from};
 use lustre::Model;
-use reference::regions::Regions;
+use reference::regions::label_variables;
 use std::collections::HashMap;
 use std::io::Write;
 use std::ops::Range;
@@ -66,7 +67,7 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
         let overlaps = cluster.past.overlaps(number);
         let ticks = overlaps.then(|| ticks_of_variables(&editions, number, &model)).transpose()?;
         let cell = |it: usize| {
-            (variables[it].kind.clone(), ticks.as_ref().map_or(from..to, |all| all[it].clone()))
+            (variables[it].kind.clone(), ticks.as_ref().map_or((from..to).into(), |all| all[it]))
         };
         let cells = places.iter().map(|place| place.map(cell)).collect();
         let replay =
@@ -81,17 +82,18 @@ pub fn replay(cluster: &Cluster, options: &Options, out: impl Write) -> Result<(
             sources.retain(|it| tick < it.end);
             let page = if sources.is_empty() { 0 } else { rows::page_ticks(heads.len()) };
             let ticks = tick..if page == 0 { to } else { to.min(tick + page) };
-            let mut earlier = vec![None; page as usize * heads.len()];
+            let mut earlier = vec![Cell::Absent; page as usize * heads.len()];
             let place = |at: u64| (at - tick) as usize * heads.len();
             for source in &mut sources {
                 source.run(&mut timeline, ticks.clone(), &heads, |at, row| {
                     let cells = earlier[place(at)..].iter_mut().zip(row);
-                    cells.for_each(|(cell, &own)| *cell = cell.or(own));
+                    cells.for_each(|(cell, &own)| *cell = cell.merge(own));
                     Ok(())
                 })?;
             }
             own.run(&mut timeline, ticks.clone(), &heads, |at, row| {
-                let cell = |(it, &own)| earlier.get::<usize>(it).copied().flatten().or(own);
+                let cell =
+                    |(it, &own)| earlier.get::<usize>(it).map_or(own, |it| it.merge(own)).value();
                 Ok(sheet.write_row((place(at)..).zip(row).map(cell))?)
             })?;
             tick = ticks.end;
@@ -107,7 +109,7 @@ struct Source {
     replay: Replay,
     inputs: Vec<Track>,
     /// For each column that its model has: its type there, and the ticks at which that model holds for it.
-    cells: Vec<Option<(Kind, Range<u64>)>>,
+    cells: Vec<Option<(Kind, Tenure)>>,
     end: u64,
 }
 
@@ -117,7 +119,7 @@ impl Source {
         timeline: &mut Timeline,
         ticks: Range<u64>,
         heads: &[Column],
-        mut visit: impl FnMut(u64, &[Option<u64>]) -> Result<(), Error>,
+        mut visit: impl FnMut(u64, &[Cell]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (Self { replay, inputs, cells, end }, mut shown) = (self, Vec::new());
         rows::for_each(timeline, inputs, replay.tick()..ticks.end.min(*end), false, |row| {
@@ -127,9 +129,9 @@ impl Source {
             }
             shown.clear();
             shown.extend(cells.iter().zip(heads).map(|(cell, head)| {
-                let (kind, ticks) = cell.as_ref()?;
-                let bits = values.next()?.ok().filter(|_| ticks.contains(&row.tick))?;
-                Some(kind.widen(bits, &head.kind))
+                let Some((kind, tenure)) = cell else { return Cell::Absent };
+                let bits = values.next().and_then(|it| it.ok());
+                tenure.cell(row.tick, bits.map(|it| kind.widen(it, &head.kind)))
             }));
             visit(row.tick, &shown)
         })
@@ -141,13 +143,16 @@ fn ticks_of_variables(
     editions: &[Edition],
     number: usize,
     model: &Model,
-) -> Result<Vec<Range<u64>>, Error> {
-    let (own, next, regions) = (&editions[number], editions.get(number + 1), Regions::of(model));
+) -> Result<Vec<Tenure>, Error> {
+    let (own, next) = (&editions[number], editions.get(number + 1));
     let of_column =
         |name: &str| own.first_tick_of(name)..next.map_or(u64::MAX, |it| it.first_tick_of(name));
     let columns = model.inputs().into_iter().chain(model.outputs()).map(|it| of_column(&it.name));
-    let memories = regions.memories.iter().zip(ticks_of_memories(editions, number, model)?);
-    let known = HashMap::<_, _>::from_iter(memories.chain(regions.columns.iter().zip(columns)));
-    let ticks = |region| known.get(region).cloned().unwrap_or_else(|| of_column(""));
-    Ok(regions.variables.iter().map(ticks).collect())
+    let memories = ticks_of_memories(editions, number, model)?.into_iter();
+    let labels = (columns.map(Tenure::from), memories.map(Tenure::from));
+    // A constant that nothing reads is of all regions alike.
+    let latest = own.whole_from()..next.map_or(u64::MAX, Edition::whole_from);
+    let of_all = Tenure::from(of_column("")).merge(latest.into());
+    let tenures = label_variables(model, labels, Tenure::merge).into_iter();
+    Ok(tenures.map(|it| it.unwrap_or(of_all)).collect())
 }

@@ -264,7 +264,7 @@ impl Replay {
 
 /// For each memory of an edition's model, the ticks at which its region runs under that model. It is empty if
 /// all regions have the same.
-pub(crate) fn ticks_of_memories(
+pub fn ticks_of_memories(
     editions: &[Edition],
     number: usize,
     model: &Model,

@@ -91,6 +91,11 @@ pub struct FirstTicks {
     pub old_memories: Vec<u8>,
 }
 
+impl FirstTicks {
+    /// No column has this name. It stands for the regions that have no column, if they are ahead of all others.
+    pub const UNNAMED: &str = " ";
+}
+
 impl Edition {
     pub fn first_ticks(&self) -> Option<&FirstTicks> {
         if let FirstState::ByRegion(_, ticks) = &self.state { Some(ticks) } else { None }
@@ -190,6 +195,11 @@ impl Past {
     /// The tick from which the present model holds for this column.
     pub fn first_tick_of(&self, column: &str) -> u64 {
         self.editions.last().map_or(0, |it| it.first_tick_of(column))
+    }
+
+    /// Whether some region took up the present model after the others, and not before `tick`.
+    pub fn has_region_from(&self, tick: u64) -> bool {
+        self.editions.last().is_some_and(|it| it.whole_from() >= tick.max(it.from + 1))
     }
 
     /// The first edition that some region still runs at this tick or later.

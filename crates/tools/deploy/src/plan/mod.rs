@@ -10,3 +10,4 @@ pub mod plan_info;
 pub mod settings;
 pub mod share;
 pub mod steps;
+pub mod ties;

@@ -203,15 +203,15 @@ impl Attempts<'_, '_> {
         let Self { change, planned, crosscheck, sources, tell, .. } = self;
         sources.meet(hosts);
         change.keep_up(*tell)?;
-        let (tick, limit) = if let Course::Even(_) = change.course {
+        let (tick, needed, limit) = if let Course::Even(_) = change.course {
             let groups = change.divide(planned);
-            change.check_names_in(planned, groups.as_deref())?;
+            change.check_ticks_in(planned, groups.as_ref())?;
             let pace = match &groups {
                 Some(groups) => change.measure(groups)?,
                 None => change.converge(hosts, *tell)?,
             };
             crosscheck.keep_up_during(hosts, groups.clone(), || {
-                change.form_groups(planned, groups.as_deref())?;
+                change.form_groups(planned, groups.as_ref())?;
                 let Change { judge, timeline, old, .. } = change;
                 judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
             })?;
@@ -222,15 +222,20 @@ impl Attempts<'_, '_> {
             change.catch_up()?;
             let limit = change.last_limit(pace)?;
             self.ticks = limit.ends().collect();
-            (self.ticks[0], limit)
+            let least = self.ticks[0];
+            self.ticks.extend(groups.and_then(|it| it.resting).map(|it| it.max(least)));
+            // A region that is ahead needs a tick under the new plan, or a later change could not work out its state.
+            let needed = self.ticks[1..].iter().map(|it| it + 1).fold(least, u64::max);
+            (least, needed, limit)
         } else {
             self.ahead = crosscheck.keep_up_during(hosts, None, || change.run_ahead(*tell))?;
             change.timeline.archive.seal(0.., &Seal::Plain)?;
-            (change.ends.most(), Limit::at(change.ends.least()))
+            (change.ends.most(), change.ends.most(), Limit::at(change.ends.least()))
         };
         let old_limit = change.timeline.cluster.settings.tick_limit;
-        if let Some(limit) = self.next.tick_limit.filter(|&it| it < tick && Some(it) != old_limit) {
-            return Err(Error::TooShort { limit, tick });
+        if let Some(limit) = self.next.tick_limit.filter(|&it| it < needed && Some(it) != old_limit)
+        {
+            return Err(Error::TooShort { limit, tick: needed });
         }
         self.tick = tick;
         Ok(limit)

@@ -1,6 +1,7 @@
 //! A second machine works out the plan and the carried state too, so that a machine which computes wrongly cannot
 //! hand over either. `change` goes on only if both machines have the same digests.
 
+use super::groups::Division;
 use super::hosts::Hosts;
 use crate::{Error, Tell};
 use carry::Migration;
@@ -34,8 +35,7 @@ pub(super) enum Question {
     /// Make the plan unless that has been done, and replay to the present. It names the machine of `change`.
     Prepare(Box<Order>, Option<String>),
     /// Replay to the present again, and as far as any regions have run on, just before the hold.
-    /// It has the group of each column, if there are several.
-    KeepUp(Option<Vec<u8>>),
+    KeepUp(Option<Division>),
     /// Work out the state at each group's tick, or else wherever the columns come to rest.
     End(Option<Vec<u64>>),
 }
@@ -135,7 +135,7 @@ impl<'a> Crosscheck<'a> {
     pub fn keep_up_during<T>(
         &mut self,
         hosts: &Hosts,
-        groups: Option<Vec<u8>>,
+        groups: Option<Division>,
         work: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
         let reply = hosts

@@ -3,9 +3,9 @@
 
 use super::closing::Remains;
 use super::crosscheck::{Digests, Ended, Finding, Order, Question, digest_of_past};
+use super::present::Present;
 use super::{Change, Course, outrun_floor, read};
 use crate::sweep::Sweep;
-use carry::Carry;
 use client::replay::Replay;
 use client::timeline::Timeline;
 use deploy::Cluster;
@@ -66,7 +66,7 @@ impl<'a> Crosschecker<'a> {
             Question::Prepare(..) | Question::KeepUp(_) => {
                 change.keep_up(&silent)?;
                 if let Question::KeepUp(groups) = question {
-                    change.form_groups(planned, groups.as_deref())?;
+                    change.form_groups(planned, groups.as_ref())?;
                     *ahead = change.run_ahead(&silent)?;
                 }
                 return Ok(Finding::Plan(*hash));
@@ -89,18 +89,18 @@ impl<'a> Crosschecker<'a> {
 impl<'a> Work<'a> {
     fn new(cluster: &'a Cluster, order: &Order) -> Result<Self, Failure> {
         let (mut timeline, idle) = (Timeline::new(cluster), order.idle.clone());
-        let (eras, ends, old, now) = outrun_floor(&mut timeline, |timeline| {
-            let (eras, ends, mut old) = read(timeline, true, &idle, &silent)?;
-            let now = old.recent_state(timeline)?;
-            Ok((eras, ends, old, now))
-        })?;
         let new = Replay::new(order.recipe.model.load()?, None, 0, None)?;
-        let course = match order.standstill.clone() {
-            Some((name, tick)) => Course::Uneven { name, tick },
-            None => {
-                Course::Even(Carry::new(&old.model, &new.model, &order.migration, &now)?.into())
-            }
-        };
+        let (eras, ends, old, course) = outrun_floor(&mut timeline, |timeline| {
+            let (eras, ends, mut old) = read(timeline, true, &idle, &silent)?;
+            let course = match order.standstill.clone() {
+                Some((name, tick)) => Course::Uneven { name, tick },
+                None => {
+                    let now = Present::read((timeline, &ends), &mut old, &new.model)?;
+                    Course::Even(now.carry([&old.model, &new.model], &order.migration)?.into())
+                }
+            };
+            Ok((eras, ends, old, course))
+        })?;
         let mut change = Change {
             timeline,
             eras,
@@ -110,6 +110,7 @@ impl<'a> Work<'a> {
             ends,
             idle,
             regions: Vec::new(),
+            ties: Vec::new(),
             groups: None,
             migration: order.migration.clone(),
             judge: None,

@@ -2,8 +2,11 @@
 //!
 //! Regions whose ticks are near each other form a *group*, which has one last tick and one replay. That replay knows
 //! nothing of the groups behind it. The old model's last state takes each memory from its own group's replay.
+//!
+//! A region with no column that moves is of the first group that has come as far as it has. If no group has, it is of
+//! a last group that *rests*, and needs no hold.
 
-use super::partition::{Partition, Side, as_checkpoint};
+use super::partition::{Joins, Partition, Side, as_checkpoint};
 use super::{Change, Course, pacing};
 use crate::Error;
 use crate::ends::Ends;
@@ -12,11 +15,32 @@ use client::timeline::Timeline;
 use deploy::past::FirstTicks;
 use provision::Planned;
 use reference::Checkpoint;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+/// Which group each region is of, in a form that another machine can check.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Division {
+    /// The group of each old column, and of each new column.
+    pub old: Vec<u8>,
+    new: Vec<u8>,
+    /// The least end in each group that moves.
+    pub starts: Vec<u64>,
+    /// The least tick at which the group that rests can change, if there is such a group.
+    pub resting: Option<u64>,
+}
+
+impl Division {
+    /// The first group that can take a region which changes no earlier than this.
+    fn first_from(&self, tick: u64) -> u8 {
+        self.starts.partition_point(|&it| it < tick) as u8
+    }
+}
+
 pub(super) struct Groups {
-    partition: Partition,
+    resting: Option<u64>,
+    pub partition: Partition,
     /// By region. The groups are numbered from the one that has come least far.
     group_of: Vec<u8>,
     /// For each group but the first, whose replays are the change's own.
@@ -40,55 +64,81 @@ pub(super) fn spans<K: Ord>(ends: &Ends, keys: impl Iterator<Item = K>) -> BTree
 }
 
 impl Change<'_> {
-    fn partition(&self, planned: &Planned) -> Option<Partition> {
+    pub(super) fn partition(&self, planned: &Planned) -> Option<Partition> {
         let Course::Even(carry) = &self.course else { return None };
-        Some(Partition::new([&self.old.model, &self.new.model], carry, &self.regions, planned))
+        let joins = Joins { carry, old_plan: &self.regions, planned, ties: &self.ties };
+        Some(Partition::new([&self.old.model, &self.new.model], Some(&joins)))
     }
 
-    /// The group of each old column, if there are several groups.
-    pub(super) fn divide(&self, planned: &Planned) -> Option<Vec<u8>> {
+    /// Whether a memory may have its first tick ahead of the last column.
+    pub(super) fn has_state_ahead(&self) -> bool {
+        self.timeline.cluster.past.has_region_from(self.ends.least())
+    }
+
+    /// By region, the least tick at which it can change if it has no column that moves. It has run two ticks by then,
+    /// as all others have: a state is worked out from the last tick, at which every `->` must be alike.
+    fn earliest(&self, partition: &Partition) -> Vec<u64> {
+        let mut ticks = vec![0; partition.bound];
+        for (region, tick) in partition.old.reached(self.timeline.cluster, &self.ends) {
+            ticks[region as usize] = ticks[region as usize].max(tick + 2);
+        }
+        ticks
+    }
+
+    /// There is none unless there are several groups.
+    pub(super) fn divide(&self, planned: &Planned) -> Option<Division> {
         let is_open_ended = self.timeline.cluster.settings.tick_limit.is_none();
-        (is_open_ended && self.idle.is_empty() && self.spread() > super::NOTICE_TICKS)
-            .then_some(())?;
-        let columns = self.partition(planned)?.old.columns;
-        let regions = spans(&self.ends, columns.iter().map(|it| it.1));
-        let groups = pacing::gather(regions.values().cloned().collect());
-        // A region whose streams have all stopped may have done so at any tick.
-        let start = |region: u32| regions.get(&region).map_or(u64::MAX, |it| it.start);
-        let group = |it| groups.partition_point(|group| group.start <= start(it)) as u8 - 1;
-        (groups.len() > 1).then(|| columns.iter().map(|it| group(it.1)).collect())
+        let is_wide = self.spread() > super::NOTICE_TICKS || self.has_state_ahead();
+        (is_open_ended && self.idle.is_empty() && is_wide).then_some(())?;
+        let partition = self.partition(planned)?;
+        let (Partition { old, new, .. }, earliest) = (&partition, self.earliest(&partition));
+        let moving = spans(&self.ends, old.columns.iter().map(|it| it.1));
+        let groups = pacing::gather(moving.values().cloned().collect());
+        let starts = Vec::from_iter(groups.iter().map(|it| it.start));
+        let still = (0..).zip(&earliest).filter(|it| !moving.contains_key(&it.0));
+        let furthest = *starts.last()?;
+        let resting = still.map(|it| *it.1).max().filter(|&it| it > furthest);
+        let division = Division { old: Vec::new(), new: Vec::new(), starts, resting };
+        let group = |(_, region): &(String, u32)| match moving.get(region) {
+            Some(span) => division.first_from(span.start + 1) - 1,
+            None => division.first_from(earliest[*region as usize]),
+        };
+        let [old, new] = [old, new].map(|it| it.columns.iter().map(group).collect());
+        (groups.len() > 1 || resting.is_some()).then_some(Division { old, new, ..division })
     }
 
-    /// With no replays yet. A region that has no old column is of the first group.
+    /// With no replays yet.
     pub(super) fn sort_into_groups(
         &self,
         planned: &Planned,
-        columns: &[u8],
+        division: &Division,
     ) -> Result<Groups, Error> {
         let partition = self.partition(planned).expect("only an even course has groups");
         let mut group_of = vec![None; partition.bound];
-        for ((name, region), &group) in partition.old.columns.iter().zip(columns) {
+        let columns = partition.old.columns.iter().chain(&partition.new.columns);
+        for ((name, region), &group) in columns.zip(division.old.iter().chain(&division.new)) {
             if *group_of[*region as usize].get_or_insert(group) != group {
                 return Err(Error::SplitRegion(name.clone()));
             }
         }
-        let group_of = group_of.into_iter().map(Option::unwrap_or_default).collect();
-        Ok(Groups { partition, group_of, later: Vec::new() })
+        let group = |(own, tick): (Option<u8>, _)| own.unwrap_or(division.first_from(tick));
+        let group_of = group_of.into_iter().zip(self.earliest(&partition)).map(group).collect();
+        Ok(Groups { resting: division.resting, partition, group_of, later: Vec::new() })
     }
 
     /// Takes up what [`Self::divide`] has given, here or on another machine, and replays each group to its present.
     pub(super) fn form_groups(
         &mut self,
         planned: &Planned,
-        columns: Option<&[u8]>,
+        division: Option<&Division>,
     ) -> Result<(), Error> {
         self.groups = None;
-        let Some(columns) = columns else { return Ok(()) };
-        let groups = self.sort_into_groups(planned, columns)?;
+        let Some(division) = division else { return Ok(()) };
+        let groups = self.sort_into_groups(planned, division)?;
         let (timeline, tick) = (&mut self.timeline, self.old.tick());
         let (editions, edition) = (timeline.cluster.editions()?, timeline.cluster.edition().0);
         let is_judged = self.judge.as_ref().is_some_and(|it| it.needs_old_model());
-        let later = (0..columns.iter().copied().fold(0, u8::max)).map(|_| {
+        let later = (1..division.starts.len() + division.resting.iter().len()).map(|_| {
             let with_properties = is_judged.then(|| Replay::with_properties_before(timeline, tick));
             Ok(Replays {
                 with_properties: with_properties.transpose()?,
@@ -108,18 +158,13 @@ impl Change<'_> {
 }
 
 impl Groups {
-    fn group(&self, region: u32) -> usize {
+    pub fn group(&self, region: u32) -> usize {
         self.group_of[region as usize].into()
     }
 
     /// That of each old column.
     pub fn of_columns(&self) -> impl Iterator<Item = usize> {
         self.partition.old.columns.iter().map(|it| self.group(it.1))
-    }
-
-    /// That of each new column, with its name.
-    pub fn of_new_columns(&self) -> impl Iterator<Item = (&str, usize)> {
-        self.partition.new.columns.iter().map(|it| (&*it.0, self.group(it.1)))
     }
 
     /// That of each old memory.
@@ -129,10 +174,22 @@ impl Groups {
 
     /// Replays each later group as far as all its columns are committed.
     pub fn follow(&mut self, timeline: &mut Timeline, ends: &Ends) -> Result<(), Error> {
-        for (group, span) in spans(ends, self.of_columns()).split_off(&1) {
-            self.later[group - 1].follow(timeline, ends, span.start)?;
-        }
-        Ok(())
+        let moving = spans(ends, self.of_columns()).split_off(&1);
+        let resting = self.resting.map(|it| (self.later.len(), it));
+        let mut ticks = moving.into_iter().map(|(group, span)| (group, span.start)).chain(resting);
+        ticks.try_for_each(|(group, to)| self.follow_one((timeline, ends), group, to))
+    }
+
+    fn follow_one(
+        &mut self,
+        (timeline, ends): (&mut Timeline, &Ends),
+        group: usize,
+        to: u64,
+    ) -> Result<(), Error> {
+        let groups = Vec::from_iter(self.of_columns().skip(ends.inputs.len()));
+        let Replays { running, with_properties } = &mut self.later[group - 1];
+        ends.follow_some((timeline, running), to, |stream| groups[stream] == group)?;
+        Ok(with_properties.iter_mut().try_for_each(|it| it.advance(timeline, to))?)
     }
 
     fn checkpoints(&mut self, timeline: &mut Timeline) -> Result<Vec<Checkpoint>, Error> {
@@ -146,8 +203,8 @@ impl Groups {
         ticks: &[u64],
         first: &Checkpoint,
     ) -> Result<Checkpoint, Error> {
-        for (replays, &tick) in self.later.iter_mut().zip(&ticks[1..]) {
-            replays.follow(timeline, ends, tick)?;
+        for (group, &tick) in ticks.iter().enumerate().skip(1) {
+            self.follow_one((timeline, ends), group, tick)?;
         }
         let parts = [vec![first.clone()], self.checkpoints(timeline)?].concat();
         Ok(self.compose(&parts, &self.later[0].running.model, &self.partition.old.memories))
@@ -180,14 +237,9 @@ impl Groups {
             as_checkpoint(regions.iter().copied().map(tick), model).to_bytes(model)
         });
         let later = old.columns.iter().chain(&new.columns).filter(|it| self.group(it.1) > 0);
-        let columns = later.map(|(name, region)| (name.clone(), tick(*region))).collect();
+        let mut columns =
+            BTreeMap::from_iter(later.map(|(name, region)| (name.clone(), tick(*region))));
+        columns.extend(self.resting.and(ticks.last()).map(|&it| (FirstTicks::UNNAMED.into(), it)));
         FirstTicks { columns, memories, old_memories }
-    }
-}
-
-impl Replays {
-    fn follow(&mut self, timeline: &mut Timeline, ends: &Ends, to: u64) -> Result<(), Error> {
-        ends.follow(timeline, &mut self.running, to)?;
-        Ok(self.with_properties.iter_mut().try_for_each(|it| it.advance(timeline, to))?)
     }
 }

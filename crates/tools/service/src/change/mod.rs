@@ -11,22 +11,24 @@ mod groups;
 mod hosts;
 mod pacing;
 mod partition;
+mod present;
 mod properties;
-mod reused_names;
 mod sources;
 mod standstill;
+mod used_ticks;
 
 pub use crosschecker::Crosschecker;
 pub use pacing::Outlook;
 
 use crate::ends::{Ends, next_checkpoint};
-use crate::{Error, Tell, WrongValue};
+use crate::{Error, Tell, WrongValue, ties};
 use carry::{Carry, Migration};
 use client::replay::Replay;
 use client::timeline::Timeline;
 use crosscheck::Order;
-use deploy::{Cluster, ModelText, names};
+use deploy::{Cluster, FieldSettings, ModelText, names};
 use flatten::Begins;
+use present::Present;
 use properties::Judge;
 use provision::{NextPlan, Planned, Recipe};
 use quorum::Epoch;
@@ -54,6 +56,8 @@ pub struct Change<'a> {
     idle: BTreeMap<usize, u64>,
     /// The region of each stream. It is for the pace, which only `change` itself sets.
     regions: Vec<u32>,
+    /// The sets of columns that only the new plan makes share a tick. These too are known only to `change` itself.
+    ties: Vec<Vec<String>>,
     /// If regions are to change at different ticks.
     groups: Option<groups::Groups>,
     migration: Migration,
@@ -160,7 +164,7 @@ impl<'a> Change<'a> {
             search_ahead(timeline, &ends, tell)?;
             judge.iter_mut().for_each(Judge::forget);
             judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))?;
-            match old.recent_state(timeline).map_err(Error::from) {
+            match Present::read((timeline, &ends), &mut old, &model).map_err(Error::from) {
                 Err(error) if is_gone(&error) => Err(error),
                 now => Ok((eras, ends, old, now)),
             }
@@ -176,22 +180,26 @@ impl<'a> Change<'a> {
             outcome => {
                 let now = outcome.and(now)?;
                 // The new model may need state that an idle input has left unknown.
-                let blamed = idle.first_key_value().filter(|_| !old.interpreter.is_known());
-                let carry = match (Carry::new(&old.model, &new.model, migration, &now), blamed) {
+                let is_known = old.interpreter.is_known()
+                    && !now.state.memories.contains(&Err(reference::Undefined::Unknown));
+                let blamed = idle.first_key_value().filter(|_| !is_known);
+                let carry = match (now.carry([&old.model, &new.model], migration), blamed) {
                     (Err(carry::Refusal::Obstacles(_)), Some((&input, &tick))) => {
                         let name = cluster.manifest.inputs[input].column.name.clone();
                         return Err(Error::Stalled { name, tick });
                     }
                     (carry, _) => carry?,
                 };
-                let state = carry.apply(&now)?;
+                let state = carry.apply_in_groups(&now.state, &now.groups())?;
                 if let Some(judge) = &mut judge {
-                    let is_composed = cluster.past.overlaps(cluster.edition().0);
-                    if is_composed {
-                        judge.compose((&mut timeline, old.tick()), Replay::recent_state)?;
+                    if now.is_apart() {
+                        judge.compose((&mut timeline, old.tick()), |replay, timeline| {
+                            now.with_properties((timeline, &ends), replay)
+                        })?;
                     }
-                    verdicts = judge.check(&mut timeline, (&carry, &now), &state, old.tick())?;
-                    is_composed.then(|| judge.forget());
+                    verdicts =
+                        judge.check(&mut timeline, (&carry, &now.state), &state, old.tick())?;
+                    now.is_apart().then(|| judge.forget());
                 }
                 undefined = first_undefined(&mut new, &state);
                 Course::Even(carry.into())
@@ -206,6 +214,7 @@ impl<'a> Change<'a> {
             ends,
             idle,
             regions,
+            ties: Vec::new(),
             groups: None,
             migration: migration.clone(),
             judge,
@@ -231,6 +240,20 @@ impl<'a> Change<'a> {
         }
     }
 
+    /// Has the columns change at one tick that will take their ticks together under these settings. An uneven course
+    /// cannot, so it is refused if they are far apart.
+    pub fn tie(&mut self, planned: &Planned, field: &FieldSettings) -> Result<(), Error> {
+        let (old, new) = (self.timeline.cluster, (planned, field));
+        match &self.course {
+            Course::Even(carry) => self.ties = ties::added(old, new, carry.inputs()),
+            Course::Uneven { .. } => {
+                let moving = self.ends.all().filter(|it| it.stop().is_none());
+                ties::check(old, new, moving.map(|it| (&it.column.name, it.end())).collect())?
+            }
+        }
+        Ok(())
+    }
+
     /// The streams that have stopped.
     pub fn stopped(&self) -> impl Iterator<Item = &trace::Column> {
         self.ends.streams.iter().filter(|it| it.stop().is_some()).map(|it| &it.column)
@@ -254,6 +277,7 @@ impl<'a> Change<'a> {
         mut next: NextPlan,
         tell: Tell,
     ) -> Result<u64, Error> {
+        self.tie(planned, &next.field)?;
         let standstill = match &self.course {
             Course::Even(_) => None,
             Course::Uneven { name, tick } => Some((name.clone(), *tick)),

@@ -2,7 +2,7 @@
 //!
 //! Within a group, the regions that are ahead run more slowly until the last has caught up.
 
-use super::groups::spans;
+use super::groups::{Division, spans};
 use super::hosts::Hosts;
 use super::standstill::await_movement;
 use super::{Change, NOTICE_TICKS, PATIENCE};
@@ -109,28 +109,31 @@ impl Change<'_> {
 
     pub fn outlook(&self, planned: &Planned) -> Outlook {
         let time = |ticks: u64| Duration::from_millis(ticks * TICK_MS as u64);
-        let Some(groups) = self.divide(planned) else {
+        let Some(division) = self.divide(planned) else {
             let is_even = matches!(self.course, super::Course::Even(_));
             let [lead, spread] = [self.lead(), self.spread()].map(|it| time(it) * is_even.into());
             return Outlook { ticks: 1, lead, slowed_for: 2 * lead, wait: spread - lead };
         };
-        let spans = spans(&self.ends, groups.into_iter());
-        let widest = spans.values().max_by_key(|it| it.end - it.start).expect("there are several");
+        let spans = spans(&self.ends, division.old.iter());
+        let widest = spans.values().max_by_key(|it| it.end - it.start).expect("one group moves");
         Outlook {
-            ticks: spans.len(),
+            ticks: spans.len() + division.resting.iter().len(),
             lead: time(widest.end - widest.start),
             slowed_for: Duration::from_millis(closing_ms(widest)),
             wait: Duration::ZERO,
         }
     }
 
-    /// `groups` goes by column.
-    pub(super) fn measure(&mut self, groups: &[u8]) -> Result<Pace, Error> {
+    pub(super) fn measure(&mut self, division: &Division) -> Result<Pace, Error> {
+        let groups = &division.old;
         self.ends.refresh(&mut self.timeline)?;
         let (began, before) = (Instant::now(), spans(&self.ends, groups.iter()));
         std::thread::sleep(WINDOW);
         self.ends.refresh(&mut self.timeline)?;
         let (ms, after) = (began.elapsed().as_millis() as f64, spans(&self.ends, groups.iter()));
+        if after.len() < division.starts.len() {
+            return Err(Error::Overrun(self.ends.most()));
+        }
         let ticks =
             before.values().zip(after.values()).map(|it| it.1.start.saturating_sub(it.0.start));
         Ok(Pace::InGroups(ticks.map(|it| (ms / it.max(2) as f64).max(TICK_MS)).collect()))
@@ -180,9 +183,7 @@ impl Change<'_> {
                 // A group may have caught up with the next meanwhile, or all its streams may have stopped.
                 let are_apart =
                     ramps.iter().zip(groups.iter().skip(1)).all(|it| it.0.to < it.1.0.start);
-                let count =
-                    self.groups.iter().flat_map(|it| it.of_columns()).fold(0, usize::max) + 1;
-                if !are_apart || groups.len() < count {
+                if !are_apart || groups.len() < periods.len() {
                     return Err(Error::Overrun(most));
                 }
                 Limit::of_groups(&ramps)

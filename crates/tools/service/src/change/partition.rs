@@ -1,9 +1,13 @@
 //! The regions that may change at different ticks.
 //!
-//! A region has all that is joined by either model, a property, a migration row, a column's name or either plan.
+//! A region has all that is joined by either model, a property, a migration row, a column's name, either plan, or
+//! a [tie](deploy::Ties) that the new plan adds.
 
 use crate::draft::sensors;
+use crate::ends::Ends;
 use carry::Carry;
+use client::replay::ticks_of_memories;
+use deploy::Cluster;
 use lustre::Model;
 use petgraph::unionfind::UnionFind;
 use provision::Planned;
@@ -38,46 +42,81 @@ enum Label {
     NewPlan(usize),
 }
 
+/// What joins regions besides the models.
+pub(super) struct Joins<'a> {
+    pub carry: &'a Carry,
+    /// The region of each old stream in the plan that runs. It may be empty.
+    pub old_plan: &'a [u32],
+    pub planned: &'a Planned,
+    /// Sets of the new columns' names.
+    pub ties: &'a [Vec<String>],
+}
+
+impl Side {
+    /// For the old model: ticks that regions have come to, although no column that moves may show it. A region cannot
+    /// change below the first tick of a memory, which has no earlier state, or below the end of a stopped stream.
+    pub fn reached(&self, cluster: &Cluster, ends: &Ends) -> Vec<(u32, u64)> {
+        let ((model, regions), editions) = (&self.with_properties, &cluster.past.editions);
+        let stopped = self.columns.iter().zip(ends.all()).filter(|it| it.1.stop().is_some());
+        let mut all = Vec::from_iter(stopped.map(|(column, track)| (column.1, track.end())));
+        if let Some(present) = editions.last() {
+            let ticks = ticks_of_memories(editions, editions.len() - 1, model);
+            let firsts = ticks.expect("a replay has read them").into_iter().map(|it| it.start);
+            all.extend(regions.iter().copied().zip(firsts).filter(|it| it.1 > present.from));
+        }
+        all
+    }
+}
+
 impl Partition {
-    /// `old_plan` has the region of each old stream in the plan that runs, or is empty.
-    pub fn new(models: [&Model; 2], carry: &Carry, old_plan: &[u32], planned: &Planned) -> Self {
+    /// With only what the models and their columns' names join.
+    pub fn of_models(models: [&Model; 2]) -> Self {
+        Self::new(models, None)
+    }
+
+    pub fn new(models: [&Model; 2], more: Option<&Joins>) -> Self {
         let (mut numbers, mut joins) = (HashMap::new(), Vec::new());
         let mut number = |label| {
             let next = numbers.len() as u32;
             *numbers.entry(label).or_insert(next)
         };
-        let carried = carry.regions();
+        let carried = more.map(|it| it.carry.regions());
         let [mut old, mut new] = [0, 1].map(|side| {
             let (model, whole) = (models[side], models[side].with_properties());
-            let Regions { columns, memories, .. } = Regions::of(&whole);
+            let Regions { columns, memories } = Regions::of(&whole);
             let [columns, all] = [columns, memories]
                 .map(|it| Vec::from_iter(it.into_iter().map(|it| number(Label::Model(side, it)))));
             let running =
                 as_checkpoint(all.iter().map(|&it| it.into()), &whole).convert(&whole, model);
             let memories = Vec::from_iter(running.memories.iter().flatten().map(|&it| it as u32));
-            assert_eq!(
-                columns.len() + memories.len(),
-                carried[side].len(),
-                "they are of one model"
-            );
-            for (&own, &other) in columns.iter().chain(&memories).zip(&carried[side]) {
-                joins.push((own, number(Label::Carry(other))));
+            if let Some(carried) = carried.as_ref().map(|it| &it[side]) {
+                assert_eq!(columns.len() + memories.len(), carried.len(), "they are of one model");
+                for (&own, &other) in columns.iter().chain(&memories).zip(carried) {
+                    joins.push((own, number(Label::Carry(other))));
+                }
             }
             let names = model.inputs().into_iter().chain(model.outputs()).map(|it| it.name);
             let columns = Vec::from_iter(names.zip(columns));
             joins.extend(columns.iter().map(|it| (it.1, number(Label::Name(it.0.clone())))));
             Side { columns, memories, with_properties: (whole, all) }
         });
-        let old_streams = old.columns.iter().rev().zip(old_plan.iter().rev());
-        joins.extend(old_streams.map(|(it, &region)| (it.1, number(Label::OldPlan(region)))));
-        let (programs, mut buffers) = (&planned.plan.programs, Vec::new());
-        for (program, regions) in programs.iter().zip(planner::regions::of(programs)) {
-            let own = Vec::from_iter(regions.into_iter().map(|it| number(Label::NewPlan(it))));
-            let streams = (program.streams.iter())
-                .map(|it| (it.buffer as usize, planned.graph.inputs.len() + it.output as usize));
-            let columns = sensors(program).chain(streams);
-            joins.extend(columns.map(|(buffer, column)| (own[buffer], new.columns[column].1)));
-            buffers.push(own);
+        let mut buffers = Vec::new();
+        if let Some(Joins { old_plan, planned, ties, .. }) = more {
+            for pair in ties.iter().flat_map(|it| it.windows(2)) {
+                joins.push([0, 1].map(|it| number(Label::Name(pair[it].clone()))).into());
+            }
+            let old_streams = old.columns.iter().rev().zip(old_plan.iter().rev());
+            joins.extend(old_streams.map(|(it, &region)| (it.1, number(Label::OldPlan(region)))));
+            let programs = &planned.plan.programs;
+            for (program, regions) in programs.iter().zip(planner::regions::of(programs)) {
+                let own = Vec::from_iter(regions.into_iter().map(|it| number(Label::NewPlan(it))));
+                let streams = (program.streams.iter()).map(|it| {
+                    (it.buffer as usize, planned.graph.inputs.len() + it.output as usize)
+                });
+                let columns = sensors(program).chain(streams);
+                joins.extend(columns.map(|(buffer, column)| (own[buffer], new.columns[column].1)));
+                buffers.push(own);
+            }
         }
 
         let mut regions = UnionFind::new(numbers.len());

@@ -5,6 +5,7 @@
 //! One host does this for all. It is the first of those with the first zone's recorders whose checker
 //! gets through its rounds.
 
+mod age;
 mod evidence;
 mod findings;
 mod scouts;
@@ -158,7 +159,7 @@ impl<'a> Checker<'a> {
             }
             // The floor makes one step in a round, so that readers have time to follow.
             let keep = keep.filter(|_| is_last || is_filling);
-            let base = match keep.and_then(|keep| due.checked_sub(keep)) {
+            let base = match keep.and_then(|keep| age::oldest_kept(cluster, *due, keep)) {
                 Some(oldest) => {
                     let oldest = self.evidence.first(timeline, oldest, &self.findings)?;
                     base_for(timeline, oldest, replay)?
