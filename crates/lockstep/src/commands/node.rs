@@ -56,6 +56,7 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         }
         Kind::Checker => checker::run(&file),
         Kind::Crosschecker => crosscheck::run(&file),
+        Kind::Seconder => supervisor::seconder::run(&file),
         Kind::Cleaner => Ok(memory::remove_when_orphaned(&file)?),
     };
     let outcome = be().inspect_err(|error| give_up_port(error, &file));

@@ -31,6 +31,7 @@ mod replay;
 mod retiring;
 mod revocations;
 mod safe_values;
+mod seconder;
 mod spares;
 mod stopping;
 #[path = "../support/mod.rs"]

@@ -57,7 +57,7 @@ fn long_history(site: &Sandbox, ticks: u64) -> Vec<std::path::PathBuf> {
                 let state = replay.interpreter.checkpoint(&replay.model, vec![Some(1)]).unwrap();
                 let (state, rests_on) =
                     (state.to_bytes(&replay.model), vec![(head.contents.number, head.name)]);
-                Envelope { state, rests_on, findings: Vec::new() }.bytes()
+                Envelope { state, rests_on, ..Envelope::default() }.bytes()
             });
         let extent = Extent { column: Column::Input(0), next, last_ms: Some(1), stop: None };
         let run = Run { values: vec![1; 1_000], times_ms: vec![1; 1_000], ..Run::default() };

@@ -1,7 +1,7 @@
 //! The tick below which history has been dropped.
 
 use super::{Sandbox, eventually};
-use client::replay::{Envelope, Replay, base_before};
+use client::replay::{Endorsement, Envelope, Replay, base_before};
 use client::timeline::Timeline;
 use deploy::Cluster;
 use recorder::api::Seal;
@@ -16,7 +16,7 @@ impl Sandbox {
         eventually("the floor moves", || self.floor(dir).filter(|&it| it > beyond))
     }
 
-    fn as_host(&self) -> Cluster {
+    pub fn as_host(&self) -> Cluster {
         let network = deploy::stored::read_json(&self.path("run/network.json")).unwrap();
         Cluster::of_host(&self.path("run"), network).unwrap()
     }
@@ -73,5 +73,7 @@ fn envelope(timeline: &mut Timeline, tick: u64) -> Envelope {
     let mut replay = Replay::with_properties(timeline, &editions, edition, tick).unwrap();
     replay.advance(timeline, tick).unwrap();
     let state = replay.checkpoint(timeline).unwrap().to_bytes(&replay.model);
-    Envelope { state, ..Envelope::default() }
+    let endorsement =
+        Some(Endorsement { digest: Endorsement::digest(tick, &state), sound_below: 0 });
+    Envelope { state, endorsement, ..Envelope::default() }
 }

@@ -155,6 +155,12 @@ impl Checkpoint {
         }
     }
 
+    /// Whether the two are the same, but perhaps for why a memory is undefined. That depends on where a replay began.
+    pub fn has_values_of(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|it| it.memories.iter().map(|value| value.ok()));
+        ours.eq(theirs) && (&self.last_inputs, &self.held) == (&other.last_inputs, &other.held)
+    }
+
     pub fn to_bytes(&self, model: &Model) -> Vec<u8> {
         let fault = |it| if let Undefined::Carried(number) = it { Some(number) } else { None };
         let stored = Stored {

@@ -62,6 +62,8 @@ pub const HELLO: &str = "/peer/plan/hello";
 pub const TURN: &str = "/peer/plan/turn";
 /// `GET`, from any host to those of the first zone's recorders: a [`Checking`](crate::events::Checking).
 pub const CHECKING: &str = "/peer/checking";
+/// `POST` a checkpoint of the model as postcard, from a checker to such a host: answers whether that host has worked out the same.
+pub const SECOND: &str = "/peer/second";
 /// `POST` [`Excerpts`](crate::events::Excerpts) and their ages as postcard, to a host with a recorder of the
 /// sender's zone: it stores them, and answers with the bytes that it has of each page.
 pub const COPY_EVENTS: &str = "/peer/plan/events";

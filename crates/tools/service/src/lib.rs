@@ -22,7 +22,7 @@ mod ties;
 
 pub use backup::backup;
 pub use change::{Change, Course, Crosschecker, Outlook};
-pub use checker::Checker;
+pub use checker::{Checker, Seconder};
 pub use ends::WrongValue;
 pub use rehearsal::rehearse;
 pub use resume::Resumption;
@@ -54,6 +54,12 @@ pub enum Error {
         "this machine and host {name} have not worked out the same {what}, so one of the two computes wrongly. Try the change from another machine"
     )]
     Disagreement { what: &'static str, name: String },
+    #[error("no second host has worked out the state at tick {tick}, so it is not stored: {cause}")]
+    NotSeconded { tick: u64, cause: String },
+    #[error(
+        "a second host has worked out another state at tick {0}, so one of the two computes wrongly. Both begin again at the last checkpoint"
+    )]
+    Contested(u64),
     #[error("{0} had no reading when the change began, and has one now")]
     Woken(String),
     #[error(

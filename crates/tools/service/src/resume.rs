@@ -129,7 +129,7 @@ impl Resumption {
             }
             let findings = [&replay.earlier_findings[..], &replay.findings].concat();
             let (envelope, cuts) =
-                (Envelope { state, findings, rests_on: Vec::new() }, head.contents.cuts.clone());
+                (Envelope { state, findings, ..Envelope::default() }, head.contents.cuts.clone());
             let columns = head.extents().map(|extent| (extent, Run::default()));
             let volume = Volume::after(
                 Some(&head),

@@ -96,7 +96,7 @@ fn replayed_base(timeline: &mut Timeline, tick: u64) -> Option<Volume> {
     replay.advance(timeline, tick).ok()?;
     let state = replay.checkpoint(timeline).ok()?.to_bytes(&replay.model);
     let findings = [replay.earlier_findings, replay.findings].concat();
-    Some(Envelope { state, findings, rests_on: Vec::new() }.into_base(tick))
+    Some(Envelope { state, findings, ..Envelope::default() }.into_base(tick))
 }
 
 /// Gives up the ticks of a plan that has ended from a lost volume on, and all later plans.

@@ -25,12 +25,14 @@ mod processes;
 mod quota;
 mod reports;
 mod routes;
+pub mod seconder;
 mod sources;
 pub mod spawn;
 mod storage;
 pub mod upgrade;
 mod watchdog;
 mod witness;
+mod worker;
 
 use control::host::Origin;
 use deploy::events::Fact;
@@ -275,6 +277,7 @@ impl Supervisor {
             .merge(access::routes(host.clone()))
             .merge(change::routes(host.clone()))
             .merge(crosscheck::routes(host.clone()))
+            .merge(seconder::routes(host.clone()))
             .merge(sources::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))

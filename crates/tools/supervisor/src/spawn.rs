@@ -21,6 +21,7 @@ pub enum Kind {
     Recorder,
     Checker,
     Crosschecker,
+    Seconder,
     Cleaner,
     Linker,
 }
@@ -54,18 +55,14 @@ pub(crate) fn node(role: Role, file: &Path, gate: Option<&io::PipeReader>) -> io
 }
 
 pub(crate) fn checker(file: &Path) -> io::Result<Child> {
-    spawn_with_pipes(Kind::Checker, file)
-}
-
-pub(crate) fn crosschecker(dir: &Path) -> io::Result<Child> {
-    spawn_with_pipes(Kind::Crosschecker, dir)
+    with_pipes(Kind::Checker, file)
 }
 
 pub(crate) fn linker(data: &Path) -> io::Result<Child> {
-    spawn_with_pipes(Kind::Linker, data)
+    with_pipes(Kind::Linker, data)
 }
 
-fn spawn_with_pipes(kind: Kind, file: &Path) -> io::Result<Child> {
+pub(crate) fn with_pipes(kind: Kind, file: &Path) -> io::Result<Child> {
     command(kind, file).arg(parent()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()
 }
 

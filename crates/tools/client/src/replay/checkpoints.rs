@@ -3,6 +3,8 @@
 //! They are in the first zone's volumes. They follow from the inputs, so a missing one only costs time.
 //! The exception is the *base*: the one at the floor, of which each zone has a copy. Where regions have changed
 //! at different ticks, several models run at one tick, and the base has the state of each.
+//!
+//! A checkpoint counts only with an [`Endorsement`], its own or a later checkpoint's.
 
 use super::Replay;
 use crate::timeline::Timeline;
@@ -10,9 +12,10 @@ use crate::{Error, at_once};
 use deploy::events::Finding;
 use deploy::past::{Base, FirstState};
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use volumes::{Name, Volume};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A minute.
 pub const INTERVAL: u64 = 3_000;
@@ -26,12 +29,32 @@ pub struct Envelope {
     pub rests_on: Vec<(u64, Name)>,
     /// Up to its tick.
     pub findings: Vec<Finding>,
+    /// It is stored after the rest, and not in a base.
+    #[serde(skip)]
+    pub endorsement: Option<Endorsement>,
+}
+
+/// The word of a second host, which has worked out the same state. Releases up to 0.5.0 stored none.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub digest: u64,
+    /// The chain's checkpoints below this tick that have no endorsement were worked out again, and are right.
+    pub sound_below: u64,
+}
+
+impl Endorsement {
+    pub fn digest(tick: u64, state: &[u8]) -> u64 {
+        xxh3_64_with_seed(state, tick)
+    }
 }
 
 impl Envelope {
     /// They end in a checksum, since only one recorder handles them before their volume has a hash.
     pub fn bytes(&self) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(self).expect("a vector has room");
+        if let Some(endorsement) = &self.endorsement {
+            bytes = postcard::to_extend(endorsement, bytes).expect("a vector has room");
+        }
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
     }
@@ -43,9 +66,13 @@ impl Envelope {
 
     /// Earlier releases wrote no checksum.
     fn read(bytes: &[u8]) -> Option<Self> {
-        let (envelope, checksum) = postcard::take_from_bytes(bytes).ok()?;
+        let (envelope, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let Some((endorsement, checksum)) = rest.split_last_chunk() else {
+            return rest.is_empty().then_some(envelope);
+        };
         let expected = xxh3_64(&bytes[..bytes.len() - checksum.len()]).to_le_bytes();
-        (checksum.is_empty() || checksum == expected).then_some(envelope)
+        let endorsement = postcard::from_bytes(endorsement).ok();
+        (*checksum == expected).then_some(Self { endorsement, ..envelope })
     }
 }
 
@@ -68,7 +95,7 @@ impl Found {
 
     /// One that was stored with a whole chapter.
     fn settled(tick: u64, state: Vec<u8>, findings: Vec<Finding>) -> Self {
-        Self::new(tick, 0, Envelope { state, findings, rests_on: Vec::new() })
+        Self::new(tick, 0, Envelope { state, findings, ..Envelope::default() })
     }
 
     fn base(&self) -> Volume {
@@ -92,7 +119,7 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
     }
     if cluster.has_logs() && edition == cluster.edition().0 {
         let heads = heads(timeline, cluster.manifest.run)?;
-        if let Some((tick, envelope)) = in_chains(timeline, &heads, floor..=tick) {
+        if let Some((tick, envelope)) = in_chains(timeline, &heads, floor..=tick, false) {
             return Ok(Some(Found::new(tick, cluster.manifest.run, envelope)));
         }
     }
@@ -103,7 +130,9 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
             let heads = Vec::from_iter(chapter.heads.iter().copied().map(Some));
             // The chain of a salvaged chapter may go on into ticks that were given up.
             let last = chapter.closing.as_ref().map_or(tick, |closing| closing.0.min(tick));
-            let (tick, found) = in_chains(timeline, &heads, floor..=last)?;
+            // The next plan began from a chapter's closing state, whatever its checkpoints say. A salvage may have no other.
+            let takes_one_word = chapter.closing.is_some() || cluster.salvage.is_some();
+            let (tick, found) = in_chains(timeline, &heads, floor..=last, takes_one_word)?;
             Some(Found::settled(tick, found.state, found.findings))
         })
     });
@@ -192,23 +221,44 @@ fn is_founded(
     !is_there.contains(&false)
 }
 
-/// `heads` goes by zone.
+/// The present plan's last checkpoint that is not after `tick`, whether or not it counts.
+pub fn last_stored(timeline: &mut Timeline, tick: u64) -> Result<Option<(u64, Envelope)>, Error> {
+    let Some(head) = timeline.archive.standings_of(0..1)?[0].head else { return Ok(None) };
+    Ok(stored(timeline, head, timeline.floor()..=tick).next())
+}
+
+/// The checkpoints of a chain that can be read, latest first.
+fn stored(
+    timeline: &Timeline,
+    head: Name,
+    ticks: std::ops::RangeInclusive<u64>,
+) -> impl Iterator<Item = (u64, Envelope)> {
+    let (library, floor, mut next) = (timeline.libraries.of(0), *ticks.start(), Some(*ticks.end()));
+    let all = std::iter::from_fn(move || {
+        let (tick, bytes) = library.checkpoint(head, next?).ok()?.filter(|it| it.0 >= floor)?;
+        next = tick.checked_sub(1);
+        Some((tick, bytes))
+    });
+    all.filter_map(|(tick, bytes)| Some((tick, Envelope::read(&bytes)?)))
+}
+
+/// `heads` goes by zone. If it `takes_one_word`, a checkpoint counts unless a later checkpoint says otherwise.
 fn in_chains(
     timeline: &Timeline,
     heads: &[Option<Name>],
     ticks: std::ops::RangeInclusive<u64>,
+    takes_one_word: bool,
 ) -> Option<(u64, Envelope)> {
-    let (head, (floor, mut tick)) = ((*heads.first()?)?, ticks.into_inner());
-    loop {
-        let checkpoint = timeline.libraries.of(0).checkpoint(head, tick).ok()?;
-        let (found, bytes) = checkpoint.filter(|it| it.0 >= floor)?;
-        if let Some(envelope) = Envelope::read(&bytes)
-            && is_founded(timeline, heads, &envelope, |_, _| false)
-        {
-            return Some((found, envelope));
-        }
-        tick = found.checked_sub(1)?;
-    }
+    let (head, floor) = ((*heads.first()?)?, *ticks.start());
+    let last_word =
+        LazyCell::new(|| stored(timeline, head, floor..=head.reach).next()?.1.endorsement);
+    stored(timeline, head, ticks).find(|(tick, envelope)| {
+        let counts = match envelope.endorsement {
+            Some(own) => own.digest == Endorsement::digest(*tick, &envelope.state),
+            None => last_word.map_or(takes_one_word, |it| *tick < it.sound_below),
+        };
+        counts && is_founded(timeline, heads, envelope, |_, _| false)
+    })
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 mod by_name;
 mod checkpoints;
 
-pub use checkpoints::{Envelope, INTERVAL, base_before, settled_base};
+pub use checkpoints::{Endorsement, Envelope, INTERVAL, base_before, last_stored, settled_base};
 
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Detail, Error, rows};

@@ -3,16 +3,20 @@
 //! nothing is dropped that it has not checked.
 //!
 //! One host does this for all. It is the first of those with the first zone's recorders whose checker
-//! gets through its rounds.
+//! gets through its rounds. It stores only what [a second host](seconder) has worked out too.
 
 mod age;
 mod evidence;
 mod findings;
 mod scouts;
+mod seconder;
+mod unendorsed;
+
+pub use seconder::Seconder;
 
 use crate::Error;
 use crate::ends::{Ends, wrong};
-use client::replay::{Envelope, INTERVAL, Replay, base_before};
+use client::replay::{Endorsement, Envelope, INTERVAL, Replay, base_before};
 use client::timeline::{Timeline, Track};
 use deploy::events::{Checking, Finding};
 use deploy::{Cluster, api};
@@ -22,8 +26,10 @@ use futures_util::future::join_all;
 use quorum::Epoch;
 use recorder::api::Seal;
 use scouts::Scouts;
+use seconder::{Motion, Opinion, Seconders};
 use std::collections::BTreeSet;
 use std::time::Duration;
+use unendorsed::Unendorsed;
 use volumes::Volume;
 
 /// Between two rounds, which each ask every zone a few times.
@@ -40,6 +46,7 @@ pub struct Checker<'a> {
     /// The hosts that come before this one.
     seniors: &'a [deploy::Service],
     caller: (tokio::runtime::Runtime, net::Client),
+    seconders: Seconders,
     progress: Option<Progress>,
     findings: Vec<Finding>,
     evidence: Evidence,
@@ -53,6 +60,7 @@ struct Progress {
     /// The tick of the next checkpoint.
     due: u64,
     scouts: Scouts,
+    unendorsed: Unendorsed,
 }
 
 impl<'a> Checker<'a> {
@@ -62,6 +70,7 @@ impl<'a> Checker<'a> {
             timeline: Timeline::new(cluster),
             seniors: &cluster.manifest.zones[0][..seat.into()],
             caller: (net::runtime().map_err(client::Error::from)?, cluster.client()?),
+            seconders: Seconders::new(cluster, seat),
             progress: None,
             findings: Vec::new(),
             evidence: Evidence::default(),
@@ -92,6 +101,9 @@ impl<'a> Checker<'a> {
             return Ok(false);
         }
         let whole = self.replay_whole();
+        if let Err(Error::Contested(_)) = whole {
+            (self.progress, self.evidence) = Default::default();
+        }
         let outcome = self.scout(whole.is_err()).and(whole);
         if let Err(Error::Client(client::Error::Pruned { .. } | client::Error::Dropped { .. })) =
             outcome
@@ -119,7 +131,7 @@ impl<'a> Checker<'a> {
         let interval = keep.unwrap_or(INTERVAL).clamp(1, INTERVAL);
         let next_checkpoint = |tick: u64| (tick + 1).next_multiple_of(interval);
         let eras = ask_eras(timeline, 0..)?;
-        let Progress { eras, ends, replay, due, .. } =
+        let Progress { eras, ends, replay, due, unendorsed, .. } =
             match self.progress.take().filter(|it| it.eras == eras) {
                 Some(progress) => self.progress.insert(progress),
                 None => {
@@ -133,7 +145,8 @@ impl<'a> Checker<'a> {
                     )?;
                     self.findings = std::mem::take(&mut replay.findings);
                     let (due, scouts) = (next_checkpoint(replay.tick()), Scouts::default());
-                    self.progress.insert(Progress { eras, ends, due, replay, scouts })
+                    let unendorsed = Unendorsed::new(timeline, replay.tick())?;
+                    self.progress.insert(Progress { eras, ends, due, replay, scouts, unendorsed })
                 }
             };
         // Each seal gives a recorder that is being filled more to fetch before it can take its peers' logs.
@@ -151,6 +164,7 @@ impl<'a> Checker<'a> {
             if replay.tick() < *due {
                 return Ok(());
             }
+            unendorsed.compare(timeline, replay)?;
             // Within a minute it stores only a round's last, or slow disks would put it further and further behind.
             let is_last = ends.least() < next_checkpoint(*due);
             if *due % INTERVAL >= interval && (is_filling || !is_last) {
@@ -166,7 +180,24 @@ impl<'a> Checker<'a> {
                 }
                 None => None,
             };
-            if !save(timeline, replay, (eras, base), &self.findings)? {
+            let motion = Motion {
+                plan: cluster.manifest.run,
+                eras: eras.clone(),
+                tick: replay.tick(),
+                state: replay.checkpoint(timeline)?.to_bytes(&replay.model),
+                base: base.as_ref().map(Volume::name),
+            };
+            let (runtime, client) = &self.caller;
+            let endorsement = match runtime.block_on(self.seconders.ask(client, &motion))? {
+                Opinion::Agrees(digest) => {
+                    Endorsement { digest, sound_below: unendorsed.sound_below }
+                }
+                Opinion::Differs => return Err(Error::Contested(motion.tick)),
+                Opinion::Abstains => return Ok(()),
+            };
+            if unendorsed.are_before(motion.tick)
+                && !save(timeline, (motion, endorsement), base, &self.findings)?
+            {
                 return Ok(());
             }
             *due = next_checkpoint(*due);
@@ -245,19 +276,18 @@ fn ask_eras(
     Ok(timeline.archive.standings_of(zones)?.into_iter().map(|it| it.era).collect())
 }
 
-/// Stores the replay's state, tied to volumes that have its inputs, and drops what is below any
+/// Stores a motion's state, tied to volumes that have its inputs, and drops what is below any
 /// `base`. Returns false if it is too early, or if an era has opened.
 fn save(
     timeline: &mut Timeline,
-    replay: &mut Replay,
-    (eras, base): (&[Option<Epoch>], Option<Volume>),
+    (Motion { eras, tick, state, .. }, endorsement): (Motion, Endorsement),
+    base: Option<Volume>,
     findings: &[Finding],
 ) -> Result<bool, Error> {
-    let (tick, state) = (replay.tick(), replay.checkpoint(timeline)?.to_bytes(&replay.model));
     let floor = base.map(|base| Seal::Floor {
         base: base.bytes().into(),
         name: base.name(),
-        eras: eras.into(),
+        eras: eras.clone(),
     });
     let mut rests_on = Vec::new();
     for (zone, name) in (0..).zip(timeline.archive.seal(0.., &floor.unwrap_or(Seal::Plain))?) {
@@ -272,7 +302,8 @@ fn save(
         // What lies beyond the checkpoint may come to be of another history.
         let findings = findings.iter().filter(|it| it.first_tick < tick);
         let cut = |it: &Finding| Finding { last_tick: it.last_tick.min(tick - 1), ..it.clone() };
-        let envelope = Envelope { state, rests_on, findings: findings.map(cut).collect() };
+        let (findings, endorsement) = (findings.map(cut).collect(), Some(endorsement));
+        let envelope = Envelope { state, rests_on, findings, endorsement };
         timeline.archive.seal(0..1, &Seal::Checkpoint(tick, envelope.bytes()))?;
     }
     Ok(is_one_history)

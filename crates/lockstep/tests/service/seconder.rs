@@ -1,0 +1,83 @@
+//! No state of the model is believed on the word of one checker.
+
+use crate::support::{Sandbox, eventually, signal};
+use client::replay::{Envelope, Replay, last_stored};
+use client::timeline::Timeline;
+use recorder::api::Seal;
+use rustix::process::Signal;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+/// No output shows the count until `asked`.
+const MODEL: &str = "node m(axles: int; asked: bool) returns (shown: int); var count: int;
+  let count = (1000000000 -> pre count) + axles; shown = if asked then count else 0; tel";
+const COUNT: u64 = 1_000_077_777;
+
+/// Flips the lowest bit of each copy of a number in a process's data, and says how many there were.
+fn spoil(pid: u32, number: u64) -> usize {
+    let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
+    let (maps, mut count) = (fs::read_to_string(format!("/proc/{pid}/maps")).unwrap(), 0);
+    for range in maps.lines().filter_map(|line| Some(line.split_once(" rw-p")?.0)) {
+        let (from, to) = range.split_once('-').unwrap();
+        let [from, to] = [from, to].map(|it| u64::from_str_radix(it, 16).unwrap());
+        let mut bytes = vec![0; (to - from) as usize];
+        let _ = memory.read_exact_at(&mut bytes, from);
+        for (at, word) in (from..).step_by(8).zip(bytes.chunks(8)) {
+            if word == number.to_ne_bytes() {
+                count += usize::from(memory.write_all_at(&(number ^ 1).to_ne_bytes(), at).is_ok());
+            }
+        }
+    }
+    count
+}
+
+/// Both `replay` and the controllers of the next plan have the true count.
+fn assert_count_is_true(site: &Sandbox) {
+    let tick = crate::await_more(site, "run", "shown", 2) - 1;
+    let replayed = site.ok(&format!("replay --dir run count --from {tick} --to {}", tick + 1));
+    assert_eq!(replayed, format!("tick,count\n{tick},{COUNT}\n"));
+    site.ok("change --dir run model.lus --controllers 1 --yes");
+    let tick: u64 = site.ok("set --dir run asked true").trim().parse().unwrap();
+    crate::await_more(site, "run", "shown", 5);
+    let saved = site.ok(&format!("export --dir run shown --from {tick} --to {}", tick + 1));
+    assert_eq!(saved, format!("tick,shown\n{tick},{COUNT}\n"));
+}
+
+#[test]
+fn a_bad_bit_in_the_checkers_state_reaches_no_checkpoint_no_base_and_no_controller() {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    let run = site.start("model.lus --controllers 1 --keep 5s");
+    site.ok("set --dir run axles 77777 --pulse");
+    let (cluster, counted) = (site.as_host(), crate::await_more(&site, "run", "shown", 5));
+    let await_checkpoint = |after| {
+        let last = || last_stored(&mut Timeline::new(&cluster), u64::MAX).ok()?;
+        eventually("a checkpoint is stored", || last().filter(|it| it.0 > after));
+    };
+    await_checkpoint(counted);
+    let checker = crate::keep::pause_checker(&run);
+    let spoilt = crate::await_more(&site, "run", "shown", 5);
+    assert!(spoil(checker, COUNT) > 0);
+    signal(checker, Signal::CONT);
+    await_checkpoint(spoilt);
+    assert_count_is_true(&site);
+}
+
+#[test]
+fn a_wrong_checkpoint_that_an_earlier_release_has_stored_is_passed_over() {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    let _run = site.start("model.lus --controllers 1");
+    site.ok("set --dir run axles 77777 --pulse");
+    let (cluster, tick) = (site.as_host(), crate::await_more(&site, "run", "shown", 10) - 2);
+    let mut timeline = Timeline::new(&cluster);
+    let mut replay = Replay::with_properties_before(&mut timeline, tick).unwrap();
+    let mut state = replay.checkpoint(&mut timeline).unwrap();
+    *state.memories.iter_mut().find(|it| **it == Ok(COUNT)).unwrap() = Ok(COUNT ^ 1);
+    let envelope = Envelope { state: state.to_bytes(&replay.model), ..Envelope::default() };
+    eventually("it is stored", || {
+        timeline.archive.seal(0..1, &Seal::Checkpoint(tick, envelope.bytes())).unwrap();
+        last_stored(&mut timeline, tick).unwrap()
+    });
+    assert_count_is_true(&site);
+}
