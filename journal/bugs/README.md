@@ -379,6 +379,12 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### History
 
+- [K110: a bad bit in the checker became a saved value at the next change](k110-checkers-bad-bit.md)
+- [K111: `backup` and `export` exited 0 without a confirmed `set`](k111-backup-lacks-a-confirmed-set.md)
+- [K112: a salvaged railway played old readings, and showed Green over a train](k112-salvage-plays-old-readings.md)
+- [K113: a salvage left out the newest disk](k113-salvage-leaves-out-the-newest-disk.md)
+- [K114: after a salvage, a pulsed button stayed pressed](k114-salvage-parts-a-pulse.md)
+
 ### Links
 
 - [K121: two linked outputs traded names, and each link showed the other output](k121-traded-names-cross-links.md)

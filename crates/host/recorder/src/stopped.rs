@@ -150,16 +150,7 @@ impl Stopped {
 
     /// Its status with the lone ends, and so with all that may have been saved.
     pub fn whole_status(&self) -> Result<Status> {
-        self.highest().status().map(|status| self.without_the_rest(status))
-    }
-
-    fn without_the_rest(&self, mut status: Status) -> Status {
-        let Some(to) = self.salvaged.as_ref().and_then(|it| it.to) else { return status };
-        for progress in &mut status.columns {
-            progress.next = progress.next.map(|next| next.min(to.max(progress.first)));
-            progress.stop.take_if(|stop| Some(stop.tick) > progress.next);
-        }
-        status
+        self.highest().status()
     }
 
     pub fn lone_ends(&self) -> Result<Vec<LoneEnd>> {
@@ -324,7 +315,7 @@ impl History for Stopped {
     fn status(&self) -> Result<Status> {
         let mut status = self.whole_status()?;
         self.sure.iter().for_each(|sure| sure.limit(self.highest(), &mut status.columns));
-        Ok(self.without_the_rest(status))
+        Ok(status)
     }
 
     fn read(&self, request: &Read) -> Result<Batch> {

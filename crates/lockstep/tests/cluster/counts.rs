@@ -28,7 +28,11 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
             stdout("backup --out copy")?;
             Some(site.ok("export --dir copy").lines().count() as u64 - 1)
         };
-        [site.saved("run"), rows("export"), rows("replay"), backed_up()]
+        // Each may wait for 5 s before it fails.
+        std::thread::scope(|scope| {
+            let [export, replay] = ["export", "replay"].map(|it| scope.spawn(move || rows(it)));
+            [site.saved("run"), backed_up(), export.join().unwrap(), replay.join().unwrap()]
+        })
     };
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     let column = volumes::Column::Output(0);
@@ -45,12 +49,13 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
     let watched = site.ok(&format!("watch --dir run --cursor cursor --to {shown}"));
     assert!(watched.ends_with(&format!("y {0} {0}\n", shown - 1)), "{watched}");
     let before = Some(lone);
-    let assert_no_fewer = || {
-        let counts = counts();
-        assert!(counts.iter().flatten().all(|&it| it >= shown), "{counts:?} after {shown}");
-        counts
-    };
-    eventually("all give a count", || assert_no_fewer().into_iter().min().flatten());
+    // Two have given receipts for the lone ticks, and a reader cannot tell whether those have reached a driver.
+    let beside_two = counts();
+    assert!(beside_two.iter().flatten().all(|&it| it >= lone), "{beside_two:?} after {lone}");
+    assert_eq!(
+        site.ok(&format!("export --dir run --to {shown}")).lines().count() as u64,
+        shown + 1
+    );
 
     site.order("run", Action::Hold, "rec-0a");
     let watch = site.spawn("watch --dir run --cursor cursor");
@@ -70,6 +75,7 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
         watch.stderr()
     );
     eventually("the count is back", || site.saved("run").filter(|&it| Some(it) >= before));
+    assert!(eventually("all give a count", || counts().into_iter().min().flatten()) >= lone);
 }
 
 #[test]

@@ -62,6 +62,15 @@ impl Railway {
             .extend(hosts.iter().map(|&name| (name, self.site.spawn(&format!("host {name}")))));
     }
 
+    fn as_host(&self) -> deploy::Cluster {
+        eventually("a host can replay", || {
+            ALL.iter().map(|name| self.site.path(name)).find_map(|dir| {
+                let bundle = deploy::HostBundle::open(&dir, &dir.join("data")).ok()?;
+                deploy::Cluster::of_host(&bundle.client_dir(), bundle.network).ok()
+            })
+        })
+    }
+
     /// It reports the track until the power of "driver" is cut.
     fn start_driver(&mut self, is_occupied: bool) {
         eventually("its host runs", || self.site.pid("client", "s"));
@@ -452,13 +461,7 @@ fn a_salvage_restores_from_the_floor_if_a_zone_has_only_disks_from_below_it() {
     let (last, count) = counts.lines().last().unwrap().split_once(',').unwrap();
     let [floor, count] = [last, count].map(|it| it.parse::<u64>().unwrap() + 1);
     railway.await_more(10);
-    let host = eventually("a host can replay", || {
-        ALL.iter().map(|name| railway.site.path(name)).find_map(|dir| {
-            let bundle = deploy::HostBundle::open(&dir, &dir.join("data")).ok()?;
-            deploy::Cluster::of_host(&bundle.client_dir(), bundle.network).ok()
-        })
-    });
-    railway.site.set_floor_as(&host, "client", floor);
+    railway.site.set_floor_as(&railway.as_host(), "client", floor);
     railway.put_back(&NEAR, "old", "data");
     railway.cut_power(&ALL);
     let site = &railway.site;
@@ -471,5 +474,39 @@ fn a_salvage_restores_from_the_floor_if_a_zone_has_only_disks_from_below_it() {
     let _run = site.spawn("run model.lus --placement placement.csv --dir restored");
     site.await_more("restored", 10);
     assert!(site.ok("export --dir restored count").starts_with(&next));
+    site.ok("verify --dir restored");
+}
+
+/// The zone that only reads the other has lost all its disks. No value is then without its inputs.
+fn salvage_without_the_far_zone(railway: &mut Railway) {
+    railway.cut_power(&ALL);
+    let site = &railway.site;
+    for name in NEAR {
+        copy(&site.path(name).join("data"), &site.path("bundles/hosts").join(name).join("data"));
+    }
+    for name in &ALL[3..] {
+        fs::remove_dir_all(site.path(name).join("data/recorders")).unwrap();
+        copy(&site.path(name).join("data"), &site.path("bundles/hosts").join(name).join("data"));
+    }
+    site.expect(0, "That leaves out up to", "backup --salvage --dir bundles --out restored");
+}
+
+#[test]
+fn a_salvage_leaves_no_backlog_of_old_readings_and_parts_no_pulse_from_its_end() {
+    let mut railway = Railway::begin();
+    let pulse: u64 =
+        railway.site.ok("set --dir client occupied true --pulse").trim().parse().unwrap();
+    railway.await_more(80);
+    railway.site.set_floor_as(&railway.as_host(), "client", pulse + 1);
+    salvage_without_the_far_zone(&mut railway);
+    let site = &railway.site;
+    assert_eq!(
+        site.ok("export --dir restored --inputs"),
+        format!("tick,occupied\n{},false\n", pulse + 1)
+    );
+    let _run = site.spawn("run model.lus --placement placement.csv --dir restored");
+    site.await_more("restored", 10);
+    assert!(!site.ok("export --dir restored --inputs").contains("true"));
+    assert!(site.ok("export --dir restored count").ends_with(",1\n"));
     site.ok("verify --dir restored");
 }

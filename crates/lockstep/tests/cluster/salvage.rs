@@ -1,6 +1,6 @@
 //! Exporting and restoring what is sound in a zone that refuses to start.
 
-use crate::fixture::{RUN, sandbox, steps};
+use crate::fixture::{RUN, copy, sandbox, steps};
 use crate::support::Sandbox;
 use std::collections::BTreeMap;
 use std::fs;
@@ -142,4 +142,25 @@ fn restore_and_run_to(site: &Sandbox, ticks: u64) {
     fs::remove_dir_all(site.path("run")).unwrap();
     fs::rename(site.path("copy"), site.path("run")).unwrap();
     site.ok(&format!("{RUN} --inputs inputs.csv --ticks {ticks}"));
+}
+
+#[test]
+fn two_old_disks_do_not_hide_the_volumes_of_a_third_whose_store_is_damaged() {
+    let site = sandbox();
+    site.write("inputs.csv", &steps(80));
+    site.ok(&format!("{RUN} --inputs inputs.csv --ticks 9"));
+    ["0a", "0b"].into_iter().for_each(|name| copy(&disk(&site, name), &site.path(name)));
+    site.ok(&format!("{RUN} --inputs inputs.csv --ticks 49"));
+    site.ok("prune --dir run --before 0");
+    for name in ["0a", "0b"] {
+        fs::remove_dir_all(disk(&site, name)).unwrap();
+        copy(&site.path(name), &disk(&site, name));
+    }
+    let store = files(&disk(&site, "0c").join("store"));
+    let is_checkpoint =
+        |it: &PathBuf| it.file_name().unwrap().to_str().unwrap().starts_with("checkpoint");
+    let (path, mut bytes) = store.into_iter().find(|it| is_checkpoint(&it.0)).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_salvages(&site, 40);
 }

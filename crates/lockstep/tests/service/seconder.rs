@@ -33,7 +33,7 @@ fn spoil(pid: u32, number: u64) -> usize {
 
 /// Both `replay` and the controllers of the next plan have the true count.
 fn assert_count_is_true(site: &Sandbox) {
-    let tick = crate::await_more(site, "run", "shown", 2) - 1;
+    let tick = crate::await_more(site, "run", "shown", 2) + 1;
     let replayed = site.ok(&format!("replay --dir run count --from {tick} --to {}", tick + 1));
     assert_eq!(replayed, format!("tick,count\n{tick},{COUNT}\n"));
     site.ok("change --dir run model.lus --controllers 1 --yes");
@@ -49,14 +49,14 @@ fn a_bad_bit_in_the_checkers_state_reaches_no_checkpoint_no_base_and_no_controll
     site.write("model.lus", MODEL);
     let run = site.start("model.lus --controllers 1 --keep 5s");
     site.ok("set --dir run axles 77777 --pulse");
-    let (cluster, counted) = (site.as_host(), crate::await_more(&site, "run", "shown", 5));
+    let (cluster, counted) = (site.as_host(), crate::await_more(&site, "run", "shown", 5) + 5);
     let await_checkpoint = |after| {
         let last = || last_stored(&mut Timeline::new(&cluster), u64::MAX).ok()?;
         eventually("a checkpoint is stored", || last().filter(|it| it.0 > after));
     };
     await_checkpoint(counted);
     let checker = crate::keep::pause_checker(&run);
-    let spoilt = crate::await_more(&site, "run", "shown", 5);
+    let spoilt = crate::await_more(&site, "run", "shown", 5) + 5;
     assert!(spoil(checker, COUNT) > 0);
     signal(checker, Signal::CONT);
     await_checkpoint(spoilt);
@@ -69,7 +69,7 @@ fn a_wrong_checkpoint_that_an_earlier_release_has_stored_is_passed_over() {
     site.write("model.lus", MODEL);
     let _run = site.start("model.lus --controllers 1");
     site.ok("set --dir run axles 77777 --pulse");
-    let (cluster, tick) = (site.as_host(), crate::await_more(&site, "run", "shown", 10) - 2);
+    let (cluster, tick) = (site.as_host(), crate::await_more(&site, "run", "shown", 20) + 5);
     let mut timeline = Timeline::new(&cluster);
     let mut replay = Replay::with_properties_before(&mut timeline, tick).unwrap();
     let mut state = replay.checkpoint(&mut timeline).unwrap();

@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 use volumes::{Column, Head};
 
 /// An input that is at most so many ticks behind the streams is taken to be keeping up.
-const LAG: u64 = 25;
+pub const LAG: u64 = 25;
 
 pub struct Ends {
     pub inputs: Vec<Track>,

@@ -1,8 +1,8 @@
 //! How far each column is saved, by the word of several recorders.
 //!
 //! A client is shown a tick only once two recorders have given it, so the count is the furthest that two vouch for.
-//! If only two answer, either may have shown more ticks together with the third. But it then has those ticks on its disk,
-//! so what the two have stored bounds the count.
+//! A driver and a `set` go by two receipts, of which no recorder need have heard. But two recorders then have those ticks on
+//! their disks. So the count is bounded by the furthest that two may have stored, where a silent recorder may have stored anything.
 
 use crate::api::{Column, Progress};
 use quorum::SEATS;
@@ -35,29 +35,30 @@ impl Counts {
     }
 
     /// `None` unless at least `witnesses` recorders have vouched for the column. With one, the answer is that
-    /// one's word. Its `stored` is the most that a client may have been shown before they were asked, if that is known.
+    /// one's word. Its `stored` is the most that a client or a driver may have been given before they were asked, if that is known.
     pub fn get(&self, column: Column, witnesses: usize) -> Option<Progress> {
-        let votes = self.0.get(&column)?.iter().flatten();
-        let count = Some(votes.clone().count()).filter(|&count| count >= witnesses)?;
+        let seats = self.0.get(&column)?;
+        let votes = Some(seats.iter().flatten()).filter(|it| it.clone().count() >= witnesses)?;
         let Some(next) = shared_end(votes.clone().map(|it| it.next)) else {
             return votes.map(|&it| Progress { stored: None, ..it }).next();
         };
         let is_shared =
             |stop: &_| votes.clone().filter(|it| it.stop == Some(*stop)).count() >= WITNESSES;
-        let stored = votes.clone().try_fold(0, |most, it| Some(it.stored?.max(most)));
+        let stored = seats.iter().map(|it| it.and_then(|it| it.stored).unwrap_or(u64::MAX));
         Some(Progress {
             column,
             first: shared_start(votes.clone().map(|it| it.first))?.min(next?),
             next,
-            stored: if count == SEATS { next } else { stored },
+            stored: shared_end(stored).filter(|&it| it < u64::MAX),
             last_ms: votes.clone().filter(|it| it.next >= next).filter_map(|it| it.last_ms).min(),
             stop: votes.clone().filter_map(|it| it.stop).find(is_shared),
         })
     }
 
-    /// The furthest that any one recorder has vouched for.
+    /// The furthest that a recorder has vouched for, unless both of the others have vouched for less.
     pub fn furthest(&self, column: Column) -> Option<u64> {
-        self.0.get(&column)?.iter().flatten().filter_map(|it| it.next).max()
+        let ends = self.0.get(&column)?.iter().flatten().filter_map(|it| it.next);
+        if ends.clone().count() == SEATS { shared_end(ends) } else { ends.max() }
     }
 
     /// Joins two answers of [`Self::get`]. Either's bound holds for the time of the earlier.
@@ -67,7 +68,7 @@ impl Counts {
         *known = Progress { stored, first: known.first.max(other.first), ..further };
     }
 
-    /// Whether such an answer has every tick below `to` that a client had been shown.
+    /// Whether such an answer has every tick below `to` that a client or a driver had been given.
     pub fn is_sure(known: &Progress, to: u64) -> bool {
         known.next >= Some(known.stored.map_or(to, |it| it.min(to)))
     }
@@ -89,6 +90,16 @@ mod tests {
         let mut counts = Counts::default();
         (0..).zip(answers).for_each(|(seat, it)| counts.add(seat, it.clone()));
         counts.get(COLUMN, WITNESSES)
+    }
+
+    #[test]
+    fn a_count_is_not_sure_while_two_of_three_may_have_stored_more() {
+        let is_sure = |stored: [Option<u64>; SEATS]| {
+            let answers = stored.map(|stored| vec![Progress { stored, ..sound(9) }]);
+            Counts::is_sure(&agreed(&answers).unwrap(), u64::MAX)
+        };
+        assert!(is_sure([Some(9), Some(10), Some(9)]) && is_sure([Some(9), None, Some(9)]));
+        assert!(!is_sure([Some(10), Some(9), Some(10)]) && !is_sure([Some(10), Some(9), None]));
     }
 
     #[test]

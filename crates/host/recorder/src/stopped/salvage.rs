@@ -4,7 +4,7 @@
 
 use super::{Stopped, Zone, in_stand_ins};
 use crate::Config;
-use crate::api::{Batch, History, Read};
+use crate::api::{Batch, History, Progress, Read, Span, Status};
 use crate::error::Error;
 use crate::store::{Remains, Stamp};
 use quorum::SEATS;
@@ -15,15 +15,12 @@ use volumes::{Head, Library, Shelf, Sources};
 /// What a salvage leaves out, so that the rest makes one history. The default is nothing.
 #[derive(Clone, Debug, Default)]
 pub struct Salvage {
-    /// The ticks from this one on.
-    pub to: Option<u64>,
     /// By zone, a volume of which no copy is sound. It goes by its reach, and takes all that follows with it.
     pub lost: BTreeMap<u32, u64>,
 }
 
 /// What a salvaged zone has beyond any other stopped zone.
 pub(super) struct Salvaged {
-    pub to: Option<u64>,
     zone: Zone,
     /// By the reach of a lost volume, what comes before it.
     before_loss: Mutex<BTreeMap<u64, Stopped>>,
@@ -52,13 +49,45 @@ impl Stopped {
         };
         let lost = salvage.lost.get(&zone().number()).copied();
         let agreed = lost.is_none().then(|| in_stand_ins(vec![zone()]).ok()?.pop()).flatten();
-        let (mut stopped, source) = match agreed {
+        // Two old disks agree with each other, whatever is left on the third.
+        let left = remains(&zone(), lost);
+        let (mut stopped, source) = match agreed.filter(|it| !left.0.goes_on_from(it)) {
             Some(stopped) => (stopped, "what its disks agree on".into()),
-            None => remains(&zone(), lost),
+            None => left,
         };
         stopped.sure.iter_mut().for_each(|sure| sure.is_in_doubt = false);
-        let salvaged = Salvaged { to: salvage.to, zone: zone(), before_loss: Mutex::default() };
+        let salvaged = Salvaged { zone: zone(), before_loss: Mutex::default() };
         (Self { salvaged: Some(salvaged), ..stopped }, source)
+    }
+
+    /// Whether it has more values than the other, and none that differs from those which the other has yet to seal.
+    /// Their sealed values are of [one chain](remains).
+    fn goes_on_from(&self, other: &Self) -> bool {
+        let (Ok(ours), Ok(theirs)) = (self.status(), other.status()) else { return false };
+        let values = |it: &Status| it.columns.iter().filter_map(|it| it.next).sum::<u64>();
+        let head = theirs.head.and_then(|it| other.highest().library.head(it).ok());
+        let sealed =
+            BTreeMap::from_iter(head.iter().flat_map(Head::extents).map(|it| (it.column, it.next)));
+        let agree = |(ours, theirs): (&Progress, &Progress)| {
+            let (column, first) = (ours.column, ours.first.max(theirs.first));
+            let from = sealed.get(&column).map_or(first, |&it| it.max(first));
+            let span = Span { column, from, to: ours.next.min(theirs.next) };
+            self.values(span).zip(other.values(span)).all(|(a, b)| a == b)
+        };
+        values(&ours) > values(&theirs) && ours.columns.iter().zip(&theirs.columns).all(agree)
+    }
+
+    /// As far as they can be read.
+    fn values(&self, mut span: Span) -> impl Iterator<Item = u64> {
+        let page = move || {
+            (Some(span.from) < span.to).then_some(())?;
+            let series =
+                self.read(&Read { spans: vec![span], ..Read::default() }).ok()?.series.pop()?;
+            (series.first == span.from && series.end() > span.from).then_some(())?;
+            span.from = series.end();
+            Some(series.values)
+        };
+        std::iter::from_fn(page).flatten()
     }
 }
 

@@ -36,7 +36,7 @@ pub struct Reader {
     pub(super) dir: PathBuf,
     pub(super) layout: Layout,
     pub(super) shelf: Shelf,
-    pub(super) library: Library,
+    pub(crate) library: Library,
     pruned: Mutex<Doubled>,
     pub(super) floor: Floor,
     /// Whether its store is only being read, so that no controller waits for a commit.

@@ -100,7 +100,7 @@ impl Recorders {
     }
 
     /// With the base and the prune from which two recorders have all. Unless it `is_strict`, the bound in
-    /// each `stored` is only the furthest count of the two that have answered.
+    /// each `stored` is only the [furthest](Counts::furthest) count.
     pub fn progress(
         &self,
         columns: &[Column],

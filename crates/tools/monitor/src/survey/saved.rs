@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 const DISK_LIMIT: Duration = Duration::from_millis(750);
 /// How long a zone's other recorders get once enough have vouched for everything.
 const STRAGGLERS: Duration = Duration::from_millis(40);
-/// How long two recorders get to commit what they have stored, and the pause before each question.
+/// How long recorders get to commit what they have stored, and the first pause between two questions.
 const CONFIRMATION: Duration = Duration::from_millis(400);
 const ASK_AGAIN: Duration = Duration::from_millis(10);
 /// A stream that moves at all saves a tick within this time, unless it is very slow.
@@ -85,21 +85,24 @@ impl Saved {
         let names = manifest.zones.iter().flatten().map(|seat| &seat.name);
         saved.silent = names.filter(|name| !answered.contains(name.as_str())).cloned().collect();
         let first = (Instant::now(), saved.streams.clone());
-        // Two that answer alone have seldom committed all that they have stored.
-        let _ = timeout(CONFIRMATION, saved.confirm(client, manifest)).await;
+        // While streams move, recorders have seldom committed all that they have stored.
+        saved.confirm(client, manifest).await;
         (saved, first)
     }
 
     /// Asks again those that have answered, until each count that has a bound has reached it.
     async fn confirm(&mut self, client: &Client, manifest: &Manifest) {
-        loop {
+        let (began, mut pause, mut is_last) = (Instant::now(), ASK_AGAIN, false);
+        while !is_last {
             let open = self.streams.iter().zip(&manifest.streams);
             let open = open.filter(|it| it.0.is_some_and(|it| it.next < it.stored));
             let zones = HashSet::<_>::from_iter(open.map(|it| it.1.zone));
             if zones.is_empty() {
                 return;
             }
-            tokio::time::sleep(ASK_AGAIN).await;
+            sleep_until((Instant::now() + pause).min(began + CONFIRMATION)).await;
+            // The time is the recorders' own, however slow this client or its network is.
+            (pause, is_last) = (2 * pause, began.elapsed() >= CONFIRMATION);
             let known = self.ask_again(client, manifest, |zone| zones.contains(&zone)).await;
             for it in self.streams.iter_mut().flatten() {
                 known.get(it.column, WITNESSES).inspect(|&later| Counts::renew(it, later));
@@ -131,9 +134,11 @@ impl Saved {
         manifest: &Manifest,
         is_wanted: impl Fn(u32) -> bool,
     ) -> Counts {
+        let patience = Patience::begin(client.round_trips());
         let ask = |it: &Status| {
             let seat = &manifest.zones[it.zone as usize][usize::from(it.seat)];
-            client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, CONFIRMATION)
+            patience
+                .wait(|| client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, AT_MOST))
         };
         let is_asked = |it: &&Status| is_wanted(it.zone) && it.phase == Phase::Serving;
         let answers = join_all(self.recorders.iter().filter(is_asked).map(ask)).await;

@@ -1,10 +1,11 @@
 //! Makes one history of what is sound on disks that do not all fit together.
 //!
-//! A plan can go on only from a history in which every value follows from the inputs. So a salvage gives up all ticks
-//! from the first value that does not. It also gives up the ticks before a lost volume, or those after that volume if no
-//! checkpoint follows it.
+//! A salvage gives up the ticks before a lost volume, or those after that volume if no checkpoint follows it. It then
+//! [cuts] each region where a plan can go on from it.
 
-use crate::{Error, Resumption, Tell, WrongValue};
+mod cuts;
+
+use crate::{Error, Resumption, Tell};
 use client::Libraries;
 use client::replay::{Envelope, INTERVAL, Replay, base_before, settled_base};
 use client::timeline::Timeline;
@@ -21,7 +22,6 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
         let mut ended = Resumption::ended(&cluster)?;
         let has_logs = cluster.has_logs();
         let salvage = cluster.salvage.get_or_insert_default();
-        end_at(last_chapter(&mut ended), |_| salvage.to);
         if let Some((name, chapter, zone)) = last_lost(&ended) {
             let lost = volumes::Error::Lost(name);
             let Some(floor) = begin_after(&mut ended, name)? else {
@@ -36,18 +36,7 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
             tell(&format!("{lost}, so the backup begins at tick {floor}"), 0, 0);
         }
         begin_at_floor(&mut ended, tell)?;
-        match Resumption::check(ended, false, tell) {
-            Err(
-                Error::Unfounded { stream, tick } | Error::Differs(WrongValue { stream, tick }),
-            ) if salvage.to.is_none_or(|to| tick < to) => {
-                let cause = format!(
-                    "{stream} at tick {tick} does not follow from the inputs that are left"
-                );
-                tell(&format!("{cause}, so the backup ends before that tick"), 0, 0);
-                salvage.to = Some(tick);
-            }
-            outcome => return outcome,
-        }
+        return cuts::fit(ended, tell);
     }
 }
 

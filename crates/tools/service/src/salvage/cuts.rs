@@ -1,0 +1,108 @@
+//! Ends each region of a salvaged history at a tick from which a plan can go on.
+//!
+//! Every value must follow from the inputs. And a restore begins a region at its shortest column, and latches the inputs
+//! that go further again. Meanwhile it reads no sensor, so those inputs must be few.
+
+use super::{end_at, last_chapter};
+use crate::ends::{Ends, LAG};
+use crate::{Error, Resumption, Tell, WrongValue};
+use client::Libraries;
+use client::timeline::Timeline;
+use deploy::Cluster;
+use deploy::past::Kept;
+use flatten::Def;
+use petgraph::unionfind::UnionFind;
+use std::collections::BTreeMap;
+use volumes::Column;
+
+/// By region, the tick before which it ends.
+type Cuts = BTreeMap<usize, u64>;
+
+/// It says what it gives up.
+pub(super) fn fit(whole: Cluster, tell: Tell) -> Result<Resumption, Error> {
+    let ends = Ends::ask(&mut Timeline::new(&whole))?;
+    let (regions, mut cuts) = (regions(&whole, &ends)?, Cuts::new());
+    let columns = || ends.all().zip(regions.iter().copied());
+    let mut shortest = BTreeMap::new();
+    for (track, region) in columns().filter(|it| it.0.stop().is_none()) {
+        let known = shortest.entry(region).or_insert(track);
+        *known = std::cmp::min_by_key(*known, track, |it| it.end());
+    }
+    let give_up = |cause: String, region: usize, tick: u64| {
+        let own = columns().filter(|it| it.1 == region && it.0.end() > tick);
+        let Some((last, _)) = own.max_by_key(|it| it.0.end()) else { return };
+        let (name, count) = (&last.column.name, last.end() - tick);
+        let effect = "so the backup ends before that tick in all that is joined to it";
+        tell(
+            &format!("{cause}, {effect}. That leaves out up to {count} ticks, as of {name}"),
+            0,
+            0,
+        );
+    };
+    for (input, region) in columns().take(ends.inputs.len()) {
+        let (name, tick) = (&shortest[&region].column.name, shortest[&region].end());
+        if input.end() > tick + LAG && cuts.insert(region, tick).is_none() {
+            give_up(format!("nothing is left of {name} from tick {tick} on"), region, tick);
+        }
+    }
+    loop {
+        let outcome = Resumption::check(cut(&whole, &regions, &cuts)?, false, tell);
+        let Err(Error::Unfounded { stream, tick } | Error::Differs(WrongValue { stream, tick })) =
+            &outcome
+        else {
+            return outcome;
+        };
+        let mut streams = columns().skip(ends.inputs.len());
+        let (_, region) = streams.find(|it| it.0.column.name == *stream).expect("it was compared");
+        if cuts.insert(region, *tick).is_some_and(|earlier| earlier <= *tick) {
+            return outcome;
+        }
+        let cause =
+            format!("{stream} at tick {tick} does not follow from the inputs that are left");
+        give_up(cause, region, *tick);
+    }
+}
+
+/// For each input and then each stream, a number that it shares with all that any plan must join it to.
+fn regions(ended: &Cluster, ends: &Ends) -> Result<Vec<usize>, client::Error> {
+    let model = ended.past.editions.last().expect("it has ended").model.load()?;
+    let graph = flatten::flatten_from(&model, &ends.begins(ended, &model))?;
+    let inputs = graph.inputs.iter().map(|it| &it.signal);
+    let columns = inputs.chain(graph.outputs.iter().map(|it| &it.signal));
+    let signals = graph.signals.iter().map(|it| it.def.operands());
+    let readers = Vec::from_iter(signals.chain(columns.map(std::slice::from_ref)));
+    let mut regions = UnionFind::new(readers.len());
+    for (reader, operands) in readers.into_iter().enumerate() {
+        for read in operands.iter().map(|&it| it as usize) {
+            if !matches!(graph.signals[read].def, Def::Const(_) | Def::First) {
+                regions.union(reader, read);
+            }
+        }
+    }
+    Ok(regions.into_labeling().split_off(graph.signals.len()))
+}
+
+/// The log has a pulse and its end in one entry, and a restore takes an input's last value for the one that it holds.
+/// So an input that would end with a command keeps the tick after it, unless that tick is another command's.
+fn cut(whole: &Cluster, regions: &[usize], cuts: &Cuts) -> Result<Cluster, Error> {
+    let (mut ended, libraries) = (whole.clone(), Libraries::new(whole));
+    let chapter = last_chapter(&mut ended);
+    let mut ends = Vec::from_iter(regions.iter().map(|it| cuts.get(it).copied()));
+    for ((input, Kept { zone, ticks, .. }), end) in (0..).zip(&chapter.inputs).zip(&mut ends) {
+        let Some(end) = end.as_mut().filter(|it| **it > 0 && ticks.contains(it)) else { continue };
+        let span = (Column::Input(input), *end - 1..*end + 1);
+        match libraries.of(*zone).read(chapter.heads[*zone as usize], &[span], true) {
+            Ok(runs) => *end += u64::from(runs[0].commands.iter().map(|it| it.tick).eq([*end - 1])),
+            // The tick before is in no volume that has the first kept tick, and so was not in its entry.
+            Err(volumes::Error::Lost(_) | volumes::Error::NoTick { .. })
+                if *end <= ticks.start.max(whole.past.floor()) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let (inputs, streams) = ends.split_at(chapter.inputs.len());
+    end_at(chapter, |column| match column {
+        Column::Input(input) => inputs[input as usize],
+        Column::Output(output) => streams[output as usize],
+    });
+    Ok(ended)
+}

@@ -1,0 +1,19 @@
+# K114: after a salvage, a pulsed button stayed pressed
+
+Found by model-run outside testing.
+
+## How it showed
+
+A salvage cut between a pulse and its end. The restored input was true for good, although nobody had set it.
+
+## Cause
+
+The log keeps a pulse and its end in one entry, and a restore relies on that. The salvage cut by tick.
+
+## Fix
+
+An input whose last tick would be a command's keeps the next tick too, unless that is another command's. Moving the whole cut back was rejected, since it loses a confirmed command, and may land on another input's pulse.
+
+## Test
+
+`a_salvage_leaves_no_backlog_of_old_readings_and_parts_no_pulse_from_its_end` in `crates/lockstep/tests/cluster/histories.rs`.
