@@ -138,6 +138,7 @@ outdated, with the test that keeps its scenario.
 | [damaged-stores](damaged-stores.md) | Is a damaged store mended, or set aside? |
 | [faulty-recorder](faulty-recorder.md) | How is a recorder that computes wrongly outvoted? |
 | [salvage](salvage.md) | How is history read from a zone that refuses to start? |
+| [endorsed-checkpoints](endorsed-checkpoints.md) | When may a replay begin at a state that a checker has stored? |
 | [no-dates-in-decisions](no-dates-in-decisions.md) | Which decisions rested on a wall clock? |
 
 ## Running and operating
