@@ -384,6 +384,11 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K112: a salvaged railway played old readings, and showed Green over a train](k112-salvage-plays-old-readings.md)
 - [K113: a salvage left out the newest disk](k113-salvage-leaves-out-the-newest-disk.md)
 - [K114: after a salvage, a pulsed button stayed pressed](k114-salvage-parts-a-pulse.md)
+- [K115: a bad bit in the file `hold` stalled the railway for good](k115-bad-bit-in-hold.md)
+- [K116: a bad bit in a supervisor's claim made a zone refuse its sound disks](k116-bad-bit-in-a-claim.md)
+- [K117: a salvage failed without the base of `--keep`](k117-salvage-without-the-base.md)
+- [K119: a host forgot its failed self-checks](k119-host-forgets-its-faults.md)
+- [New: a window of times was empty if the first stream was stalled then](p-window-by-a-stalled-stream.md)
 
 ### Links
 

@@ -52,7 +52,7 @@ impl WindowArgs {
         refuse!("--from is after --to")
     }
 
-    /// A time counts by the first of `columns`.
+    /// A time counts by the first of `columns` that was moving then.
     pub fn find(
         &self,
         cluster: &Cluster,
@@ -68,6 +68,9 @@ impl WindowArgs {
     }
 
     pub fn ticks(&self, cluster: &Cluster, columns: &[String]) -> anyhow::Result<[Option<u64>; 2]> {
-        Ok(self.find(cluster, columns)?.map(|found| Some(found?.tick)))
+        let [from, to] = self.find(cluster, columns)?;
+        // A time after the last saved tick is after every column's last, and those that are saved meanwhile may be before it.
+        let to = from.filter(|it| it.is_ahead).or(to.filter(|it| !it.is_ahead));
+        Ok([from, to].map(|found| Some(found?.tick)))
     }
 }

@@ -111,6 +111,11 @@ pub fn write(ports: &Path, lease: Option<Lease>) -> io::Result<()> {
     std::os::unix::fs::FileExt::write_all_at(&file, bytes.as_flattened().as_flattened(), 0)
 }
 
+/// Only its writer can tell that. A damaged file holds each controller that reads it, until it is written again.
+pub fn is_damaged(ports: &Path) -> bool {
+    Hold::beside(&ports.join(NAME)).read().is_none()
+}
+
 pub struct Hold {
     path: PathBuf,
     /// Twice, since one damaged bit must not hold a controller for ever.

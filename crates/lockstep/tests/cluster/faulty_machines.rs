@@ -417,3 +417,30 @@ fn channels_that_differ_in_both_instances_at_one_tick_stall_the_streams_and_no_h
     assert!((120..=128).contains(&site.count("b/client")));
     site.ok("verify --dir b/client");
 }
+
+#[test]
+fn a_flip_in_the_file_that_holds_the_controllers_is_mended() {
+    let site = sandbox();
+    let _run = start(&site, "");
+    let file = node_file(site.pid("run", "c0").unwrap()).unwrap();
+    let hold = std::path::Path::new(&file).with_file_name("hold");
+    let hold = fs::File::options().write(true).open(hold).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&hold, &[1], 0).unwrap();
+    site.signal("c0", Signal::KILL);
+    await_restart(&site, "c0", 1);
+}
+
+#[test]
+fn a_fault_is_stored_before_the_other_instance_has_had_its_say() {
+    let site = sandbox();
+    let model = "node main(step: int) returns (a, b, c: int);
+        let a = (step + 1234567) * 7654321 -> pre a; b = a mod 1000; c = b; tel";
+    site.write("model.lus", model);
+    let _run = start(&site, "--standby");
+    let (memory, places) = search(&site, "c0", &(1_234_567u64 * 7_654_321).to_le_bytes());
+    damage_each_differently(&memory, places);
+    let stored = || deploy::faults::FaultRecord::read(&site.path("run")).machine.pop();
+    let found_ms = eventually("it is stored", stored).time_ms;
+    let written = site.path("run/faults.json").metadata().unwrap().modified().unwrap();
+    assert!(written < std::time::UNIX_EPOCH + Duration::from_millis(found_ms + 2_900));
+}

@@ -164,3 +164,22 @@ fn two_old_disks_do_not_hide_the_volumes_of_a_third_whose_store_is_damaged() {
     fs::write(path, bytes).unwrap();
     assert_salvages(&site, 40);
 }
+
+#[test]
+fn a_salvage_begins_at_a_later_checkpoint_if_the_base_is_lost() {
+    let site = sandbox();
+    let run = site.start("model.lus --placement placement.csv");
+    site.await_saved(40);
+    site.set_floor(10);
+    site.store_checkpoint(30);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let tail = site.ok("export --dir run --from 30 --to 40");
+    for shelf in ["0a", "0b", "0c"].map(|name| Shelf::within(&disk(&site, name))) {
+        let bases = shelf.names().filter(|it| it.reach == 10);
+        bases.for_each(|it| fs::remove_file(shelf.path(it)).unwrap());
+    }
+    site.expect(0, "begins at tick 30", "backup --salvage --dir run --out restored");
+    assert_eq!(site.ok("export --dir restored --to 40"), tail);
+    site.ok("verify --dir restored");
+}

@@ -102,3 +102,35 @@ fn a_cursor_has_lost_nothing_of_a_stream_that_a_change_took_up_again_at_the_floo
     assert!(rest.ends_with(&format!("early {tick} {tick}\n")), "{rest}");
     site.expect(2, "tick 4 is gone", &format!("{watch} part"));
 }
+
+#[test]
+fn a_time_does_not_count_by_a_stream_that_was_stalled_then() {
+    let site = site();
+    site.write("m.lus", "node m(w, e: int) returns (west, east: int); let west = w; east = e; tel");
+    site.write("m.csv", "signal,controller\nw,W\nwest,W\ne,E\neast,E\n");
+    let _run = site.start("m.lus --placement m.csv");
+    await_more(&site, "run", "west", 5);
+    site.signal("W", rustix::process::Signal::STOP);
+    let paused = await_more(&site, "run", "east", 150) as usize;
+    let times = site.ok("export --dir run east --times");
+    let times =
+        Vec::from_iter(column(&times, "east@ms").iter().map(|it| it.parse::<i64>().unwrap()));
+    let [from, to] =
+        [70, 100].map(|it| jiff::Timestamp::from_millisecond(times[paused + it]).unwrap());
+    let ticks = |command: &str, to: &dyn std::fmt::Display| {
+        let trace = site.ok(&format!("{command} --dir run --from {from} --to {to}"));
+        Vec::from_iter(column(&trace, "tick").iter().map(|it| it.to_string()))
+    };
+    let expected = ticks("export east", &to);
+    assert!(!expected.is_empty());
+    for _ in ["while it is stalled", "afterwards"] {
+        for command in ["export", "export west east", "replay"] {
+            assert_eq!(ticks(command, &to), expected, "{command}");
+            let all = ticks(command, &"2099-01-01T00:00:00Z");
+            assert!(expected.iter().all(|it| all.contains(it)), "{command}");
+        }
+        site.signal("W", rustix::process::Signal::CONT);
+        await_more(&site, "run", "west", 5);
+    }
+    assert_eq!(site.ok("export --dir run --from 2099-01-01T00:00:00Z"), "tick,west,east\n");
+}

@@ -2,6 +2,7 @@
 
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Detail, Error};
+use deploy::events::STALL_MS;
 
 /// Where a window begins or ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,62 +12,122 @@ pub enum Moment {
     Time(i64),
 }
 
-/// The first tick of `track` that was stored at this time or later, and whether the track was under way
-/// then. If not, the time may be any other column's earlier or later tick.
-fn find(timeline: &mut Timeline, track: &Track, wanted: u64) -> Result<(Found, bool), Error> {
-    let mut end = 0;
-    for piece in track.pieces.iter().filter(|piece| !piece.ticks.is_empty()) {
-        let alone = [track.only(piece)];
-        let mut time = |tick| {
-            Ok::<_, Error>(timeline.read(&alone, tick..tick + 1, Detail::Times)?[0][0].times_ms[0])
-        };
-        let (mut low, mut high) = (piece.ticks.start, piece.ticks.end - 1);
-        if time(high)? >= wanted {
-            while low < high {
-                let middle = low.midpoint(high);
-                if time(middle)? >= wanted { high = middle } else { low = middle + 1 }
-            }
-            let is_sure = low > piece.ticks.start || low == end || time(low)? == wanted;
-            if !is_sure && track.is_pruned && low == track.first() {
-                return Err(Error::TimeGone { name: track.column.name.clone(), first: low });
-            }
-            return Ok((Found { tick: low, is_ahead: false }, is_sure));
-        }
-        end = piece.ticks.end;
-    }
-    let has_none_left = track.is_pruned && track.first() == track.end();
-    Ok((Found { tick: track.end(), is_ahead: true }, track.goes_on() && !has_none_left))
+/// Where a time falls in one column.
+#[derive(Clone, Copy)]
+struct Place {
+    /// The first tick that was stored at that time or later.
+    found: Found,
+    /// For how long the column saved nothing around that time. None if it had not begun, or had ended. The time may
+    /// then be any other column's earlier or later tick.
+    rest_ms: Option<u64>,
+    is_gone: bool,
 }
 
-/// By the clock of the first of `columns` that was under way then, or else the first tick that any has
-/// after that time, or else the end of the longest.
-fn tick_at(
+/// A track's value with this number, counted over all its pieces, as a track of its own.
+fn nth(track: &Track, mut number: u64) -> Track {
+    for piece in &track.pieces {
+        let tick = piece.ticks.start + number;
+        if tick < piece.ticks.end {
+            let mut alone = track.only(piece);
+            alone.pieces[0].ticks = tick..tick + 1;
+            return alone;
+        }
+        number -= piece.ticks.end.saturating_sub(piece.ticks.start);
+    }
+    unreachable!("it has so many values")
+}
+
+/// It bisects all tracks together, so that a thousand take as many requests as one.
+fn find(timeline: &mut Timeline, tracks: &[Track], wanted: u64) -> Result<Vec<Place>, Error> {
+    let count = |it: &Track| it.pieces.iter().map(|it| it.ticks.clone().count() as u64).sum();
+    // For each: the values that are still open, and the tick and time on either side of those.
+    let mut all = Vec::from_iter(tracks.iter().map(|it| (it, 0..count(it), None, None)));
+    loop {
+        let open = Vec::from_iter(all.iter_mut().filter(|it| !it.1.is_empty()));
+        if open.is_empty() {
+            break;
+        }
+        let middle = |open: &std::ops::Range<u64>| open.start.midpoint(open.end);
+        let probes = Vec::from_iter(open.iter().map(|it| nth(it.0, middle(&it.1))));
+        let answers = timeline.read(&probes, 0..u64::MAX, Detail::Times)?;
+        for ((_, open, before, after), series) in open.into_iter().zip(answers) {
+            match (series[0].first, series[0].times_ms[0]) {
+                probe if probe.1 >= wanted => (open.end, *after) = (middle(open), Some(probe)),
+                probe => (open.start, *before) = (middle(open) + 1, Some(probe)),
+            }
+        }
+    }
+    Ok(Vec::from_iter(all.into_iter().map(|(track, _, before, after)| {
+        let rest_ms = match (before, after) {
+            (Some((last, since)), Some((next, until))) if last + 1 == next => Some(until - since),
+            (_, Some((tick, until))) => (tick == 0 || until == wanted).then(|| until - wanted),
+            (Some((_, since)), None) => track.goes_on().then(|| wanted - since),
+            (None, None) => (track.goes_on() && !track.is_pruned).then_some(wanted),
+        };
+        let found = Found { tick: after.map_or(track.end(), |it| it.0), is_ahead: after.is_none() };
+        Place { found, rest_ms, is_gone: rest_ms.is_none() && before.is_none() && track.is_pruned }
+    })))
+}
+
+/// The column by whose clock a time counts: the first that was moving then, or else that stood still for about the shortest
+/// time. If none was under way, it is the one with the first tick after that time, or else the longest.
+fn clock(tracks: &[Track], places: &[Place]) -> Result<usize, Error> {
+    let all = || places.iter().enumerate();
+    let limit = places.iter().filter_map(|it| it.rest_ms).min().map(|it| it + STALL_MS);
+    let near = all().filter(|it| it.1.rest_ms.is_some() && it.1.rest_ms < limit);
+    let under_way = near.min_by_key(|it| it.1.found.is_ahead);
+    // One whose ticks of that time are gone may have been the first that was moving.
+    let mut earlier = all().take(under_way.map_or(places.len(), |it| it.0));
+    if let Some((at, _)) =
+        earlier.find(|(_, it)| it.is_gone && (under_way.is_none() || !it.found.is_ahead))
+    {
+        let (name, first) = (tracks[at].column.name.clone(), tracks[at].first());
+        return Err(Error::TimeGone { name, first });
+    }
+    let later = all().filter(|it| !it.1.found.is_ahead).min_by_key(|it| it.1.found.tick);
+    let longest = all().max_by_key(|it| it.1.found.tick);
+    Ok(under_way.or(later).or(longest).expect("there is a column").0)
+}
+
+/// The ticks of a window's two times. If they count by different columns, the window has its ticks in both.
+fn window(
     timeline: &mut Timeline,
     columns: &[(Side, trace::Column)],
-    ms: u64,
-) -> Result<Option<Found>, Error> {
-    let (mut nearest, mut gone) = (Vec::new(), None);
-    for (side, column) in columns {
-        let track = timeline.tracks(*side, std::slice::from_ref(column))?.remove(0);
-        match find(timeline, &track, ms)? {
-            (found, true) => return Ok(Some(found)),
-            (_, false) if track.is_pruned && track.pieces.iter().all(|it| it.ticks.is_empty()) => {
-                gone = Some(Error::TimeGone { name: column.name.clone(), first: track.first() });
-            }
-            (found, false) => nearest.push(found),
+    times: [Option<u64>; 2],
+) -> Result<[Option<Found>; 2], Error> {
+    let (mut tracks, mut ends) = (Vec::new(), times.map(|it| Some((it?, Vec::<Place>::new()))));
+    let Some((first, others)) = columns.split_at_checked(1) else { return Ok([None; 2]) };
+    for side in [first].into_iter().chain(others.chunk_by(|a, b| a.0 == b.0)) {
+        let more =
+            timeline.tracks(side[0].0, &Vec::from_iter(side.iter().map(|it| it.1.clone())))?;
+        for (time, places) in ends.iter_mut().flatten() {
+            places.extend(find(timeline, &more, *time)?);
+        }
+        tracks.extend(more);
+        let moves = |it: &Place| !it.found.is_ahead && it.rest_ms.is_some_and(|it| it < STALL_MS);
+        if ends.iter().flatten().all(|it| it.1.iter().any(moves)) {
+            break;
         }
     }
-    let later = nearest.iter().filter(|it| !it.is_ahead).min_by_key(|it| it.tick);
-    let found = later.or(nearest.iter().max_by_key(|it| it.tick));
-    found.copied().map(Ok).or(gone.map(Err)).transpose()
+    let clocks = ends.iter().flatten().map(|it| clock(&tracks, &it.1));
+    let (clocks, mut found) = (clocks.collect::<Result<Vec<_>, _>>()?, [None; 2]);
+    let given = ends.iter().enumerate().filter_map(|(end, it)| Some((end, &it.as_ref()?.1)));
+    for ((end, places), &own) in given.zip(&clocks) {
+        let both = clocks.iter().filter(|&&it| it == own || places[it].rest_ms.is_some());
+        let both = both.map(|&it| places[it].found);
+        found[end] =
+            if end == 0 { both.min_by_key(|it| it.tick) } else { both.max_by_key(|it| it.tick) };
+        found[end].iter_mut().for_each(|it| it.is_ahead &= places[own].found.is_ahead);
+    }
+    Ok(found)
 }
 
-/// The ticks of some moments, by the columns that `patterns` name, or else by the streams.
-pub fn ticks<const N: usize>(
+/// The ticks of a window's beginning and end, by the columns that `patterns` name, or else by the streams.
+pub fn ticks(
     cluster: &deploy::Cluster,
     patterns: &[String],
-    moments: [Option<Moment>; N],
-) -> Result<[Option<Found>; N], Error> {
+    moments: [Option<Moment>; 2],
+) -> Result<[Option<Found>; 2], Error> {
     let mut timeline = Timeline::new(cluster);
     let clocks = std::cell::LazyCell::new(|| {
         let of =
@@ -80,13 +141,14 @@ pub fn ticks<const N: usize>(
         let others = patterns.is_empty() || !patterns.iter().all(is_all_named);
         named.iter().chain(all.iter().filter(|_| others)).cloned().collect::<Vec<_>>()
     });
-    let mut found = [None; N];
+    let times =
+        moments.map(|it| if let Moment::Time(ms) = it? { Some(ms.max(0) as u64) } else { None });
+    let mut found =
+        if times == [None; 2] { [None; 2] } else { window(&mut timeline, &clocks, times)? };
     for (found, moment) in found.iter_mut().zip(moments) {
-        *found = match moment {
-            None => None,
-            Some(Moment::Tick(tick)) => Some(Found { tick, is_ahead: false }),
-            Some(Moment::Time(ms)) => tick_at(&mut timeline, &clocks, ms.max(0) as u64)?,
-        };
+        if let Some(Moment::Tick(tick)) = moment {
+            *found = Some(Found { tick, is_ahead: false });
+        }
     }
     Ok(found)
 }

@@ -207,6 +207,16 @@ impl Host {
         Ok(())
     }
 
+    pub(crate) fn mend_hold(&self) -> std::io::Result<()> {
+        let machine = self.machine();
+        if let Some(memory) = self.memory().as_ref().filter(|it| node::hold::is_damaged(it.path()))
+        {
+            tracing::warn!("the file `hold` beside the ports was damaged, and is written again");
+            node::hold::write(memory.path(), machine.hold().map(lease))?;
+        }
+        Ok(())
+    }
+
     /// Gives the machine its timer, until the plan ends here.
     pub(super) async fn await_end(self: &Arc<Self>) -> Result<End> {
         loop {

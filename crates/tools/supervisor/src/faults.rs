@@ -29,8 +29,10 @@ const OUTVOTED_PAUSE: Duration = Duration::from_secs(60 * 60);
 
 pub struct Faults {
     record: Mutex<FaultRecord>,
-    /// Held from a change to the record until that is stored.
-    storing: tokio::sync::Mutex<()>,
+    /// Whether the disk lags behind. Held from a change to the record until that is stored.
+    storing: tokio::sync::Mutex<bool>,
+    /// Those that are still being judged. On the disk they count against the host, in case it ends meanwhile.
+    open: Mutex<Vec<Found>>,
     /// The latest that any host has reported here.
     differences: Mutex<VecDeque<Difference>>,
     /// By recorder, when an event last named it as outvoted.
@@ -39,12 +41,28 @@ pub struct Faults {
 
 impl Faults {
     pub fn read(bundle: &HostBundle) -> Self {
-        let (storing, differences, outvoted) = Default::default();
-        Self { record: FaultRecord::read(&bundle.data).into(), storing, differences, outvoted }
+        let (storing, open, differences, outvoted) = Default::default();
+        Self {
+            record: FaultRecord::read(&bundle.data).into(),
+            storing,
+            open,
+            differences,
+            outvoted,
+        }
     }
 
     pub fn record(&self) -> MutexGuard<'_, FaultRecord> {
         self.record.lock().expect("a panic ends the process")
+    }
+
+    fn open(&self) -> MutexGuard<'_, Vec<Found>> {
+        self.open.lock().expect("a panic ends the process")
+    }
+
+    fn for_disk(&self) -> FaultRecord {
+        let mut record = self.record().clone();
+        self.open().iter().for_each(|found| record.blame_machine(found.clone()));
+        record
     }
 
     /// Tells the controllers whose ports are in this directory, once they look.
@@ -104,6 +122,7 @@ pub async fn keep_judging(
 ) -> anyhow::Result<()> {
     let mut cases = JoinSet::new();
     cases.spawn(keep_judging_drivers(host.clone()));
+    cases.spawn(keep_storing(host.clone()));
     loop {
         tokio::select! {
             Some(found) = faults.recv() => drop(cases.spawn(judge(host.clone(), found))),
@@ -123,9 +142,26 @@ async fn keep_judging_drivers(host: Arc<Host>) {
     }
 }
 
+/// A disk that was full may have room again.
+async fn keep_storing(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(PAUSE).await;
+        let mut lags = host.faults.storing.lock().await;
+        if *lags {
+            let _ = store(&host, &mut lags).await;
+        }
+    }
+}
+
 async fn judge(host: Arc<Host>, found: Found) {
+    host.faults.open().push(found.clone());
+    if difference(&host.bundle, &found).is_some() {
+        let host = host.clone();
+        tokio::spawn(async move { store(&host, &mut *host.faults.storing.lock().await).await });
+    }
     let is_software = is_met_by_other_instance(&host, &found).await;
     let blame = |record: &mut FaultRecord| {
+        host.faults.open().retain(|it| *it != found);
         if is_software {
             let is_news = record.software.iter().all(|it| it.node != found.node);
             record.blame_software(found.clone());
@@ -137,7 +173,7 @@ async fn judge(host: Arc<Host>, found: Found) {
     let note = |notice| host.events.note(Fact::Notice(notice));
     let ((), stored) = amend(&host, |record| blame(record).into_iter().for_each(note)).await;
     if let Err(cause) = stored {
-        tracing::warn!("this host will forget its faults when it restarts: {cause}");
+        tracing::warn!("this host cannot store its faults, and will try again: {cause}");
     }
 }
 
@@ -154,7 +190,7 @@ pub fn own_up(host: &Host, error: &anyhow::Error) {
     let found = Found { time_ms: unix_ms(), node: "the supervisor".into(), fault, tick: None };
     let notices = blame_machine(&mut host.faults.record(), found);
     notices.into_iter().for_each(|notice| host.events.note(Fact::Notice(notice)));
-    if let Err(cause) = host.faults.record().write(&host.bundle.data) {
+    if let Err(cause) = host.faults.for_disk().write(&host.bundle.data) {
         tracing::warn!("this host will forget its supervisor's fault: {cause}");
     }
 }
@@ -164,14 +200,19 @@ async fn amend<T>(
     host: &Host,
     change: impl FnOnce(&mut FaultRecord) -> T,
 ) -> (T, anyhow::Result<()>) {
-    let _turn = host.faults.storing.lock().await;
+    let mut lags = host.faults.storing.lock().await;
     let outcome = change(&mut host.faults.record());
     // If the ports are gone, new ones get the mark.
     let _ = host.memory().as_ref().map(|memory| host.faults.mark(memory.path()));
     host.processes().signal_controllers(node::hold::LOOK);
-    let (record, data) = (host.faults.record().clone(), host.bundle.data.clone());
-    let stored = async { Ok(spawn_blocking(move || record.write(&data)).await??) };
-    (outcome, stored.await)
+    (outcome, store(host, &mut lags).await)
+}
+
+async fn store(host: &Host, lags: &mut bool) -> anyhow::Result<()> {
+    let (record, data) = (host.faults.for_disk(), host.bundle.data.clone());
+    let stored = spawn_blocking(move || record.write(&data)).await?;
+    *lags = stored.is_err();
+    Ok(stored?)
 }
 
 async fn is_met_by_other_instance(host: &Host, found: &Found) -> bool {

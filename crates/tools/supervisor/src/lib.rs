@@ -428,6 +428,7 @@ async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()>
             if host.memory().is_some() {
                 // On a full disk, the next round tries again.
                 let _ = host.bundle.mend_field(host.catalogue().text()?);
+                let _ = host.mend_hold();
             }
         }
         let next_due = host.processes().step(|fact| host.events.note(fact))?;

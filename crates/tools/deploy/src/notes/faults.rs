@@ -44,7 +44,7 @@ pub struct FaultRecord {
 impl FaultRecord {
     pub fn read(data: &Path) -> Self {
         let path = data.join(names::FAULTS);
-        let record = path.exists().then(|| stored::read_checked_json(&path));
+        let record = path.try_exists().unwrap_or(true).then(|| stored::read_checked_json(&path));
         record
             .unwrap_or(Ok(Self::default()))
             .unwrap_or(Self { was_damaged: true, ..Self::default() })
@@ -118,6 +118,13 @@ mod tests {
         let mut record = FaultRecord::default();
         times_ms.iter().for_each(|&time_ms| record.blame_machine(found(time_ms, 0)));
         record.why_faulty().is_some()
+    }
+
+    #[test]
+    fn a_record_that_cannot_be_looked_up_is_not_taken_for_none() {
+        let dir = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(names::FAULTS, dir.path().join(names::FAULTS)).unwrap();
+        assert!(FaultRecord::read(dir.path()).was_damaged);
     }
 
     #[test]

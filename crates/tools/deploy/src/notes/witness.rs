@@ -10,6 +10,7 @@ use quorum::Claim;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -40,11 +41,15 @@ fn convert<T: DeserializeOwned>(
 pub struct Witness {
     dir: PathBuf,
     run: u64,
-    /// By controller.
-    committed: BTreeMap<u32, Claim>,
+    /// By controller, each with its [`seal`]. No true report would lower a count that a bad bit has raised.
+    committed: BTreeMap<u32, (Claim, u64)>,
     /// The half to overwrite.
     next: usize,
     unsaved: bool,
+}
+
+fn seal(controller: u32, claim: Claim) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((controller, claim))
 }
 
 impl Witness {
@@ -62,21 +67,28 @@ impl Witness {
     /// All that the hosts with these data have noted. It is not to be saved.
     pub(crate) fn of_all<'a>(all: impl Iterator<Item = &'a PathBuf>, run: u64) -> Option<Self> {
         all.map(|data| Self::read(data, run)).reduce(|mut all, one| {
-            all.note(one.committed);
+            all.note(one.claims());
             all
         })
     }
 
+    /// A claim that has been damaged in memory says nothing.
     pub(crate) fn committed(&self, controller: u32) -> Claim {
-        self.committed.get(&controller).copied().unwrap_or_default()
+        let known = self.committed.get(&controller).copied();
+        known.filter(|it| seal(controller, it.0) == it.1).unwrap_or_default().0
+    }
+
+    fn claims(&self) -> Vec<(u32, Claim)> {
+        self.committed.keys().map(|&it| (it, self.committed(it))).collect()
     }
 
     /// Takes in what controllers say that they have had committed.
     pub fn note(&mut self, counts: impl IntoIterator<Item = (u32, Claim)>) {
         for (controller, count) in counts {
-            let known = self.committed.entry(controller).or_default();
-            self.unsaved |= known.raised(count) != *known;
-            *known = known.raised(count);
+            let known = self.committed(controller);
+            let raised = known.raised(count);
+            self.unsaved |= raised != known;
+            self.committed.insert(controller, (raised, seal(controller, raised)));
         }
     }
 
@@ -87,7 +99,7 @@ impl Witness {
             return Ok(());
         }
         let path = self.dir.join(HALVES[self.next]);
-        let bytes = stored::encode_as(FORMAT, &(self.run, Vec::from_iter(&self.committed)));
+        let bytes = stored::encode_as(FORMAT, &(self.run, self.claims()));
         match File::options().write(true).open(&path) {
             Ok(file) if file.metadata().is_ok_and(|it| it.len() <= bytes.len() as u64) => {
                 file.write_all_at(&bytes, 0).and_then(|()| file.sync_data())
@@ -104,6 +116,17 @@ impl Witness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_count_that_a_bad_bit_has_raised_is_not_stored_and_gives_way_to_the_next_report() {
+        let data = tempfile::tempdir().unwrap();
+        let mut witness = Witness::read(data.path(), 1);
+        witness.note([7, 8].map(|it| (it, Claim::of_length(100))));
+        witness.committed.values_mut().for_each(|it| it.0.length ^= 1 << 20);
+        witness.note([(7, Claim::of_length(101))]);
+        witness.save().unwrap();
+        assert_eq!([7, 8].map(|it| Witness::read(data.path(), 1).committed(it).length), [101, 0]);
+    }
 
     #[test]
     fn counts_never_fall_a_torn_write_costs_one_note_and_another_runs_note_is_ignored() {

@@ -23,9 +23,11 @@ pub(super) fn fit(whole: Cluster, tell: Tell) -> Result<Resumption, Error> {
     let ends = Ends::ask(&mut Timeline::new(&whole))?;
     let (regions, mut cuts) = (regions(&whole, &ends)?, Cuts::new());
     let columns = || ends.all().zip(regions.iter().copied());
-    let mut shortest = BTreeMap::new();
-    for (track, region) in columns().filter(|it| it.0.stop().is_none()) {
-        let known = shortest.entry(region).or_insert(track);
+    let chapter = whole.past.chapters.last().expect("it has ended");
+    let zones = || chapter.inputs.iter().chain(&chapter.streams).map(|it| it.zone);
+    let mut shortest = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for ((track, region), zone) in columns().zip(zones()).filter(|it| it.0.0.stop().is_none()) {
+        let known = shortest.entry(region).or_default().entry(zone).or_insert(track);
         *known = std::cmp::min_by_key(*known, track, |it| it.end());
     }
     let give_up = |cause: String, region: usize, tick: u64| {
@@ -39,8 +41,12 @@ pub(super) fn fit(whole: Cluster, tell: Tell) -> Result<Resumption, Error> {
             0,
         );
     };
-    for (input, region) in columns().take(ends.inputs.len()) {
-        let (name, tick) = (&shortest[&region].column.name, shortest[&region].end());
+    for ((input, region), zone) in columns().zip(zones()).take(ends.inputs.len()) {
+        // One zone's columns are of one moment, so only the plan's buffers lie between those.
+        let others = shortest[&region].iter().filter(|it| *it.0 != zone);
+        let Some((tick, name)) = others.map(|(_, it)| (it.end(), &it.column.name)).min() else {
+            continue;
+        };
         if input.end() > tick + LAG && cuts.insert(region, tick).is_none() {
             give_up(format!("nothing is left of {name} from tick {tick} on"), region, tick);
         }

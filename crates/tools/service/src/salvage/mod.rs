@@ -35,6 +35,12 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
             };
             tell(&format!("{lost}, so the backup begins at tick {floor}"), 0, 0);
         }
+        if let Some(Base { name, zone }) = ended.past.base
+            && let Err(lost) = Libraries::new(&ended).of(zone).sources().volume(name)
+        {
+            let Some(floor) = begin_after(&mut ended, name)? else { return Err(lost.into()) };
+            tell(&format!("{lost}, so the backup begins at tick {floor}"), 0, 0);
+        }
         begin_at_floor(&mut ended, tell)?;
         return cuts::fit(ended, tell);
     }
