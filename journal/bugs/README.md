@@ -389,6 +389,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K117: a salvage failed without the base of `--keep`](k117-salvage-without-the-base.md)
 - [K119: a host forgot its failed self-checks](k119-host-forgets-its-faults.md)
 - [New: a window of times was empty if the first stream was stalled then](p-window-by-a-stalled-stream.md)
+- [New: disks that were renewed one at a time lost when ticks were stored](p-new-disks-lose-the-times.md)
 
 ### Links
 

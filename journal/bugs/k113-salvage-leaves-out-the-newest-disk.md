@@ -14,6 +14,8 @@ If two disks opened, the salvage took what they agreed on and looked no further.
 
 It always works out what the best store and the volumes give as well. It takes that if it has more values, is of the same chain, and has the same values as the two disks where those are not sealed. That reads each store once more.
 
+The first version also took ticks that only one disk had had, since an earlier reader had settled them on the copies. Three tests in `copies.rs` showed that, and were at first blamed on the cut of K112.
+
 ## Test
 
 `two_old_disks_do_not_hide_the_volumes_of_a_third_whose_store_is_damaged` in `crates/lockstep/tests/cluster/salvage.rs`.

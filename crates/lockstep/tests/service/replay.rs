@@ -1,6 +1,6 @@
 use crate::support::{Sandbox, eventually};
 use crate::{RUN, column, site};
-use client::replay::{Envelope, INTERVAL, Replay};
+use client::replay::{Endorsement, Envelope, INTERVAL, Replay};
 use deploy::Cluster;
 use deploy::past::Past;
 use volumes::{Column, Extent, Run, Shelf, Volume};
@@ -57,7 +57,9 @@ fn long_history(site: &Sandbox, ticks: u64) -> Vec<std::path::PathBuf> {
                 let state = replay.interpreter.checkpoint(&replay.model, vec![Some(1)]).unwrap();
                 let (state, rests_on) =
                     (state.to_bytes(&replay.model), vec![(head.contents.number, head.name)]);
-                Envelope { state, rests_on, ..Envelope::default() }.bytes()
+                let digest = Endorsement::digest(replay.tick(), &state);
+                let endorsement = Some(Endorsement { digest, sound_below: 0 });
+                Envelope { state, rests_on, findings: Vec::new(), endorsement }.bytes()
             });
         let extent = Extent { column: Column::Input(0), next, last_ms: Some(1), stop: None };
         let run = Run { values: vec![1; 1_000], times_ms: vec![1; 1_000], ..Run::default() };

@@ -63,7 +63,8 @@ impl Stopped {
     /// Whether it has more values than the other, and none that differs from those which the other has yet to seal.
     /// Their sealed values are of [one chain](remains).
     fn goes_on_from(&self, other: &Self) -> bool {
-        let (Ok(ours), Ok(theirs)) = (self.status(), other.status()) else { return false };
+        // A store counts the lone ends as settled once a reader has recovered it.
+        let (Ok(ours), Ok(theirs)) = (self.status(), other.whole_status()) else { return false };
         let values = |it: &Status| it.columns.iter().filter_map(|it| it.next).sum::<u64>();
         let head = theirs.head.and_then(|it| other.highest().library.head(it).ok());
         let sealed =

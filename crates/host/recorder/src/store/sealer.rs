@@ -20,6 +20,8 @@ const REFRESH: Duration = Duration::from_millis(100);
 pub enum Job {
     /// The journal is long.
     Shorten,
+    /// The mirror has better times than the journal.
+    KeepTimes,
     /// With whom to tell the head.
     Seal(Seal, Sender<Option<Name>>),
     /// The same for a peer that has a gap, and so cannot judge the volume.
@@ -85,6 +87,10 @@ impl Work {
             let has_adopted = self.adopt()?;
             match job {
                 Ok(Job::Shorten) if !has_adopted => drop(self.seal(&Seal::Plain, false)?),
+                Ok(Job::KeepTimes) if !has_adopted => {
+                    let sealed = self.reader.mirror().sealed.clone();
+                    self.write(sealed)?
+                }
                 Ok(Job::SealForGap(asker)) => drop(asker.send(self.seal(&Seal::Plain, true)?)),
                 Ok(Job::Seal(seal, asker)) => drop(asker.send(self.seal(&seal, false)?)),
                 Ok(Job::Flush(asker)) => drop(asker.send(())),

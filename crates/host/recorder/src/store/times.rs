@@ -6,6 +6,7 @@
 
 use super::Reader;
 use super::mirror::{Mirror, View};
+use super::sealer::Job;
 use super::tally::value_of;
 use crate::error::{Error, Result};
 use protocol::entry::decode;
@@ -171,7 +172,13 @@ impl Reader {
     pub fn check_times(&self) -> Result<()> {
         let Some(ask) = self.witnesses.ask.get() else { return Ok(()) };
         let mut unanswered = self.witnesses.unanswered.lock().expect("nothing panics with it");
-        if self.compare_times(ask) {
+        let revisions = self.mirror().revisions;
+        let has_all = self.compare_times(ask);
+        if self.mirror().revisions != revisions {
+            // The journal has the late times, and the peers may lose the true ones before a volume has them.
+            let _ = self.jobs.send(Job::KeepTimes);
+        }
+        if has_all {
             *unanswered = None;
             return Ok(());
         }

@@ -9,9 +9,13 @@ use std::time::Duration;
 
 const PEERS_TIME_MS: u64 = 1_000;
 
-fn one_stream(root: &std::path::Path) -> Store {
+fn with_one_stream(root: &std::path::Path) -> Settings {
     let columns = vec![vec![Column::Output(0)], Vec::new(), Vec::new()];
-    created(&Settings { columns, ..settings(root, 0) })
+    Settings { columns, ..settings(root, 0) }
+}
+
+fn one_stream(root: &std::path::Path) -> Store {
+    created(&with_one_stream(root))
 }
 
 fn times_ms(reader: &Reader) -> Vec<u64> {
@@ -65,5 +69,17 @@ fn a_catch_up_that_begins_with_an_entry_without_values_gets_the_peers_times() {
     append(&mut store, 0, &[&[]]);
     save(&mut store, 0);
     store.reader().consult(|_| vec![vec![Some(vec![PEERS_TIME_MS])]]);
+    assert_eq!(times_ms(store.reader()), [PEERS_TIME_MS]);
+}
+
+#[test]
+fn the_peers_times_outlast_a_restart_before_any_volume_has_them() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = one_stream(root.path());
+    save(&mut store, 0);
+    store.reader().consult(|_| vec![vec![Some(vec![PEERS_TIME_MS])]]);
+    store.reader().check_times().unwrap();
+    drop(store);
+    let store = serving(&with_one_stream(root.path()));
     assert_eq!(times_ms(store.reader()), [PEERS_TIME_MS]);
 }
