@@ -406,5 +406,11 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Events and status
 
+- [K149: an older client bundle called a railway healthy while a newer area was dead](k149-bundle-lacks-an-area.md)
+- [K150: a paused supervisor at once raised an alarm that checks had failed for minutes](k150-relieved-checkers-count-as-idle.md)
+- [A railway's console counted fewer ticks than an earlier `export`](p-railway-status-counts-fewer.md)
+
 ### Recovery
+
+- [A recorder that had missed an era left a standby unheard](p-stale-recorder-gives-standby-an-old-era.md)
 

@@ -226,3 +226,8 @@ pub fn in_each(railway: &Path, order: impl Fn(&str, &Path) -> Result<()> + Sync)
     );
     if outcomes.is_empty() { order("the deployment", railway) } else { Ok(()) }
 }
+
+/// Fails a command on a whole railway if its bundle lacks an area.
+pub fn ensure_none_is_missed(railway: &Path) -> Result<()> {
+    deploy::areas::missed(railway)?.map_or(Ok(()), |complaint| Err(anyhow::anyhow!(complaint)))
+}

@@ -73,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     unread.iter().for_each(|it| eprintln!("warning: {it}"));
     ensure!(unread.is_empty(), "the list lacks the events of those areas");
+    crate::areas::ensure_none_is_missed(&args.run.dir)?;
     ensure!(silent.is_empty(), "the list may lack the last events of those hosts");
     ensure!(
         !events.iter().any(|it| it.is_gap()),

@@ -23,7 +23,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    crate::areas::in_each(&args.run.dir, |_, dir| stop_area(dir))
+    crate::areas::in_each(&args.run.dir, |_, dir| stop_area(dir))?;
+    crate::areas::ensure_none_is_missed(&args.run.dir)
 }
 
 fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {

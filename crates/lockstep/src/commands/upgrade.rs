@@ -59,7 +59,8 @@ pub fn run(args: Args) -> Result<()> {
     areas.iter().try_for_each(|(name, dir)| {
         eprintln!("area {name}:");
         upgrade_area(&args, dir, domains.as_ref()).with_context(|| format!("in area `{name}`"))
-    })
+    })?;
+    crate::areas::ensure_none_is_missed(&args.run.dir)
 }
 
 fn upgrade_area(args: &Args, dir: &Path, domains: Option<&BTreeMap<&str, &str>>) -> Result<()> {

@@ -64,7 +64,7 @@ impl<'a> Overview<'a> {
         found: &'a [(&'a str, Result<Diagnosis<'a>, &'a String>)],
         detail: impl Fn(&'a Diagnosis<'a>) -> Detail<'a>,
     ) -> Self {
-        let unknown = |why: &&String| {
+        let unknown = |why: &str| {
             Detail::Brief(Verdict {
                 state: State::Unknown,
                 summary: format!("unknown: {why}"),
@@ -72,11 +72,14 @@ impl<'a> Overview<'a> {
                 alarms: Vec::new(),
             })
         };
-        let areas =
-            Vec::from_iter(found.iter().map(|(name, it)| Area {
-                name,
-                detail: it.as_ref().map_or_else(unknown, &detail),
-            }));
+        let mut areas = Vec::from_iter(found.iter().map(|(name, it)| Area {
+            name,
+            detail: it.as_ref().map_or_else(|why| unknown(why), &detail),
+        }));
+        let links = found.iter().flat_map(|it| &it.1).map(|it| &it.survey.links);
+        for name in deploy::areas::absent(links, found.iter().map(|it| it.0)) {
+            areas.push(Area { name, detail: unknown(deploy::areas::ABSENT) });
+        }
         let mut boundaries = BTreeMap::<_, Vec<_>>::new();
         for link in found.iter().flat_map(|it| &it.1).flat_map(|it| it.survey.link_statuses()) {
             let ends = [&link.output, &link.input].map(|it| it.area.clone().unwrap_or_default());

@@ -26,7 +26,7 @@ struct Config {
 }
 
 /// A round's outcome, as [`service::Checker::round`] has it, all findings so far, and the floor.
-type Report = (Result<bool, String>, Vec<Finding>, u64);
+type Report = (Result<Duration, String>, Vec<Finding>, u64);
 
 /// What they add up to, and when a round last got through.
 pub(crate) struct Reports(Mutex<(Checking, Instant)>);
@@ -48,8 +48,8 @@ impl Reports {
 
     fn take(&self, (outcome, findings, floor): Report) {
         let (checking, through) = &mut *self.lock();
-        if outcome == Ok(true) {
-            *through = Instant::now();
+        if let Some(time) = outcome.as_ref().ok().and_then(|&ago| Instant::now().checked_sub(ago)) {
+            *through = time.max(*through);
         }
         // A process that has yet to read a checkpoint does not know what the last one found.
         if outcome.is_ok() || !findings.is_empty() {
@@ -115,4 +115,17 @@ fn check(file: &Path) -> Result<()> {
 
 fn print(report: &Report) -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string(report)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relieved_checker_is_only_as_idle_as_the_one_that_relieves_it() {
+        let (reports, seniors) = (Reports::new(), Duration::from_secs(3));
+        reports.lock().1 -= 1_000 * seniors;
+        reports.take((Ok(seniors), Vec::new(), 0));
+        assert!((seniors..100 * seniors).contains(&reports.lock().1.elapsed()));
+    }
 }

@@ -12,7 +12,7 @@ mod recorder;
 mod recovery;
 mod rollback;
 pub mod rules;
-mod standby;
+pub(crate) mod standby;
 mod wires;
 mod writer;
 mod zone;

@@ -25,17 +25,13 @@ impl Writer {
 
     /// The era in which two recorders have warned of that.
     pub fn alerted_in(&self) -> Option<EraTag> {
-        let mut alerts = self.statuses.iter().flatten().filter_map(Status::alert);
-        alerts.nth(1).filter(|_| self.stands_by()).map(|(_, era)| era)
+        let eras = self.statuses.map(|status| Some(status?.alert()?.1));
+        shown_twice(eras).filter(|_| self.stands_by())
     }
 
     /// The era of the leader for which it stands by.
     pub fn stands_by_in(&self) -> Option<EraTag> {
-        let latest = self.statuses.iter().flatten().max_by_key(|status| status.promised());
-        match latest.filter(|_| self.stands_by())?.call {
-            Call::None | Call::Answer(_) => None,
-            Call::Rest(era) | Call::Alert(_, era) => Some(era),
-        }
+        leaders_era(&self.statuses).filter(|_| self.stands_by())
     }
 
     /// Whether each recorder's latest status answers this writer's epoch, or alerts it.
@@ -96,14 +92,68 @@ impl Writer {
 
     #[inline]
     pub(super) fn agreed_note(&self) -> Option<Note> {
-        let [a, b, c] =
-            self.statuses.each_ref().map(|it| it.as_ref().map(|it| it.note.without_heartbeat()));
-        if a.is_some() && (a == b || a == c) { a } else { b.filter(|_| b == c) }
+        shown_twice(
+            self.statuses.each_ref().map(|it| it.as_ref().map(|it| it.note.without_heartbeat())),
+        )
     }
 
     /// The last beat that each recorder has echoed. Without a standby there are none.
     #[inline]
     pub fn echoes(&self) -> [u8; SEATS] {
         self.statuses.each_ref().map(|status| status.map_or(0, |status| status.echo))
+    }
+}
+
+#[inline]
+fn shown_twice<T: Copy + PartialEq>([a, b, c]: [Option<T>; SEATS]) -> Option<T> {
+    if a.is_some() && (a == b || a == c) { a } else { b.filter(|_| b == c) }
+}
+
+/// A recorder that has missed an era may have the latest promise too, since the standby tells it. But it has no peer
+/// that agrees, and none of that era's entries.
+fn leaders_era(statuses: &[Option<Status>; SEATS]) -> Option<EraTag> {
+    let standing = |status: &Status| match status.call {
+        Call::None | Call::Answer(_) => (status.promised(), None),
+        Call::Rest(era) | Call::Alert(_, era) => (status.promised(), Some(era)),
+    };
+    let agreed = shown_twice(statuses.each_ref().map(|it| it.as_ref().map(standing)));
+    let weight = |it: &&Status| (it.promised(), Some(standing(it)) == agreed, it.rank.epoch);
+    standing(statuses.iter().flatten().max_by_key(weight)?).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frames::Promise;
+    use crate::tests::standby::{STANDBY, running};
+
+    #[test]
+    fn a_standby_does_not_follow_a_recorder_that_has_missed_an_era() {
+        let mut zone = running();
+        let writer = &mut zone.controllers[STANDBY].as_mut().unwrap().writer;
+        let (era, sound) = (writer.stands_by_in().unwrap(), writer.statuses[0].unwrap());
+        let promise = Promise {
+            epoch: sound.promised(),
+            era: [0; 8],
+            replay_from: Default::default(),
+            settled: Default::default(),
+            gathered: Default::default(),
+        };
+        let stale = Status {
+            promise: Some(promise),
+            rank: Default::default(),
+            call: Call::Rest([0; 8]),
+            ..sound
+        };
+        for third in [Some(sound), None] {
+            for turn in 0..SEATS {
+                writer.statuses = [Some(sound), Some(stale), third];
+                writer.statuses.rotate_left(turn);
+                assert_eq!(writer.stands_by_in(), Some(era));
+            }
+        }
+        let alert = |status, era| Some(Status { call: Call::Alert(1, era), ..status });
+        writer.statuses = [alert(sound, era), alert(stale, [0; 8]), alert(sound, era)];
+        assert_eq!(writer.alerted_in(), Some(era));
     }
 }

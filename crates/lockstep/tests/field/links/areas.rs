@@ -94,6 +94,35 @@ fn while_one_area_is_dead_another_runs_and_changes_and_the_view_shows_both() {
 }
 
 #[test]
+fn a_bundle_that_lacks_a_linked_area_says_so() {
+    let site = sandbox();
+    let _hosts = start(&site, 1_500);
+    std::fs::remove_file(site.path(WEST)).unwrap();
+    let status = site.status_of("bundles/client").unwrap();
+    assert_ne!(status["state"], "healthy");
+    assert_eq!(["name", "state"].map(|it| &status["areas"][1][it]), ["west", "unknown"]);
+    for command in ["events", "stop"] {
+        site.expect(1, "area `west` has been left out", &format!("{command} --dir bundles/client"));
+    }
+}
+
+#[test]
+fn a_railways_console_counts_no_fewer_ticks_than_a_client_has_been_shown() {
+    let site = sandbox();
+    let _hosts = start(&site, 1_500);
+    let console = site.spawn("console --dir bundles/reader --port 0");
+    let address = console.line().unwrap();
+    for _ in 0..20 {
+        let (shown, counted) = eventually("the console has a count", || {
+            let shown = site.ok(&format!("export --dir {EAST} busy_e")).lines().count() as u64 - 1;
+            let status: Value = serde_json::from_str(&get(&address, "/v1/status")).unwrap();
+            Some((shown, status["areas"][0]["streams"][0]["saved"].as_u64()?))
+        });
+        assert!(counted >= shown, "it counts {counted} of {shown}");
+    }
+}
+
+#[test]
 fn a_link_keeps_its_order_through_a_change_on_either_side_that_moves_its_end_to_a_new_host() {
     moves_both_ends_with_no_fall();
 }

@@ -45,7 +45,7 @@ pub struct Recent {
 /// How one host's checker is getting on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Checking {
-    /// Since it last got through a round, or else since its supervisor began.
+    /// Since it or a checker that relieves it last got through a round, or else since its supervisor began.
     pub idle: std::time::Duration,
     /// Why its last round failed, or its process ended.
     pub failure: Option<String>,

@@ -6,8 +6,14 @@
 //! | `client/areas/NAME`, `reader/areas/NAME` | a symbolic link to that area's bundle for clients, or for readers |
 //! | `links.json` | the secret that all areas' linkers share, and the key that signs each area's incarnation |
 
-use crate::{At, Error, names};
+use crate::links::Links;
+use crate::{At, Cluster, Error, names};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+
+/// Why nothing is known of an [`absent`] area.
+pub const ABSENT: &str =
+    "a link leads there, but this bundle lacks it; copy or issue the bundle again";
 
 /// Where an area is in a railway's bundles, or in its bundle for clients or readers.
 pub fn dir(railway: &Path, area: &str) -> PathBuf {
@@ -28,6 +34,25 @@ pub fn list(railway: &Path) -> Result<Vec<(String, PathBuf)>, Error> {
     areas.retain(|(name, _)| !name.starts_with('.'));
     areas.sort();
     Ok(areas)
+}
+
+/// The areas at the ends of some links, but for the `known`. They have been added since a bundle was copied.
+pub fn absent<'a>(
+    links: impl Iterator<Item = &'a Links>,
+    known: impl Iterator<Item = &'a str>,
+) -> BTreeSet<&'a str> {
+    let linked = BTreeSet::from_iter(links.flat_map(Links::areas).filter_map(Option::as_deref));
+    &linked - &known.collect()
+}
+
+/// For a command that has worked on each of a railway's areas, and so has brought their plans up to date. It gives
+/// the complaint if it has missed any.
+pub fn missed(railway: &Path) -> Result<Option<String>, Error> {
+    let areas = list(railway)?;
+    let links = areas.iter().map(|(_, dir)| Ok(Cluster::read(dir)?.settings.field.links));
+    let links = links.collect::<Result<Vec<_>, Error>>()?;
+    let absent = absent(links.iter(), areas.iter().map(|it| &*it.0));
+    Ok(absent.first().map(|name| format!("area `{name}` has been left out: {ABSENT}")))
 }
 
 /// For a command that works on one area.

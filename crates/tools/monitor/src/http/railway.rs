@@ -25,6 +25,7 @@ use tower_service::Service;
 const PATIENCE: Duration = Duration::from_millis(1_500);
 /// How long a finished survey stands in for the next, while that is under way.
 const USABLE: Duration = Duration::from_secs(2);
+const LATE: &str = "it has yet to answer";
 
 pub struct RailwayConsole {
     server: net::Server,
@@ -137,8 +138,22 @@ impl Area {
         self.opened.get_or_try_init(open).await.map_err(|error: deploy::Error| error.to_string())
     }
 
+    async fn site(&self) -> Result<Arc<Site>, String> {
+        self.open().await?.0.current().await.map_err(|error| error.to_string())
+    }
+
+    /// A survey that begins after this call. It goes on even if it is too late for the caller.
+    async fn look_anew(self: Arc<Self>) -> Found {
+        let task = tokio::spawn(async move {
+            let site = self.site().await?;
+            let survey = site.new_survey().await;
+            Ok((site, survey))
+        });
+        timeout(PATIENCE, task).await.or(Err(LATE))?.expect("a survey does not panic")
+    }
+
     async fn survey(&self) -> Found {
-        let site = self.open().await?.0.current().await.map_err(|error| error.to_string())?;
+        let site = self.site().await?;
         let (_, survey) = site.survey().await;
         Ok((site, survey))
     }
@@ -155,9 +170,7 @@ impl Area {
         }
         let _ = timeout(patience, self.busy.lock()).await;
         let latest = self.latest.lock().expect("nothing panics with it").clone();
-        latest
-            .filter(|it| it.0.elapsed() < USABLE)
-            .map_or_else(|| Err("it has yet to answer".into()), |it| it.1)
+        latest.filter(|it| it.0.elapsed() < USABLE).map_or_else(|| Err(LATE.into()), |it| it.1)
     }
 }
 
@@ -169,7 +182,8 @@ fn diagnose(found: &[(String, Found)]) -> Vec<(&str, Result<Diagnosis<'_>, &Stri
 }
 
 async fn status(State(railway): State<Arc<Railway>>) -> Response {
-    let found = railway.look(PATIENCE).await;
+    let look = async |(name, area): (_, Arc<Area>)| (name, area.look_anew().await);
+    let found = join_all(railway.areas().into_iter().map(look)).await;
     Json(Overview::of(&diagnose(&found))).into_response()
 }
 

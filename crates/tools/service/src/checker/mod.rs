@@ -93,12 +93,12 @@ impl<'a> Checker<'a> {
         self.timeline.floor()
     }
 
-    /// Checks all that has been saved since the last round, unless another host does, and says whether
-    /// it did. It fails if any part of that does, once it has done the others. The next round tries again.
-    pub fn round(&mut self) -> Result<bool, Error> {
-        if self.is_relieved() {
+    /// Checks all that has been saved since the last round, unless another host does, and says how long
+    /// ago that was last done. It fails if any part of that does, once it has done the others. The next round tries again.
+    pub fn round(&mut self) -> Result<Duration, Error> {
+        if let Some(idle) = self.relief() {
             (self.progress, self.findings, self.evidence) = Default::default();
-            return Ok(false);
+            return Ok(idle);
         }
         let whole = self.replay_whole();
         if let Err(Error::Contested(_)) = whole {
@@ -111,17 +111,18 @@ impl<'a> Checker<'a> {
             // Another host's checker has gone on meanwhile.
             self.progress = None;
         }
-        outcome.map(|()| true)
+        outcome.map(|()| Duration::ZERO)
     }
 
-    fn is_relieved(&self) -> bool {
+    /// The time since the last round of a senior that gets on.
+    fn relief(&self) -> Option<Duration> {
         let (runtime, client) = &self.caller;
         let ask = |seat: &deploy::Service| {
             let host = api::supervisor(seat.endpoint.host);
             client.get_json::<Checking>(host, api::CHECKING, ANSWER_LIMIT)
         };
         let answers = runtime.block_on(join_all(self.seniors.iter().map(ask)));
-        answers.iter().flatten().any(Checking::gets_on)
+        answers.iter().flatten().filter(|it| it.gets_on()).map(|it| it.idle).min()
     }
 
     /// Up to the column that has come least far, with the checkpoints on the way.
