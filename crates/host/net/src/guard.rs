@@ -59,7 +59,14 @@ pub(crate) fn admit<B>(
 ) -> Result<Admitted, Refusal> {
     let is_of_any = OF_ANY_PLAN.iter().any(|prefix| request.uri().path().starts_with(prefix));
     let plan = request.headers().get(PLAN).filter(|_| !is_of_any);
-    let admitted = identify(wardens, caller, request)?;
+    // A fault of this machine must not pass for the caller's.
+    let admitted =
+        identify(wardens, caller, request).or_else(|_| match wardens.own.is_intact() {
+            true => identify(wardens, caller, request),
+            false => {
+                Err((StatusCode::SERVICE_UNAVAILABLE, "bad memory has changed this server's keys"))
+            }
+        })?;
     // Its warden refuses a revoked bundle, which would otherwise wait for a plan that it may not fetch.
     if let Admitted::Operator(operator, wardens) = &admitted
         && wardens.iter().any(|it| it.is_revoked(operator))

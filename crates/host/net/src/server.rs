@@ -102,6 +102,12 @@ impl Server {
         Self { connections: self.connections.min(connections), ..self }
     }
 
+    /// Gives a check that its keys in memory are still those that it was given.
+    pub fn key_check(&self) -> impl Fn() -> bool + use<> {
+        let own = self.site.wardens.own.clone();
+        move || own.is_intact()
+    }
+
     pub fn port(&self) -> u16 {
         self.address.port()
     }

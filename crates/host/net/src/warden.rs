@@ -2,7 +2,7 @@
 
 use crate::operator::Ground;
 use crate::revocations::{self, Heard, LIMIT, TRUSTED_FOR};
-use crate::{Badge, Client, Denial, Endpoint, Network, Operator};
+use crate::{Badge, Client, Denial, Endpoint, Key, Network, Operator};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -44,6 +44,8 @@ const UNSURE: &str = "this host cannot tell whether the bundle has been revoked,
 pub(crate) struct Warden {
     /// As it was at the start. It says who is who, and where the revocations are kept.
     pub network: Network,
+    /// Of its keys, by which it can tell that bad memory has changed them.
+    checksum: Key,
     /// For the keepers of the present plan.
     client: Mutex<Option<Client>>,
     last: Mutex<Option<Consultation>>,
@@ -94,7 +96,11 @@ impl<'a> Wish<'a> {
 impl Warden {
     pub fn new(network: Network) -> Arc<Self> {
         let (client, last, asking) = Default::default();
-        Arc::new(Self { network, client, last, asking })
+        Arc::new(Self { checksum: checksum(&network), network, client, last, asking })
+    }
+
+    pub fn is_intact(&self) -> bool {
+        checksum(&self.network) == self.checksum
     }
 
     /// From now on it asks the keepers of this later plan.
@@ -236,6 +242,10 @@ impl Warden {
         }
         Some(())
     }
+}
+
+fn checksum(network: &Network) -> Key {
+    crate::credentials::digest(&serde_json::to_string(&network.credentials).unwrap_or_default())
 }
 
 pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -44,6 +44,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (host, network) = (&bundle.host().name, &bundle.network);
     let operator = args.operator.credentials(network)?;
     let operator = operator.and_then(|it| net::Operator::of_token(&network.credentials, &it.token));
+    if operator.is_some() {
+        // They may know of a revocation that has yet to reach this host.
+        net::runtime()?.block_on(net::revocations::consult(&net::Client::new(network)?));
+    }
     if let Some(Err(denial)) = operator.as_ref().map(|it| it.may_give_offline(network, "prune")) {
         let denied = Observation::lone(host.clone(), Fact::Denied(denial.clone()));
         Logbook::within(&data).add_page(&[denied]).context(denial.clone())?;

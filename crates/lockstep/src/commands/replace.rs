@@ -19,7 +19,7 @@ pub struct Args {
     /// The first of the new machine's ports [default: the old one's].
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
-    /// Revoke the old key at once, even if its machine still answers.
+    /// Revoke the old key at once, even if its machine still answers. It exits 1 unless all other hosts with recorders have been told.
     #[arg(long)]
     now: bool,
     /// Say that the old machine's data is lost, or has been moved to the new one.
@@ -37,10 +37,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     match net::runtime_for(revocation.hosts())?.block_on(revocation.carry_out())? {
         None => eprintln!("the old machine still answers, so it runs on until the new one starts"),
-        Some(untold) if untold.is_empty() => eprintln!("the old key is revoked"),
+        Some(untold) if untold.hosts.is_empty() => eprintln!("the old key is revoked"),
+        Some(untold) if !untold.keepers.is_empty() => {
+            let doubt = format!(
+                "the old key is not surely revoked, since these hosts with recorders could not be told: {}. Keep the old machine off the network until they run beside the new one",
+                untold.keepers.join(", ")
+            );
+            anyhow::ensure!(!args.now, "the new bundle is written, but {doubt}");
+            eprintln!("{doubt}");
+        }
         Some(untold) => eprintln!(
             "the old key is revoked; {} will hear of it from other hosts",
-            untold.join(", ")
+            untold.hosts.join(", ")
         ),
     }
     Ok(())

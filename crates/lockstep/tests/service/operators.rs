@@ -244,7 +244,7 @@ fn a_revocation_during_a_change_holds_on_hosts_that_replace_all_the_old_ones() {
 }
 
 /// On a busy machine the hosts may be unsure at first.
-fn await_refusal(it: &Deployment, cause: &str, command: &str) {
+pub fn await_refusal(it: &Deployment, cause: &str, command: &str) {
     eventually(cause, || {
         let output = it.output(command);
         assert!(!output.status.success());

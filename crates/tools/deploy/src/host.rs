@@ -69,6 +69,15 @@ pub struct HostBundle {
     pub(crate) fingerprints: Fingerprints,
 }
 
+fn address_to_bind(host: &net::Host) -> IpAddr {
+    match host.address.parse::<IpAddr>() {
+        Ok(address) if address.is_loopback() => address,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+        Err(_) => net::any_address(),
+    }
+}
+
 impl HostBundle {
     /// `data` holds what the host writes, and any plan that a change has brought since the bundle was
     /// made. Nothing is written yet, unless a switch of plans was cut short.
@@ -89,11 +98,28 @@ impl HostBundle {
             Err(error) => (None, Some(error)),
         };
         let recorded = brought.is_none().then(|| crate::disk::recorded_succession(data)).flatten();
-        let bundle = brought.map_or_else(|| Self::read(dir, data, share), Ok)?;
+        let bundle =
+            brought.map_or_else(|| Self::read(dir, data, share), |it| it.with_keys_of(dir))?;
         let is_known = discarded.is_some() && inventory::check(data, &[names::OPENING]).is_ok();
         let to_fetch =
             is_known.then(|| Opening::read(data).ok()?.succession).flatten().or(recorded);
         Ok(Self { original, discarded, to_fetch, ..bundle })
+    }
+
+    /// A brought plan has the keys and the address of the machine that took it. Those of a later machine count instead.
+    fn with_keys_of(self, bundle: &Path) -> Result<Self, Error> {
+        let given: Network = stored::read_json(&bundle.join(names::NETWORK))?;
+        let is_ours = given.credentials.certificate == self.network.credentials.certificate;
+        let own =
+            given.credentials.member.as_ref().filter(|it| is_ours && it.host == self.number());
+        let host = own.and_then(|it| given.directory.hosts.get(&it.host));
+        let Some(host) = host.filter(|it| it.tenure() > self.host().tenure()) else {
+            return Ok(self);
+        };
+        let mut network =
+            Network { credentials: given.credentials.clone(), ..self.network.clone() };
+        network.directory.hosts.insert(self.number(), host.clone());
+        Ok(Self { network, listen: address_to_bind(host), ..self })
     }
 
     /// Any plan in `data` that has followed this one.
@@ -188,12 +214,7 @@ impl HostBundle {
             path: dir.join(names::NETWORK),
             cause: "it is another host's".into(),
         })?;
-        let listen = match host.address.parse::<IpAddr>() {
-            Ok(address) if address.is_loopback() => address,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
-            Err(_) => net::any_address(),
-        };
+        let listen = address_to_bind(host);
         let witness = Witness::read(&data, share.run);
         Ok(Self {
             fingerprints: Fingerprints::of(&share, &settings, &Opening::default()),

@@ -1,6 +1,7 @@
 //! Issues and revokes named operators' bundles, in one area or in all of a railway's.
 
 use crate::bundles;
+use crate::revocation::Untold;
 use deploy::{At, Cluster, DirLock, Error, api, areas, inventory, names, stored};
 use futures_util::future::try_join_all;
 use net::revocations::{self, Revocation};
@@ -38,16 +39,6 @@ struct Area {
     /// Those whose revocation all hosts with recorders have stored.
     surely_revoked: BTreeSet<Badge>,
     _lock: DirLock,
-}
-
-/// The hosts that have not stored a revocation.
-#[derive(Default)]
-pub struct Untold {
-    pub hosts: Vec<String>,
-    /// Those of them with recorders. While there is one, a single bad disk could undo the revocation.
-    pub keepers: Vec<String>,
-    /// Whether they have two recorders of some zone. The hosts of that zone may then take the bundle still.
-    pub are_too_many: bool,
 }
 
 /// A name's last bundle, in all areas in which it has the same rights and standing.
@@ -183,7 +174,7 @@ impl Registry {
             area.renew(badge(last + 1))?;
             self.runtime.block_on(store).at(&area.cluster.dir)?;
             let failed = self.runtime.block_on(area.tell_hosts(BTreeSet::new()))?;
-            area.count_untold(&failed, &mut untold);
+            untold = untold.with(&failed, &area.cluster.manifest, &area.cluster.network.directory);
         }
         if !untold.hosts.is_empty() {
             std::thread::sleep(revocations::TRUSTED_FOR);
@@ -317,16 +308,5 @@ impl Area {
             stored::write_json(&self.dir.join(names::SURELY_REVOKED), &self.surely_revoked)?;
         }
         Ok(failed)
-    }
-
-    fn count_untold(&self, failed: &BTreeSet<u32>, untold: &mut Untold) {
-        let lacking = |zone: &[deploy::Service; 3]| {
-            zone.iter().filter(|it| failed.contains(&it.endpoint.host)).count()
-        };
-        untold.are_too_many |= self.cluster.manifest.zones.iter().any(|it| lacking(it) > 1);
-        // A new host that has yet to start will ask the keepers first.
-        let name = |it| Some(self.cluster.network.directory.hosts.get(&it)?.name.clone());
-        untold.hosts.extend(failed.iter().copied().filter_map(name));
-        untold.keepers.extend((&self.keepers() & failed).into_iter().filter_map(name));
     }
 }

@@ -1,13 +1,42 @@
 //! Telling all hosts of a replacement at once, so that the old key is void before the new machine starts.
 
 use deploy::api::{self, Moves};
-use deploy::{Cluster, Error, inventory};
-use net::{Client, Endpoint, Host};
+use deploy::{Cluster, Error, Manifest, inventory};
+use net::{Client, Directory, Endpoint, Host};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::task::JoinSet;
 
 const LIMIT: Duration = Duration::from_secs(2);
+
+/// The hosts that have not stored the revocation of a key or a bundle.
+#[derive(Default)]
+pub struct Untold {
+    pub hosts: Vec<String>,
+    /// Those of them with recorders. While there is one, a single bad disk could undo the revocation.
+    pub keepers: Vec<String>,
+    /// Whether they have two recorders of some zone, which then goes on as if nothing were revoked.
+    pub are_too_many: bool,
+}
+
+impl Untold {
+    /// Adds those of one area.
+    pub(crate) fn with(
+        mut self,
+        failed: &BTreeSet<u32>,
+        manifest: &Manifest,
+        directory: &Directory,
+    ) -> Self {
+        let zones = || manifest.zones.iter().map(|zone| zone.each_ref().map(|it| it.endpoint.host));
+        self.are_too_many |=
+            zones().any(|it| it.iter().filter(|it| failed.contains(it)).count() > 1);
+        // A new host that has yet to start will ask the keepers first.
+        let name = |host: &u32| Some(directory.hosts.get(host)?.name.clone());
+        self.hosts.extend(failed.iter().filter_map(name));
+        self.keepers.extend(failed.intersection(&zones().flatten().collect()).filter_map(name));
+        self
+    }
+}
 
 /// What the operator says of the machine that is replaced.
 #[derive(Clone, Copy, Default)]
@@ -91,10 +120,10 @@ impl Revocation {
         self.cluster.network.directory.hosts.len()
     }
 
-    /// Gives the names of the hosts that could not be told. Gives `None`, and tells nobody, if
+    /// Gives the hosts that could not be told. Gives `None`, and tells nobody, if
     /// the old machine runs on. The client's bundle then goes on with that one too.
-    pub async fn carry_out(self) -> Result<Option<Vec<String>>, Error> {
-        let Cluster { dir, settings, mut network, .. } = self.cluster;
+    pub async fn carry_out(self) -> Result<Option<Untold>, Error> {
+        let Cluster { dir, settings, mut network, manifest, .. } = self.cluster;
         let client = Client::new(&network)?;
         if matches!(self.parting, Parting::Later) {
             return Ok(None);
@@ -114,6 +143,6 @@ impl Revocation {
         let others = network.directory.hosts.keys().filter(|&&it| it != self.number);
         let untold = others.map(tell).collect::<JoinSet<_>>().join_all().await;
         let untold = BTreeSet::from_iter(untold.into_iter().flatten());
-        Ok(Some(untold.iter().map(|host| network.directory.hosts[host].name.clone()).collect()))
+        Ok(Some(Untold::default().with(&untold, &manifest, &network.directory)))
     }
 }

@@ -95,11 +95,17 @@ pub fn run(config: Config) -> Result<(), Error> {
         }
         Source::Set { network, listen } => {
             let service = sets::SetService::new(feeder, port, columns, net::Client::new(&network)?);
-            net::Server::bind(&network, listen)?.spawn(service.routes()).map_err(Error::Thread)?;
+            let server = net::Server::bind(&network, listen)?;
+            let has_its_keys = server.key_check();
+            server.spawn(service.routes()).map_err(Error::Thread)?;
             // With no caller waiting, one trigger a tick keeps the lease.
             let idle = Duration::from_secs_f64(TICK_MS / 1e3).saturating_sub(clock.period);
+            let mut turns = (0..WIRING_CHECK_EVERY).cycle();
             loop {
                 check(&service.machine().0)?;
+                Fault::Tables.unless(
+                    turns.next() != Some(0) || has_its_keys() && service.has_its_columns(),
+                )?;
                 timer.wait_at_least(if service.trigger() { Duration::ZERO } else { idle });
             }
         }

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::Result;
 use axum::{Extension, Json, Router, routing::post};
 use cells::NodeSide;
-use net::{Denial, Operator};
+use net::Operator;
 use port::Sealed;
 use protocol::command::{Hindrance, Outcome, Setting, Verdict};
 use protocol::{Feeder, Refused, Supply};
@@ -27,6 +27,8 @@ type Shared = State<Arc<SetService>>;
 pub struct SetService {
     machine: Mutex<(Feeder, Sealed<NodeSide>)>,
     columns: BTreeMap<u32, Column>,
+    /// A second copy, by which bad memory shows.
+    same_columns: BTreeMap<u32, Column>,
     triggered: Notify,
     client: net::Client,
 }
@@ -40,6 +42,7 @@ impl SetService {
     ) -> Arc<Self> {
         Arc::new(Self {
             machine: Mutex::new((feeder, port)),
+            same_columns: columns.clone(),
             columns,
             client,
             triggered: Notify::new(),
@@ -74,10 +77,23 @@ impl SetService {
         self.machine.lock().expect("a panic ends the feeder")
     }
 
-    fn permit(&self, operator: &Operator, input: u32) -> Result<(), Denial> {
-        // The feeder itself refuses an input that it lacks.
-        let name = self.columns.get(&input).map(|it| &it.name);
-        name.map_or(Ok(()), |it| operator.may_set(it, trace::matches))
+    pub fn has_its_columns(&self) -> bool {
+        self.columns == self.same_columns
+    }
+
+    #[allow(clippy::result_large_err, reason = "it is a route's answer")]
+    fn permit(&self, operator: &Operator, input: u32) -> Result<()> {
+        let by = |columns: &BTreeMap<u32, Column>| {
+            // The feeder itself refuses an input that it lacks.
+            columns.get(&input).map_or(Ok(()), |it| operator.may_set(&it.name, trace::matches))
+        };
+        match [&self.columns, &self.same_columns].map(by) {
+            [one, other] if one == other => Ok(one?),
+            _ => {
+                Err((StatusCode::SERVICE_UNAVAILABLE, "bad memory has changed an input's name")
+                    .into())
+            }
+        }
     }
 
     /// The command does not wait for this.
