@@ -404,6 +404,26 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Access
 
+- [K136: one request ended a host, and again at each start](k136-one-request-ends-every-host.md)
+- [K137: oversized and forged reports blinded `status` and `events`](k137-reports-blind-status.md)
+- [K129: a revoked bundle read through a console whose first keepers were retired](k129-console-asks-retired-keepers.md)
+- [K130: one damaged or old disk let a revoked bundle stop a host](k130-one-disk-undoes-a-revocation.md)
+- [K131: an order whose body came late ran after `revoke`](k131-late-body.md)
+- [K132: a revoked console passed an order on](k132-revoked-console.md)
+- [K133: a replaced host's bundle still read everything](k133-readers-token-follows-from-a-host.md)
+- [K134: `operators` said "revoked" of a bundle that worked](k134-operators-says-revoked.md)
+- [K135: `operators` hid a bundle that may stop an area](k135-operators-hides-a-bundle.md)
+- [K37: a cut-off host obeyed a revoked `client`](k37-cut-off-host-obeys-client.md)
+- [K38: a bundle for one area read all areas through the console](k38-one-area-reads-all.md)
+- [K138: a slow reader blocked `revoke` and `stop`](k138-slow-reader-blocks-stop.md)
+- [K139: a revocation in one area locked a desk out of all](k139-one-area-locks-out-all.md)
+- [K140: a revoked bundle pruned a stopped host](k140-revoked-bundle-prunes.md)
+- [K39: with bad memory, an allowed command was refused with a false cause](k39-bad-memory-blames-the-bundle.md)
+- [K146: `events` accused `reader` of another bundle's request](k146-events-accuse-reader.md)
+- [K148: a named bundle's `status` called live hosts silent](k148-status-waits-for-keepers.md)
+- [`replace` said that the old key was revoked, with no host told](p-replace-claims-a-revocation.md)
+- [A replacement ran on the old key](p-new-bundle-runs-on-the-old-key.md)
+
 ### Events and status
 
 - [K149: an older client bundle called a railway healthy while a newer area was dead](k149-bundle-lacks-an-area.md)
