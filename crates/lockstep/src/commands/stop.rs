@@ -7,11 +7,14 @@ use futures_util::future::join_all;
 use net::{Client, Error, Reply};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
+use tokio::{sync::oneshot, task::JoinHandle};
 
 const LIMIT: Duration = Duration::from_secs(3);
 /// A host does not listen between two plans.
 const SWITCH: Duration = Duration::from_secs(2);
 const LONGEST: Duration = api::LINGER.saturating_add(LIMIT.saturating_mul(2));
+/// Of the stream that holds a host, over the order that ends it.
+const HEAD_START: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 
 /// End a run on all its hosts, and wait until it has ended. Nothing saved is lost.
@@ -97,10 +100,23 @@ fn await_restore(mut cluster: Cluster) -> Result<Cluster, deploy::Error> {
     Ok(cluster)
 }
 
+type Ending = JoinHandle<Result<Reply, Error>>;
+
+/// A host that is slow to answer gets its order meanwhile.
+async fn open_ending(client: Client, host: u32) -> Ending {
+    let (answer, answered) = oneshot::channel::<()>();
+    let ending = tokio::spawn(async move {
+        let _answer = answer;
+        client.stream(api::supervisor(host), api::ENDING, HEAD_START + LIMIT).await
+    });
+    let _ = tokio::time::timeout(HEAD_START, answered).await;
+    ending
+}
+
 /// Keeps each host up until the last has passed on its events, which it needs the others for.
-async fn hold_until_all_have_parted(endings: Vec<Reply>) {
-    let hold = async |mut reply: Reply| {
-        let mut said = Vec::new();
+async fn hold_until_all_have_parted(endings: Vec<Ending>) {
+    let hold = async |ending: Ending| {
+        let (mut reply, mut said) = (ending.await.ok()?.ok()?, Vec::new());
         while said != api::ENDING_LINES.concat().as_bytes() {
             said.extend(reply.chunk().await.ok()??);
         }
@@ -115,16 +131,10 @@ async fn order(
     cluster: &Cluster,
     client: &Client,
     host: u32,
-) -> Result<(Farewell, Option<Reply>), Error> {
+) -> Result<(Farewell, Option<Ending>), Error> {
     let (local, began, to) = (cluster.manifest.local, Instant::now(), api::supervisor(host));
     let attempt = async || {
-        let ending = match local {
-            true => None,
-            false => match client.stream(to, api::ENDING, LIMIT / 3).await {
-                Err(error @ Error::Unreachable { .. }) => return Err(error),
-                opened => opened.ok(),
-            },
-        };
+        let ending = if local { None } else { Some(open_ending(client.clone(), host).await) };
         Ok((client.post(to, api::STOP, "", LIMIT).await?, ending))
     };
     while began.elapsed() < LONGEST {
