@@ -430,7 +430,8 @@ fn revoke_two_keys(is_mended_between: bool, replace_north: &str) {
     let new_east = is_mended_between.then(|| deployment.boot("east@2"));
     new_east.iter().for_each(|_| deployment.await_recorders());
     drop(north);
-    site.expect(0, "is revoked", replace_north);
+    let said = if is_mended_between { "is revoked" } else { "could not be told: east." };
+    site.expect(0, said, replace_north);
     deployment.boot("north").expect(2, "has been replaced");
 }
 
