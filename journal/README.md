@@ -183,6 +183,7 @@ outdated, with the test that keeps its scenario.
 | [live-page](live-page.md) | What may the page call live, and where are incidents kept? |
 | [events](events.md) | Where are events stored, and how does a value keep its time when a recorder was away? |
 | [events-without-guesses](events-without-guesses.md) | How is every outage recorded, with no wall clock and no guessed grouping? |
+| [commands-from-the-log](commands-from-the-log.md) | How is each latched command listed exactly once? |
 | [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |
 
 ## Testing

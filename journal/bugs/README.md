@@ -429,6 +429,17 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K149: an older client bundle called a railway healthy while a newer area was dead](k149-bundle-lacks-an-area.md)
 - [K150: a paused supervisor at once raised an alarm that checks had failed for minutes](k150-relieved-checkers-count-as-idle.md)
 - [A railway's console counted fewer ticks than an earlier `export`](p-railway-status-counts-fewer.md)
+- [K35: `events` lacked a command that nobody reported](k35-command-with-no-event.md)
+- [K141: retiring a host dropped confirmed commands](k141-retired-host-drops-commands.md)
+- [K142: an ending host took commands and dropped their events](k142-ending-host-drops-events.md)
+- [K143: an outage under standbys vanished when it ended](k143-outage-under-standbys-vanishes.md)
+- [K144: a restart ended an outage in `events`](k144-restart-ends-an-outage.md)
+- [K145: a leap of all clocks put earlier events out of order](k145-leap-disorders-events.md)
+- [K147: a restored run gave a tick for a command that it lacks](k147-restore-claims-a-lost-command.md)
+- [K151: a start's events went with its disk, with no gap](k151-lost-start.md)
+- [K152: a frozen keeper delayed all copies](k152-silent-keeper-delays-copies.md)
+- [K153: a spare's events were never copied](k153-spare-has-no-keepers.md)
+- [K154: an outage that a takeover ended had no cause](k154-stall-before-takeover-has-no-cause.md)
 
 ### Recovery
 

@@ -39,6 +39,12 @@ impl Commands {
         self.0.get(&input).is_some_and(|it| it.0 >= number)
     }
 
+    /// How many the chain has had, before this volume and with it.
+    pub(crate) fn counts(&self) -> std::ops::Range<u64> {
+        let all: u64 = self.0.values().map(|it| it.0).sum();
+        all.saturating_sub(self.0.values().map(|it| it.1.len() as u64).sum())..all
+    }
+
     /// Those in this volume.
     pub fn of(&self, input: Column) -> impl Iterator<Item = Command> {
         self.0.get(&input).into_iter().flat_map(|it| it.1.iter().copied())
@@ -72,8 +78,14 @@ mod tests {
         assert_eq!([find(INPUT, 9), find(Column::Input(4), 1)], [Some(None); 2]);
         let runs = library().read(heads[69].name, &[(INPUT, 4..16)], true).unwrap();
         assert_eq!(runs[0].commands, [2, 3].map(command));
+        let all = |floor| {
+            let latches: Result<Vec<_>, _> = library().latches(heads[69].name, floor).collect();
+            latches.ok().map(|it| Vec::from_iter(it.concat().iter().rev().map(|it| it.command)))
+        };
+        assert_eq!(all(0), Some((1..9).map(command).collect()));
 
         std::fs::remove_file(shelf.path(heads[25].name)).unwrap();
         assert_eq!(find(INPUT, 5), None);
+        assert_eq!([all(0), all(30)], [None, Some((6..9).map(command).collect())]);
     }
 }

@@ -32,7 +32,7 @@ pub use columns::{Column, Extent, Run, Stop};
 pub use commands::{Command, Commands};
 pub use file::{Name, Volume};
 pub use inventory::Inventory;
-pub use library::Library;
+pub use library::{Latch, Library};
 pub use shelf::{Shelf, walk};
 pub use sources::{PEER_ROUTE, ROUTE, Sources, serve};
 pub use sum::Sum;

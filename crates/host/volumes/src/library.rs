@@ -1,5 +1,9 @@
 //! Reading ticks out of chains, with a cache of what was unpacked last.
 
+mod latches;
+
+pub use latches::Latch;
+
 use crate::chain::{CHECKPOINT_PART, Contents, Head};
 use crate::columns::{Column, Run, Steps};
 use crate::file::{Digest, Index, Label, Name, unpack};

@@ -3,8 +3,7 @@ use crate::exit::refuse;
 use crate::window;
 use anyhow::{bail, ensure};
 use deploy::Cluster;
-use monitor::{Event, Events, Grouping};
-use std::collections::BTreeMap;
+use monitor::{Event, Events, Grouping, Lacks};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
@@ -48,16 +47,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let grouping = if args.ungrouped { Grouping::Apart } else { Grouping::Together };
     let read = |dir: &Path| {
         let cluster = Cluster::open(dir)?;
-        let (Events(events), silent) = Events::read(&cluster, from..to, grouping)?;
-        if !cluster.is_stopped() && silent.len() == cluster.network.directory.all().len() {
+        let (Events(events), lacks) = Events::read(&cluster, from..to, grouping)?;
+        if !cluster.is_stopped() && lacks.hosts.len() == cluster.network.directory.all().len() {
             bail!(
                 "no host answers; for a stopped deployment, give its bundles with each host's data in hosts/NAME/data, or a backup"
             );
         }
-        Ok((events, silent))
+        Ok((events, lacks))
     };
     let (areas, mut unread) = (crate::areas::map(&args.run.dir, |_, dir| read(dir))?, Vec::new());
-    let (events, silent) =
+    let (events, Lacks { hosts: silent, commands }) =
         if areas.is_empty() { read(&args.run.dir)? } else { merge(areas, &mut unread) };
     let mut stdout = BufWriter::new(io::stdout().lock());
     for event in &events {
@@ -79,17 +78,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         !events.iter().any(|it| it.is_gap()),
         "the list has a gap, where events may be missing"
     );
+    if let Some(cause) = commands {
+        bail!("the list may lack commands that only the saved inputs have: {cause}");
+    }
     Ok(())
 }
 
-/// Events, and the hosts whose last may be missing, with the cause.
-type Listing = (Vec<Event>, BTreeMap<String, String>);
+type Listing = (Vec<Event>, Lacks);
 
 /// Areas share no clock, so each keeps its own order, and their wall clocks only interleave them.
 fn merge(areas: Vec<(String, anyhow::Result<Listing>)>, unread: &mut Vec<String>) -> Listing {
-    let (mut all, mut silent) = (Vec::new(), BTreeMap::new());
+    let (mut all, mut lacks) = (Vec::new(), Lacks::default());
     for (name, listing) in areas {
-        let Ok((events, hosts)) =
+        let Ok((events, Lacks { hosts, commands })) =
             listing.map_err(|error| unread.push(format!("area {name}: {error:#}")))
         else {
             continue;
@@ -99,8 +100,9 @@ fn merge(areas: Vec<(String, anyhow::Result<Listing>)>, unread: &mut Vec<String>
             (event.area, latest) = (Some(name.clone()), event.time_ms.max(latest));
             all.push((latest, event));
         }
-        silent.extend(hosts);
+        lacks.hosts.extend(hosts);
+        lacks.commands = lacks.commands.or(commands.map(|it| format!("area {name}: {it}")));
     }
     all.sort_by_key(|it| it.0);
-    (all.into_iter().map(|it| it.1).collect(), silent)
+    (all.into_iter().map(|it| it.1).collect(), lacks)
 }

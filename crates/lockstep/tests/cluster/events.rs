@@ -272,3 +272,53 @@ fn what_a_host_saw_outlives_its_disk_and_those_of_its_keepers_one_after_another(
     let _hosts = [0, 1, 2, 3].map(|host| boot("again", host));
     assert_eq!(site.await_event("again/client", "command", &["restart c0"]), command);
 }
+
+#[test]
+fn commands_that_no_host_has_noted_are_listed_from_the_saved_inputs() {
+    let (site, model) = (sandbox(), "model.lus --placement placement.csv");
+    let run = site.start(model);
+    site.await_more("run", 10);
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let setter = client::Setter::new(&cluster).unwrap();
+    signal(run.pid(), Signal::STOP);
+    let expected = [("set", "3"), ("pulse", "4"), ("set", "5")].map(|(verb, value)| {
+        let give = if verb == "set" { client::Setter::set } else { client::Setter::pulse };
+        let tick = give(&setter, "step", value, crate::support::PATIENCE).unwrap();
+        let input = cluster.manifest.inputs.iter().position(|it| it.column.name == "step");
+        let column = [volumes::Column::Input(input.unwrap() as u32)];
+        eventually("the next tick is saved", || {
+            let progress = client::Archive::new(&cluster).progress(&column).ok()?;
+            progress[0].next.filter(|&it| it > tick + 1)
+        });
+        format!("{verb} step to {value} at tick {tick}")
+    });
+    drop(run);
+    let await_them = |when| {
+        eventually(when, || (of_kind(&site.events("run"), "command") == expected).then_some(()))
+    };
+    await_them("the disks have them");
+    let _run = site.start(model);
+    await_them("the recorders have them");
+    site.ok(&format!("change --dir run {model} --yes"));
+    await_them("the earlier plan has them");
+}
+
+#[test]
+fn a_command_that_came_after_a_backups_last_tick_has_no_tick_in_the_restored_run() {
+    let (site, model) = (sandbox(), "model.lus --placement placement.csv");
+    let run = site.start(model);
+    let tick = site.ok("set --dir run step 3");
+    site.await_more("run", 25);
+    site.ok("backup --dir run --out backup");
+    site.ok("set --dir run step 4");
+    site.await_event("run", "command", &["set step to 4 at tick"]);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    // A backup takes the events last, which may be minutes after the ticks.
+    deploy::Cluster::open(&site.path("run")).unwrap().back_up_events(&site.path("backup")).unwrap();
+    let _restored = site.spawn(&format!("run {model} --dir backup"));
+    site.await_more("backup", 1);
+    site.await_event("backup", "command", &[&format!("set step to 3 at tick {}", tick.trim())]);
+    let commands = of_kind(&site.events("backup"), "command").join("\n");
+    assert!(commands.contains("set step to 4, ") && !commands.contains("4 at tick"), "{commands}");
+}

@@ -16,6 +16,7 @@ mod going_back;
 mod hosts;
 mod interruptions;
 mod keep;
+mod last_events;
 mod odd_requests;
 mod operators;
 mod outages;

@@ -62,7 +62,7 @@ fn a_host_that_misses_a_replacement_is_told_once_it_answers_again() {
     eventually("all refuse it", || (answers_to_first_h5(&it) == [410; 4]).then_some(()));
 }
 
-fn keeps(it: &Deployment, host: u8, text: &str) -> usize {
+pub fn keeps(it: &Deployment, host: u8, text: &str) -> usize {
     let events = Logbook::within(&it.path(&format!("data-h{host}"))).latest(usize::MAX);
     events.iter().filter(|it| String::from_utf8(it.line()).unwrap().contains(text)).count()
 }

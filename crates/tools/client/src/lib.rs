@@ -24,7 +24,7 @@ pub use columns::{describe_stop, find_input, find_stream};
 pub use error::Error;
 pub use gaps::{Gaps, gaps};
 pub use libraries::{Libraries, at_once};
-pub use set::{CommandLog, Doubt, Setter};
+pub use set::{CommandLog, Doubt, Latched, Setter};
 
 /// How long a running recorder gets to learn of a commit that a controller has already acted on.
 pub const COMMIT_SPREAD: std::time::Duration = std::time::Duration::from_millis(50);

@@ -22,7 +22,7 @@ mod survey;
 mod why;
 
 pub use diagnosis::Diagnosis;
-pub use events::{Event, Events, Grouping};
+pub use events::{Event, Events, Grouping, Lacks};
 pub use http::{Console, RailwayConsole};
 pub use overview::Overview;
 pub use status::Status;

@@ -1,7 +1,7 @@
 //! The routes of [`deploy::change`], and the work on files and processes that a change needs of a host.
 
 use super::driver::lock;
-use super::events::copy_to;
+use super::events::hand_over;
 use super::{Host, Prestart, node_files};
 use anyhow::{Context, Result, ensure};
 use axum::body::{Body, Bytes};
@@ -113,7 +113,7 @@ async fn do_chore(host: Arc<Host>, chore: Chore) -> Result<()> {
         // A keeper that is down must not hold up the change.
         Chore::CopyEvents(keepers) => {
             let network = change::reaching(&host.bundle.network, &keepers);
-            copy_to(&host, &network, keepers.into_keys().collect()).await;
+            hand_over(&host, network, keepers.into_keys().collect()).await;
             Ok(())
         }
         Chore::Connect(port) => Ok(client

@@ -52,15 +52,23 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
             return Ok(Json(()));
         }
         // A client that hangs up now cannot stop this halfway.
+        let host = taker.clone();
         let take = move || {
-            taker.events.note(Fact::Notice(Notice::InDoubt(doubt.attempt.clone())));
+            if let Err(refusal) =
+                taker.events.take(Fact::Notice(Notice::InDoubt(doubt.attempt.clone())))
+            {
+                admitted.all().remove(&doubt.attempt.id);
+                return Err(refusal);
+            }
             if let Err(cause) = doubt.keep(&taker.bundle.data) {
                 tracing::warn!("a command in doubt will not be followed past a restart: {cause}");
             }
-            sender.send(doubt).ok()
+            // Otherwise the next supervisor finds its file.
+            let _ = sender.send(doubt);
+            Ok(())
         };
-        let taken = tokio::task::spawn_blocking(take).await.ok().flatten();
-        axum::response::Result::<_>::Ok(Json(taken.ok_or(StatusCode::SERVICE_UNAVAILABLE)?))
+        tokio::task::spawn_blocking(take).await.or(Err(StatusCode::SERVICE_UNAVAILABLE))??;
+        axum::response::Result::<_>::Ok(Json(crate::events::vouch(&host).await?))
     };
     let resolve_all = async move {
         let mut tasks = JoinSet::new();
@@ -121,13 +129,16 @@ async fn resolve(host: Arc<Host>, open: Arc<Open>, client: net::Client, doubt: D
     let is_of_plan = doubt.attempt.plan == host.bundle.share.run;
     let outcome = if is_of_plan { doubt.inquire(&client).await } else { Outcome::Forgotten };
     let settle = |tick| {
-        host.events.note(Fact::Notice(Notice::Settled { attempt: doubt.attempt.clone(), tick }))
+        let settled = Notice::Settled { attempt: doubt.attempt.clone(), tick };
+        host.events.take(Fact::Notice(settled)).is_ok()
     };
-    match outcome {
+    let is_done = match outcome {
         Outcome::Latched(tick) => settle(Some(tick)),
         Outcome::Never(_) => settle(None),
-        Outcome::Forgotten => {}
+        Outcome::Forgotten => true,
+    };
+    if is_done {
+        let _ = fs::remove_file(doubt.path(&host.bundle.data));
     }
-    let _ = fs::remove_file(doubt.path(&host.bundle.data));
     open.all().remove(&doubt.attempt.id);
 }

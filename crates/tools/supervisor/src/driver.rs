@@ -146,7 +146,10 @@ impl Host {
                     self.step_after(change::fetch(host, succession, with_files))
                 }
                 Action::Hold { hold, is_new } => self.end_unless(self.show_hold(hold, is_new)),
-                Action::Unstage => self.unstage(),
+                Action::Unstage => {
+                    self.events.copies.stay();
+                    self.unstage()
+                }
                 Action::DropStagedInputs => {
                     self.end_unless(field::catalogue::Prospect::withdraw(&self.bundle.data))
                 }

@@ -108,7 +108,7 @@ async fn clear(
     State(host): State<Arc<Host>>,
     operator: axum::Extension<net::Operator>,
 ) -> Result<Json<FaultRecord>, (StatusCode, String)> {
-    host.events.note(Command::plain(Command::CLEAR).by(&operator));
+    host.events.take(Command::plain(Command::CLEAR).by(&operator))?;
     let (cleared, stored) = amend(&host, std::mem::take).await;
     stored.map_err(|cause| {
         (StatusCode::INSUFFICIENT_STORAGE, format!("it is cleared only until it restarts: {cause}"))

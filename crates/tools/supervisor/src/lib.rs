@@ -62,6 +62,8 @@ const ROUND: Duration = Duration::from_secs(2);
 
 /// For its last events to reach other hosts.
 const PARTING: Duration = Duration::from_secs(1);
+/// The same before an upgrade, after which the host is back at once.
+const UPGRADING: Duration = Duration::from_millis(250);
 
 /// For the answer to an order that ends the host.
 const ANSWERING: Duration = Duration::from_millis(20);
@@ -130,6 +132,14 @@ pub fn run(
         let mut supervisor = Supervisor::new(launch, policy)?;
         let (end, host) = (work(&mut supervisor).await, supervisor.host.clone());
         host.machine().save(&mut host.files());
+        match end {
+            Ok(End::Upgrade) => part(&host, UPGRADING).await,
+            Ok(End::Host) | Err(_) => {
+                host.halt();
+                part(&host, PARTING).await
+            }
+            Ok(End::Plan(_) | End::Overruled | End::Run) => {}
+        }
         match end? {
             End::Plan(origin) => return Ok(Sequel::Next(supervisor.into_successor(origin).into())),
             End::Overruled => {
@@ -165,6 +175,7 @@ struct Host {
     /// Whether the next plan's supervisor is about to take over.
     is_succeeded: AtomicBool,
     events: &'static EventLog,
+    attempts: reports::Attempts,
     faults: faults::Faults,
     unreached: addressing::Unreached,
     checker: checker::Reports,
@@ -188,6 +199,19 @@ impl Host {
             self.events.observe(&self.bundle, &reports);
         }
         reports
+    }
+
+    /// Nothing is written down after this, so the host takes no more reports, doubts or orders.
+    fn close_logbook(&self) {
+        reports::note_the_rest(self);
+        self.events.stop();
+    }
+
+    /// Ends the controllers, and then the logbook.
+    fn halt(&self) {
+        self.observe();
+        self.processes().halt();
+        self.close_logbook();
     }
 
     fn memory(&self) -> MutexGuard<'_, Option<Memory>> {
@@ -263,6 +287,7 @@ impl Supervisor {
             upgrade: Notify::new(),
             driver,
             is_succeeded: AtomicBool::new(false),
+            attempts: Default::default(),
             unreached: Default::default(),
             checker: checker::Reports::new(),
             ended: watch::Sender::new(0),
@@ -332,11 +357,7 @@ impl Supervisor {
                     () = tokio::time::sleep(ANSWERING) => Ok(End::Upgrade),
                 }
             }
-            () = interrupted(&mut self.interrupts) => {
-                self.host.events.stop();
-                part(&self.host, PARTING).await;
-                Ok(End::Host)
-            }
+            () = interrupted(&mut self.interrupts) => Ok(End::Host),
         }
     }
 
@@ -350,9 +371,7 @@ impl Supervisor {
 
     /// Ends the controllers, so that what is saved no longer changes.
     pub async fn halt(&self) {
-        self.host.observe();
-        self.host.events.stop();
-        self.host.processes().halt();
+        self.host.halt();
         tokio::time::sleep(SETTLING).await;
     }
 
@@ -379,9 +398,10 @@ impl Supervisor {
 impl Drop for Supervisor {
     fn drop(&mut self) {
         if self.host.is_succeeded.load(Relaxed) {
+            reports::note_the_rest(&self.host);
             self.host.events.note(Fact::Replanned);
         } else {
-            self.host.events.stop();
+            self.host.close_logbook();
             self.host.events.flush();
         }
         self.host.processes().end_all();
@@ -401,6 +421,7 @@ pub fn discard(value: impl Send + 'static) {
 
 /// Passes on the last events, since the host may be off for long, or for good.
 async fn part(host: &Host, limit: Duration) {
+    host.close_logbook();
     let _ = tokio::time::timeout(limit, events::copy(host)).await;
 }
 

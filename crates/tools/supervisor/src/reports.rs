@@ -1,8 +1,8 @@
-//! Writes down the commands that clients report, and a limited bundle's `set` that its client has not reported.
+//! Writes down the commands that clients report, and any `set` that its client has not reported.
 //!
-//! It takes such a bundle's report of a `set` only if one of its own feeders bears that out.
+//! It takes a limited bundle's report of a `set` only if one of its own feeders bears that out.
 
-use super::Host;
+use super::{Host, events};
 use crate::claims::{self, Refusal};
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -29,15 +29,17 @@ const MEMORY: Duration = Duration::from_secs(10);
 
 struct Reports {
     host: Arc<Host>,
-    /// Those that the feeders have lately relayed.
-    attempts: watch::Sender<BTreeMap<Attempt, Progress>>,
 }
 
+/// Those that the feeders have lately relayed.
+pub type Attempts = watch::Sender<BTreeMap<Attempt, Progress>>;
+
 #[derive(Default)]
-struct Progress {
+pub struct Progress {
     /// As its controller has said.
     tick: Option<u64>,
     is_noted: bool,
+    is_sender_noted: bool,
 }
 
 pub fn routes(host: Arc<Host>) -> Router {
@@ -56,7 +58,7 @@ pub fn routes(host: Arc<Host>) -> Router {
         .route(api::INTENT, post(intent))
         .route(api::COMMAND, post(report))
         .route(RELAYED_PATH, post(relayed))
-        .with_state(Arc::new(Reports { host, attempts: Default::default() }))
+        .with_state(Arc::new(Reports { host }))
 }
 
 /// A client reports a `switch`, or a phrase such as "set track_2 to true at tick 7".
@@ -77,12 +79,41 @@ async fn report(
         let (_, input, _) = claims::parts_of(verb)?;
         operator.may_set(input, trace::matches)?;
         claims::require(nodes.is_empty(), "a `set` has no nodes")?;
-        if operator.is_limited() && !reports.claim(&reports.find(&operator, input, verb).await?) {
-            return Ok(Json(()));
+        if !operator.is_limited() {
+            reports.take_word(&operator, verb);
+        } else if !reports.claim(&reports.find(&operator, input, verb).await?) {
+            return Ok(Json(events::vouch(&reports.host).await?));
         }
     }
-    reports.host.events.note(command.by(&operator));
-    Ok(Json(()))
+    reports.host.events.take(command.by(&operator))?;
+    Ok(Json(events::vouch(&reports.host).await?))
+}
+
+/// For a supervisor that ends, and so can wait for no more reports.
+pub fn note_the_rest(host: &Host) {
+    host.attempts.send_modify(|all| all.iter_mut().for_each(|it| it.1.note(it.0, host)));
+}
+
+/// For a reader, who may find a command in the log while its report is still awaited.
+pub fn note_senders(host: &Host) {
+    host.attempts.send_modify(|all| all.iter_mut().for_each(|it| it.1.note_sender(it.0, host)));
+}
+
+impl Progress {
+    fn note(&mut self, attempt: &Attempt, host: &Host) {
+        if self.tick.is_none() {
+            self.note_sender(attempt, host)
+        } else if !std::mem::replace(&mut self.is_noted, true) {
+            let settled = Notice::Settled { attempt: attempt.clone(), tick: self.tick };
+            host.events.note(Fact::Notice(settled))
+        }
+    }
+
+    fn note_sender(&mut self, attempt: &Attempt, host: &Host) {
+        if !self.is_noted && !std::mem::replace(&mut self.is_sender_noted, true) {
+            host.events.note(Fact::Relayed(attempt.clone()))
+        }
+    }
 }
 
 impl Reports {
@@ -96,10 +127,8 @@ impl Reports {
     async fn find(&self, by: &Operator, input: &str, phrase: &str) -> Result<Attempt, Refusal> {
         let unknown = || (StatusCode::CONFLICT, "this host knows of no such command".to_owned());
         self.host.bundle.share.inputs().find(|it| it.1.name == input).ok_or_else(unknown)?;
-        let (what, tick) = phrase.rsplit_once(" at tick ").ok_or_else(unknown)?;
-        let tick =
-            tick.parse().ok().filter(|it: &u64| it.to_string() == tick).ok_or_else(unknown)?;
-        let (mut attempts, operator, mut found) = (self.attempts.subscribe(), by.name(), None);
+        let (what, tick) = Attempt::split(phrase).ok_or_else(unknown)?;
+        let (mut attempts, operator, mut found) = (self.host.attempts.subscribe(), by.name(), None);
         let known = attempts.wait_for(|all| {
             let mut latched = all.iter().filter(|it| it.1.tick == Some(tick)).map(|it| it.0);
             found = latched.find(|it| it.what == what && it.operator == operator).cloned();
@@ -109,38 +138,48 @@ impl Reports {
         found.ok_or_else(unknown)
     }
 
+    /// A report may overtake the feeder's word of the tick.
+    fn take_word(&self, by: &Operator, phrase: &str) {
+        let Some((what, tick)) = Attempt::split(phrase) else { return };
+        self.host.attempts.send_modify(|all| {
+            let own = all.iter_mut().filter(|it| it.0.what == what && it.0.operator == by.name());
+            own.for_each(|(_, it)| it.is_noted |= it.tick.is_none_or(|it| it == tick));
+        });
+    }
+
     /// Says whether the caller is the first, and so the one to write this command down.
     fn claim(&self, attempt: &Attempt) -> bool {
-        self.attempts.send_if_modified(|all| {
+        self.host.attempts.send_if_modified(|all| {
             all.get_mut(attempt).is_some_and(|it| !std::mem::replace(&mut it.is_noted, true))
         })
     }
 
     /// Gives the rest of the work, unless the command is known already.
     fn follow(self: Arc<Self>, relayed: Relayed) -> Option<impl Future<Output = ()>> {
-        let (tick, doubt) = (relayed.tick, self.describe(relayed)?);
-        let is_new = !self.attempts.borrow().contains_key(&doubt.attempt);
+        let (Relayed { tick, is_limited, .. }, doubt) = (relayed.clone(), self.describe(relayed)?);
+        let is_new = !self.host.attempts.borrow().contains_key(&doubt.attempt);
         self.learn(&doubt.attempt, tick);
         is_new.then_some(async move {
             let (attempt, client) = (&doubt.attempt, &self.host.driver.client);
-            let tick = || self.attempts.borrow().get(attempt)?.tick;
+            let tick = || self.host.attempts.borrow().get(attempt)?.tick;
             sleep(PATIENCE).await;
-            if tick().is_none()
-                && let Ok(Outcome::Latched(tick)) = timeout(INQUIRY, doubt.inquire(client)).await
-            {
-                self.learn(attempt, Some(tick));
+            if tick().is_none() && is_limited {
+                match timeout(INQUIRY, doubt.inquire(client)).await {
+                    Ok(Outcome::Latched(tick)) => self.learn(attempt, Some(tick)),
+                    Ok(Outcome::Never(_) | Outcome::Forgotten) => _ = self.claim(attempt),
+                    Err(_) => {}
+                }
             }
-            if tick().is_some() && self.claim(attempt) {
-                let settled = Notice::Settled { attempt: attempt.clone(), tick: tick() };
-                self.host.events.note(Fact::Notice(settled));
-            }
+            self.host.attempts.send_modify(|all| {
+                all.get_mut(attempt).into_iter().for_each(|it| it.note(attempt, &self.host))
+            });
             sleep(MEMORY).await;
-            self.attempts.send_modify(|all| _ = all.remove(attempt));
+            self.host.attempts.send_modify(|all| _ = all.remove(attempt));
         })
     }
 
     fn learn(&self, attempt: &Attempt, tick: Option<u64>) {
-        self.attempts.send_modify(|all| {
+        self.host.attempts.send_modify(|all| {
             let known = all.entry(attempt.clone()).or_default();
             known.tick = known.tick.or(tick);
         });

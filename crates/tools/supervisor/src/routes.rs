@@ -135,7 +135,7 @@ async fn carry_out(
     let before = statuses(&host, indices.clone());
     if let Some(verb) = verb(order.action) {
         let (nodes, alias) = (order.nodes.clone(), order.alias.clone());
-        host.events.note(Command { nodes, alias, ..Command::plain(verb) }.by(operator));
+        host.events.take(Command { nodes, alias, ..Command::plain(verb) }.by(operator))?;
     }
     for (&index, name) in indices.iter().zip(&order.nodes) {
         let cut = |cut| {

@@ -45,6 +45,8 @@ pub struct SetRequest {
 /// A named operator's command, which the supervisor writes down.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relayed {
+    /// Whether the operator's own word for a tick does not count.
+    pub is_limited: bool,
     pub operator: Option<String>,
     pub command: Command,
     /// At which it was latched. Without one, the supervisor asks the controller.

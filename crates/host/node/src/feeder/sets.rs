@@ -143,8 +143,9 @@ async fn set(
     service.permit(&operator, request.command.setting().input)?;
     let command = request.command;
     let tell = |tick| {
-        let relayed = Relayed { operator: operator.name(), command, tick };
-        operator.is_limited().then(|| tokio::spawn(service.0.clone().tell_supervisor(relayed)))
+        let (operator, is_limited) = (operator.name(), operator.is_limited());
+        let relayed = Relayed { operator, is_limited, command, tick };
+        tokio::spawn(service.0.clone().tell_supervisor(relayed));
     };
     tell(None);
     let verdict = relay(service.clone(), request).await?;

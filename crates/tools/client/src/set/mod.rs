@@ -5,7 +5,7 @@ mod doubt;
 mod log;
 
 pub use doubt::Doubt;
-pub use log::CommandLog;
+pub use log::{CommandLog, Latched};
 
 use crate::{Error, find_input};
 use call::{Call, Failure};

@@ -1,6 +1,6 @@
 //! The facts that a host can observe. A field with a default is absent from the logbooks of earlier releases.
 
-use super::{Failing, Id, Notice};
+use super::{Attempt, Failing, Id, Notice};
 use serde::{Deserialize, Serialize};
 
 /// Names outlast a plan. A node's is its process's own, whichever instance leads.
@@ -147,6 +147,14 @@ pub enum Fact {
         plan: u64,
         operator: Option<String>,
     },
+    /// An instance here has begun to run with so many streams: after its host's start, or in a new term.
+    Leading {
+        node: String,
+        term: Term,
+        streams: u32,
+    },
+    /// A feeder here has passed this command on, and the host has not learnt what became of it. The log tells.
+    Relayed(Attempt),
 }
 
 impl Fact {

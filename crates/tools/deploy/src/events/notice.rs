@@ -52,6 +52,12 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// [`Self::what`] and the tick, of a report such as "set track_2 to true at tick 7".
+    pub fn split(report: &str) -> Option<(&str, u64)> {
+        let (what, tick) = report.rsplit_once(" at tick ")?;
+        Some((what, tick.parse().ok().filter(|it: &u64| it.to_string() == tick)?))
+    }
+
     /// For [`Self::what`].
     pub fn phrase(input: &trace::Column, setting: protocol::command::Setting) -> String {
         let verb = if setting.is_pulse { "pulse" } else { "set" };

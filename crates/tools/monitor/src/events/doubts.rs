@@ -41,6 +41,7 @@ pub(super) fn settle(
     let outcomes = Vec::from_iter(std::iter::from_fn(|| outcomes.recv_timeout(LIMIT).ok()));
     for (place, outcome, attempt) in outcomes.into_iter().rev() {
         let (Some(tick), time_ms) = (outcome, events[place].time_ms) else { continue };
-        events.insert(place + 1, notices::event(&Notice::Settled { attempt, tick }, "", time_ms));
+        let event = notices::event(&Notice::Settled { attempt, tick }, "", time_ms);
+        events.insert(place + 1, Event { order: events[place].order, ..event });
     }
 }

@@ -18,8 +18,8 @@ pub(super) struct Fault<'a> {
     pub began: Seen<'a>,
     /// The node's recovery, or the end of its process or of its host's.
     ended: Option<Seen<'a>>,
-    /// Whether a takeover has made up for it.
-    pub is_covered: bool,
+    /// When a takeover made up for it.
+    pub covered: Option<u64>,
 }
 
 impl Fault<'_> {
@@ -27,6 +27,11 @@ impl Fault<'_> {
     pub fn felt_until(&self) -> u64 {
         let boot = if self.mishap == Mishap::Died { BOOT_MS } else { 0 };
         self.ended.map_or(u64::MAX, |it| it.at + boot)
+    }
+
+    /// The same for streams, which move again after a takeover.
+    pub fn stalls_until(&self) -> u64 {
+        self.felt_until().min(self.covered.unwrap_or(u64::MAX))
     }
 
     pub fn words(&self) -> &'static str {
@@ -65,14 +70,7 @@ impl<'a> Faults<'a> {
                         .flatten()
                         .for_each(|at| all[at].ended = Some(seen));
                     let how = how.as_deref();
-                    all.push(Fault {
-                        node,
-                        mishap,
-                        how,
-                        began: seen,
-                        ended: None,
-                        is_covered: false,
-                    });
+                    all.push(Fault { node, mishap, how, began: seen, ended: None, covered: None });
                 }
                 Fact::Recovered { node, from } => match open.remove(&(node, *from)) {
                     Some(at) => all[at].ended = Some(seen),

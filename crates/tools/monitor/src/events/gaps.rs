@@ -73,11 +73,7 @@ fn loss(life: &Life, next: &Life, all: &[Life]) -> Option<&'static str> {
 
 /// Whether a gap may reach into these observations from earlier pages, or only seems to be there without those.
 pub(super) fn may_begin_before(timeline: &Timeline) -> bool {
-    let is_first_start = |(last, life): (Option<_>, &Life)| {
-        last.is_none() && matches!(life.seen[0].fact, Fact::Started { .. })
-    };
-    timeline.successions().any(is_first_start)
-        || timeline.all.iter().any(|it| matches!(it.fact, Fact::Unheard { .. }))
+    timeline.all.iter().any(|it| matches!(it.fact, Fact::Unheard { .. }))
         || holes(timeline).next().is_some()
 }
 

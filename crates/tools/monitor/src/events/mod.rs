@@ -8,15 +8,18 @@ mod faults;
 mod gaps;
 mod groups;
 mod hosts;
+mod leaps;
 mod models;
 mod notices;
 mod places;
+mod sets;
 mod spells;
 mod stalls;
 mod takeovers;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod vacancies;
 
 pub(crate) use models::Models;
 pub(crate) use takeovers::TAKEOVER_CAUSES;
@@ -75,6 +78,9 @@ pub struct Event {
     /// As in [`Seen::order`].
     #[serde(skip)]
     order: (u64, usize),
+    /// Of a command that was latched.
+    #[serde(skip)]
+    latch: Option<sets::Key>,
 }
 
 impl Seen<'_> {
@@ -143,17 +149,32 @@ pub(crate) struct Context<'a> {
 #[derive(Clone, Debug, Default)]
 pub struct Events(pub Vec<Event>);
 
+/// What a list of events may lack.
+#[derive(Debug, Default)]
+pub struct Lacks {
+    /// The hosts whose last events may be missing, with the cause.
+    pub hosts: BTreeMap<String, String>,
+    /// Why the saved history could not be read, if it may have commands that no host has noted.
+    pub commands: Option<String>,
+}
+
 impl Events {
-    /// Those that began within a span of Unix milliseconds, and the hosts whose last may be missing, with the cause.
+    /// Those that began within a span of Unix milliseconds.
     pub fn read(
         cluster: &Cluster,
         span: Range<u64>,
         grouping: Grouping,
-    ) -> Result<(Self, BTreeMap<String, String>), deploy::Error> {
-        let day = Page::day_of(span.start.saturating_sub(LEAD_IN_MS));
-        let mut gathered = cluster.gather_events(day)?;
-        if day > 0 && needs_earlier_days(&gathered, cluster.manifest.run) {
-            gathered = cluster.gather_events(0)?;
+    ) -> Result<(Self, Lacks), deploy::Error> {
+        let mut gathered = gather(cluster, span.start)?;
+        // If no host answers, neither does a recorder.
+        let is_in_reach =
+            cluster.is_stopped() || gathered.lacking.len() < cluster.network.directory.all().len();
+        let (mut saved, failure) =
+            if is_in_reach { sets::read(cluster, span.start) } else { Default::default() };
+        saved.retain(|it| it.latch.time_ms < span.end);
+        // The hosts know who has sent those that were latched meanwhile.
+        if !gathered.running.is_empty() && sets::has_news(&saved, &gathered.observations()) {
+            gathered = gather(cluster, span.start)?;
         }
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
         let context = Context {
@@ -167,18 +188,29 @@ impl Events {
             grouping,
         };
         let observations = gathered.observations();
-        let Self(mut all) = Self::of(&observations, &context);
+        let timeline = Timeline::of(&observations, context.running);
+        let Self(mut all) = Self::along(&observations, &timeline, &context);
+        let mut listed = HashSet::<_>::from_iter(all.iter().filter_map(|it| it.latch.clone()));
         all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
         doubts::settle(&mut all, &observations, cluster);
-        Ok((Self(all), gathered.lacking))
+        listed.extend(all.iter().filter_map(|it| it.latch.clone()));
+        all.extend(sets::unlisted(&saved, &listed, &timeline));
+        all.sort_by_key(|event| event.order);
+        let commands = failure.filter(|_| sets::may_be_unnoted(&timeline));
+        Ok((Self(all), Lacks { hosts: gathered.lacking, commands }))
     }
 
     pub(crate) fn of(observations: &BTreeSet<Observation>, context: &Context) -> Self {
-        let (timeline, grouping) = (&Timeline::of(observations, context.running), context.grouping);
+        Self::along(observations, &Timeline::of(observations, context.running), context)
+    }
+
+    fn along(observations: &BTreeSet<Observation>, timeline: &Timeline, context: &Context) -> Self {
+        let grouping = context.grouping;
         let (places, absences) = (&Places::of(timeline, context), &hosts::absences(timeline));
         let mut faults = Faults::of(timeline);
         let mut all = context.models.changes(timeline);
         all.extend(commands(timeline, grouping));
+        all.extend(sets::noted(timeline, context.models));
         all.extend(denials(timeline, grouping));
         all.extend(hosts::starts_and_stops(timeline, context));
         all.extend(hosts::absence_events(absences, context));
@@ -206,11 +238,20 @@ impl Events {
     }
 }
 
-/// For a gap, or to tell where an instance was under an earlier plan.
+fn gather(cluster: &Cluster, from_ms: u64) -> Result<Gathered, deploy::Error> {
+    let day = Page::day_of(from_ms.saturating_sub(LEAD_IN_MS));
+    let gathered = cluster.gather_events(day)?;
+    if day > 0 && needs_earlier_days(&gathered, cluster.manifest.run) {
+        return cluster.gather_events(0);
+    }
+    Ok(gathered)
+}
+
+/// For a gap, to tell where an instance was under an earlier plan, or to tell what a host led before it restarted.
 fn needs_earlier_days(gathered: &Gathered, plan: u64) -> bool {
     let observations = gathered.observations();
     let is_earlier = |it: &Observation| matches!(it.fact, Fact::Takeover { term, .. } | Fact::Unsaved { term, .. } if term.plan != plan);
-    observations.iter().any(is_earlier)
+    observations.iter().any(|it| is_earlier(it) || matches!(it.fact, Fact::Started { .. }))
         || gaps::may_begin_before(&Timeline::of(&observations, &gathered.running))
 }
 
@@ -224,7 +265,8 @@ fn notices<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Event> + 'a {
     let mut told = HashSet::new();
     timeline.all.iter().filter_map(move |seen| {
         let Fact::Notice(notice) = seen.fact else { return None };
-        let is_new = notices::subject(notice).is_none_or(|it| told.insert(it));
+        let is_new = sets::latched(seen.fact).is_none()
+            && notices::subject(notice).is_none_or(|it| told.insert(it));
         is_new.then(|| seen.placed(notices::event(notice, seen.host, seen.observation.time_ms)))
     })
 }
@@ -241,7 +283,7 @@ fn wrong_clock(seen: &Seen) -> Option<Event> {
 
 fn commands(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
     let things = timeline.all.iter().filter_map(|&seen| match seen.fact {
-        Fact::Command(command) => Some((seen, command)),
+        Fact::Command(command) if sets::latched(seen.fact).is_none() => Some((seen, command)),
         _ => None,
     });
     // Only these two go to several hosts.

@@ -5,7 +5,7 @@ use super::timeline::{Life, Seen, Timeline};
 use deploy::Cluster;
 use deploy::events::Fact;
 use deploy::past::Edition;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The first host follows a change within this time, unless the clock that dated the change was wrong.
 const FOLLOWED_MS: u64 = 5_000;
@@ -15,9 +15,38 @@ pub(crate) struct Models {
     /// Each edition's time, first tick and hash. The first has the time 0.
     editions: Vec<(u64, u64, String)>,
     /// By turn, each plan's hash and edition.
-    plans: Vec<(u64, usize)>,
+    pub(super) plans: Vec<(u64, usize)>,
     /// By turn, the first tick of each plan that kept the edition, as after a change round a dead pair.
     replans: BTreeMap<usize, u64>,
+    /// By turn, for each plan that has ended: the first tick that each input lacks under it.
+    pub(super) ends: Vec<HashMap<String, u64>>,
+}
+
+/// Tells what hosts saw of ticks that came after a backup, in a run that has gone on from that backup.
+pub(super) struct Restores<'a> {
+    models: &'a Models,
+    /// The plans that a running host went on to, which a change has made.
+    followed: HashSet<u64>,
+    /// When each plan was first seen to run.
+    began: HashMap<u64, u64>,
+}
+
+impl Restores<'_> {
+    /// For a tick of an input that a host under this plan has heard of.
+    pub fn undo(&self, plan: u64, seen: &Seen, input: &str, tick: u64) -> bool {
+        let Models { plans, ends, .. } = self.models;
+        let is_restored_later = |it: &(u64, usize)| {
+            !self.followed.contains(&it.0) && self.began.get(&it.0).is_some_and(|&at| at > seen.at)
+        };
+        match plans.iter().position(|it| it.0 == plan) {
+            Some(turn) => {
+                ends.get(turn).and_then(|it| it.get(input)).is_some_and(|&end| tick >= end)
+                    && is_restored_later(&plans[turn + 1])
+            }
+            // The original had a change while the backup was taken.
+            None => plans.iter().any(is_restored_later),
+        }
+    }
 }
 
 pub(super) fn short(hash: &str) -> String {
@@ -35,7 +64,25 @@ impl Models {
             Some((turn, chapter.least().filter(|_| plans[turn].1 == chapter.edition)?))
         });
         let editions = cluster.editions()?.into_iter().map(edition).collect();
-        Ok(Self { editions, replans: replans.collect(), plans })
+        let ends = chapters.iter().map(|chapter| {
+            chapter.inputs.iter().map(|it| (it.column.name.clone(), it.ticks.end)).collect()
+        });
+        Ok(Self { editions, replans: replans.collect(), plans, ends: ends.collect() })
+    }
+
+    pub(super) fn restores(&self, timeline: &Timeline) -> Restores<'_> {
+        let (mut followed, mut began) = (HashSet::new(), HashMap::new());
+        for life in &timeline.lives {
+            let mut plans = life.under_plans().filter_map(|it| it.0);
+            let first = plans.next();
+            followed.extend(plans.filter(|&it| Some(it) != first));
+        }
+        for seen in &timeline.all {
+            if let Fact::Placed { plan, .. } = *seen.fact {
+                began.entry(plan).or_insert(seen.at);
+            }
+        }
+        Restores { models: self, followed, began }
     }
 
     /// The hash of the model with which a host started. An earlier release did not name its plan.

@@ -21,9 +21,10 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
     match notice {
         Notice::InDoubt(attempt) => command(attempt, ", in doubt"),
         Notice::Settled { attempt, tick: None } => command(attempt, ", never latched"),
-        Notice::Settled { attempt, tick: Some(tick) } => {
-            command(attempt, &format!(" at tick {tick}"))
-        }
+        Notice::Settled { attempt, tick: Some(tick) } => Event {
+            latch: Some(super::sets::key(&attempt.what, *tick)),
+            ..command(attempt, &format!(" at tick {tick}"))
+        },
         Notice::Revoked(net::Badge { name, .. }) => Event {
             operator: Some(name.clone()),
             ..new("revoked", format!("the bundle of {name} was revoked"))
@@ -70,11 +71,8 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
         Notice::Revoked(badge) => Some(format!("{badge:?}")),
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
-        // The host of its feeder may have followed it up too.
-        Notice::Settled { attempt: Attempt { operator: Some(_), id, .. }, tick: Some(tick) } => {
-            Some(format!("{id} {tick}"))
-        }
-        Notice::InDoubt(_) | Notice::Settled { .. } => None,
+        Notice::InDoubt(Attempt { id, .. }) => Some(format!("{id} in doubt")),
+        Notice::Settled { attempt: Attempt { id, .. }, tick } => Some(format!("{id} {tick:?}")),
         Notice::ClockStepped { .. }
         | Notice::Outvoted { .. }
         | Notice::SensorsDisagreed { .. }

@@ -4,9 +4,10 @@
 //! A host sees a spell in any instance that takes itself for the leader. An instance that is cut off does so long
 //! after it has been replaced. So a spell counts only up to the next takeover from that instance.
 
-use super::groups::{LOOK_MS, Likeness, Span};
+use super::groups::{End, LOOK_MS, Likeness, Span};
 use super::places::Places;
 use super::timeline::{Life, Timeline};
+use super::vacancies::{Leads, Vacancy};
 use super::{Context, Event, controller_of, first_and_more, other_than, sorted};
 use deploy::events::{Awaited, Fact, STALL_MS, Term};
 use deploy::{Instance, STANDBY_SUFFIX};
@@ -36,12 +37,38 @@ pub(super) struct Spell<'a> {
     pub is_doubtful: bool,
     /// Whether its instance has since been found not to lead.
     is_deposed: bool,
+    /// Whether it began with the end of its instance's host.
+    pub is_vacancy: bool,
 }
 
 impl Spell<'_> {
     pub fn awaited_controller<'a>(&self, places: &Places<'a>) -> Option<&'a str> {
         let &Awaited::Controller(number) = self.awaited? else { return None };
         places.controller(self.term.plan, number)
+    }
+
+    /// An instance that stands down has not always been replaced. Its streams then stand still until either leads.
+    ///
+    /// Returns false if nothing is left, or if the lead that ended it may be missing among the observations.
+    fn end_at_next_lead(&mut self, leads: &Leads, would_tell: impl Fn(&Self, u64) -> bool) -> bool {
+        let (is_stall, ended) = (matches!(self.subject, Subject::Streams(_)), self.span.ended);
+        let later = leads.after(&self.node, self.term);
+        let next =
+            later.filter(|it| self.is_deposed || it.node != self.node).min_by_key(|it| it.term);
+        let Some(next) = next else {
+            if self.is_deposed && is_stall && self.span.end == End::Seen {
+                self.span.end = End::Unseen;
+                return would_tell(self, ended);
+            }
+            return !self.is_deposed;
+        };
+        let is_sure = next.node != self.node
+            || next.at <= ended.saturating_add(LOOK_MS)
+            || next.streams.is_some() && would_tell(self, ended) && would_tell(self, next.at);
+        if next.at < ended || self.is_deposed && is_stall {
+            self.span.close(next.at);
+        }
+        is_sure && self.span.length() > 0
     }
 }
 
@@ -52,7 +79,17 @@ pub(super) fn all<'a>(
     context: &Context,
 ) -> (Vec<Spell<'a>>, Vec<Spell<'a>>) {
     let mut all = Vec::from_iter(timeline.lives.iter().flat_map(|it| seen(it, places, context)));
-    end_at_takeovers(&mut all, timeline);
+    let leads = Leads::of(timeline);
+    if context.is_whole {
+        add_vacancies(&mut all, leads.vacancies(timeline, places));
+    }
+    // Whether the other instance's host would have told of a lead until this time.
+    let would_tell = |spell: &Spell, at| {
+        let other = other_than(&spell.node);
+        let host = places.instance(spell.term.plan, &other).filter(|_| context.is_whole);
+        host.and_then(|it| timeline.has_lived_on(it.host, at)) == Some(true)
+    };
+    all.retain_mut(|spell| spell.end_at_next_lead(&leads, would_tell));
     // A host that has lived on has its own record.
     all.retain_mut(|spell| {
         let has_lived_on = spell
@@ -82,6 +119,7 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
             awaited: None,
             is_doubtful: false,
             is_deposed: false,
+            is_vacancy: false,
         };
         let mut ended = Vec::new();
         match *seen.fact {
@@ -138,8 +176,14 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
                 ended.extend(open.remove(&**node).unwrap_or_default().into_values());
                 ended.iter().for_each(|&at| all[at].is_deposed = true);
             }
-            Fact::Replanned | Fact::Stopped => {
-                ended.extend(open.drain().flat_map(|it| it.1.into_values()))
+            Fact::Replanned => ended.extend(open.drain().flat_map(|it| it.1.into_values())),
+            Fact::Stopped => {
+                for (subject, at) in open.drain().flat_map(|it| it.1) {
+                    all[at].span.close(seen.at);
+                    if !matches!(subject, Subject::Input(_)) {
+                        all[at].span.end = End::Unseen;
+                    }
+                }
             }
             _ => {}
         }
@@ -151,26 +195,34 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
     all
 }
 
-/// Drops any that has nothing left, or whose takeover is known to be missing among the observations.
-fn end_at_takeovers(spells: &mut Vec<Spell>, timeline: &Timeline) {
-    let mut takeovers = HashMap::<String, Vec<(Term, u64)>>::new();
-    for seen in &timeline.all {
-        if let Fact::Takeover { node, term } = seen.fact {
-            takeovers.entry(other_than(node)).or_default().push((*term, seen.at));
+/// The stalls that a host had when it ended go on through the vacancy, and the instance's other streams begin one.
+fn add_vacancies<'a>(spells: &mut Vec<Spell<'a>>, vacancies: Vec<Vacancy<'a>>) {
+    let mut unfinished = HashMap::<_, Vec<usize>>::new();
+    for (at, Spell { subject, node, span, .. }) in spells.iter().enumerate() {
+        if matches!(subject, Subject::Streams(_)) && span.end == End::Unseen {
+            let boot = span.first.observation.id().map(|it| it.boot);
+            unfinished.entry((boot, node.to_string())).or_default().push(at);
         }
     }
-    takeovers.values_mut().for_each(|all| all.sort_unstable());
-    spells.retain_mut(|spell| {
-        let all = takeovers.get(&*spell.node).map_or(&[][..], Vec::as_slice);
-        let next = all.get(all.partition_point(|it| it.0 <= spell.term));
-        let Some(&(_, at)) = next.filter(|it| it.0.plan == spell.term.plan) else {
-            return !spell.is_deposed;
-        };
-        if at < spell.span.ended {
-            spell.span.close(at);
+    for Vacancy { node, first, boot, next } in vacancies {
+        let mut streams = next.streams.unwrap_or(0);
+        for at in unfinished.remove(&(boot, node.clone())).unwrap_or_default() {
+            spells[at].span.close(next.at);
+            streams = streams.saturating_sub(spells[at].streams);
         }
-        spell.span.length() > 0
-    });
+        spells.extend((streams > 0).then(|| Spell {
+            subject: Subject::Streams(u32::MAX),
+            node: node.into(),
+            host: first.host,
+            term: next.term,
+            span: Span { ended: next.at, ..Span::moment(first) },
+            streams,
+            awaited: Some(&Awaited::Itself),
+            is_doubtful: false,
+            is_deposed: false,
+            is_vacancy: true,
+        }));
+    }
 }
 
 pub(super) fn substitutions<'a>(

@@ -165,7 +165,10 @@ fn join(stalls: Vec<Stall>) -> Vec<Stall> {
 
 impl<'a> Suspects<'a> {
     /// A fault of the spell's own instance, or an absence of its host while it did not run.
-    fn own(&self, spell: &Spell) -> Option<Cause<'a>> {
+    fn own(&self, spell: &Spell<'a>) -> Option<Cause<'a>> {
+        if spell.is_vacancy {
+            return Some(Cause::Host(spell.host));
+        }
         let has_stopped = spell.awaited == Some(&Awaited::Itself);
         self.likeliest(spell, |node| node == spell.node, |it| has_stopped && it.host == spell.host)
     }
@@ -207,8 +210,8 @@ impl<'a> Suspects<'a> {
     ) -> Option<Cause<'a>> {
         let (began, faults) = (spell.span.began(), &self.faults.all);
         let faults = near(faults, |it| it.began.at, began).map(|at| (at, &faults[at]));
-        let faults = faults.filter(|(_, it)| !it.is_covered && of_node(it.node));
-        let faults = faults.map(|(at, it)| (Cause::Fault(at), it.began.at, it.felt_until()));
+        let faults = faults.filter(|(_, it)| of_node(it.node));
+        let faults = faults.map(|(at, it)| (Cause::Fault(at), it.began.at, it.stalls_until()));
         let absences = self.absences[near(self.absences, |it| it.span.began(), began)].iter();
         let absences = absences
             .filter(|it| of_host(it))

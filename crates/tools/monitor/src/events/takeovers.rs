@@ -129,7 +129,7 @@ pub(super) fn events(
                 && at <= it.felt_until().saturating_add(AFTER_MS)
         });
         // One takeover uses up a fault of the leader's own.
-        let causes = causes.filter(|it| !it.is_covered || it.node != old_name);
+        let causes = causes.filter(|it| it.covered.is_none() || it.node != old_name);
         let cause = causes.min_by_key(|it| (it.began.at > at, it.began.at.abs_diff(at)));
         let was_switched =
             switches.remove(&(host, controller)).is_some_and(|it| at <= it + BEFORE_MS);
@@ -138,7 +138,7 @@ pub(super) fn events(
             old.map(|it| it.host).or(cause.as_ref().map(|it| it.began.host)).or(deposed_on);
         let loss = match (cause, old_host) {
             (Some(fault), _) => {
-                fault.is_covered = true;
+                fault.covered = Some(at);
                 Loss::Own(if fault.node == old_name { fault.mishap } else { Mishap::CutOff })
             }
             _ if was_switched => Loss::Own(Mishap::Resigned),

@@ -358,3 +358,16 @@ fn a_fall_that_is_told_twice_counts_once_and_one_with_no_name_counts_too() {
     let east = [(100, fell()), (170, fell()), (300, unnamed)];
     assert_eq!(texts("fall", &ALL, &east, &[]), ["a and 28 more fell to their safe values"]);
 }
+
+#[test]
+fn a_set_that_several_hosts_have_noted_is_listed_once() {
+    use deploy::events::{Attempt, Notice};
+    let (what, report) = ("set x to 1".to_owned(), "set x to 1 at tick 7");
+    let attempt = Attempt { what, plan: 0, zone: 0, input: 0, number: 1, id: 9, operator: None };
+    let doubt = (5, Fact::Notice(Notice::InDoubt(attempt.clone())));
+    let settled = (10, Fact::Notice(Notice::Settled { attempt, tick: Some(7) }));
+    let east = [settled, (20, Fact::Command(Command::plain(report)))];
+    assert_eq!(texts("command", &ALL, &east, &east), [report]);
+    let both = ["set x to 1, in doubt", report].map(|it| format!("{it} (attempt 00000009)"));
+    assert_eq!(texts("command", &ALL, &east, &[doubt.clone(), doubt]), both);
+}

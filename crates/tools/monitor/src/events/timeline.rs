@@ -6,7 +6,7 @@ use deploy::events::{Boot, Fact, Observation, boots};
 use std::collections::{BTreeSet, HashMap};
 
 /// Zone time has leapt if it differs from the steady time by this, and by a thousandth for drift.
-const LEAP_MS: u64 = 1_000;
+pub(super) const LEAP_MS: u64 = 1_000;
 
 /// An observation in its place.
 #[derive(Clone, Copy)]
@@ -16,6 +16,8 @@ pub(super) struct Seen<'a> {
     pub fact: &'a Fact,
     /// In zone time, without its leaps.
     pub at: u64,
+    /// What has been added to zone time for that.
+    pub leaps: i64,
     /// For sorting. It keeps a host's boots in their order, even if their times overlap.
     pub order: (u64, usize),
 }
@@ -35,6 +37,8 @@ pub(super) struct Timeline<'a> {
     pub lives: Vec<Life<'a>>,
     /// In order.
     pub all: Vec<Seen<'a>>,
+    /// What ties dates to the time line. Empty unless zone time has leapt.
+    landmarks: Vec<Seen<'a>>,
 }
 
 impl<'a> Timeline<'a> {
@@ -46,6 +50,7 @@ impl<'a> Timeline<'a> {
         };
         let mut lives =
             Vec::from_iter(boots(observations, running).into_values().flatten().map(life));
+        let landmarks = super::leaps::align(&mut lives);
         let (mut rank, mut limits) = (observations.len(), HashMap::new());
         for life in lives.iter_mut().rev() {
             let limit = limits.entry(life.host).or_insert(u64::MAX);
@@ -59,7 +64,14 @@ impl<'a> Timeline<'a> {
             observations.iter().filter(|it| it.is_lone()).map(|it| Seen::new(it, it.time_ms));
         let mut all = Vec::from_iter(lives.iter().flat_map(|it| &it.seen).copied().chain(lone));
         all.sort_by_key(|it| it.order);
-        Self { lives, all }
+        Self { lives, all, landmarks }
+    }
+
+    /// The place of what is known only by a date in zone time.
+    pub fn order_of(&self, time_ms: u64) -> (u64, usize) {
+        let landmarks = self.landmarks.iter();
+        let nearest = landmarks.min_by_key(|it| it.date().abs_diff(time_ms));
+        (time_ms.saturating_add_signed(nearest.map_or(0, |it| it.leaps)), 0)
     }
 
     pub fn lives_of(&self, host: &str) -> &[Life<'a>] {
@@ -91,7 +103,31 @@ impl<'a> Timeline<'a> {
 
 impl<'a> Seen<'a> {
     fn new(observation: &'a Observation, at: u64) -> Self {
-        Self { observation, host: &observation.host, fact: &observation.fact, at, order: (at, 0) }
+        Self {
+            observation,
+            host: &observation.host,
+            fact: &observation.fact,
+            at,
+            leaps: 0,
+            order: (at, 0),
+        }
+    }
+
+    /// In zone time as it was then.
+    pub fn date(&self) -> u64 {
+        self.at.saturating_add_signed(-self.leaps)
+    }
+}
+
+impl<'a> Life<'a> {
+    /// Each observation, with the plan that its host had then.
+    pub fn under_plans(&self) -> impl Iterator<Item = (Option<u64>, Seen<'a>)> {
+        self.seen.iter().scan(None, |last, &seen| {
+            if let Fact::Placed { plan, .. } = *seen.fact {
+                *last = Some(plan);
+            }
+            Some((*last, seen))
+        })
     }
 }
 
@@ -114,7 +150,10 @@ fn place<'a>(boot: &Boot<'a>) -> Vec<Seen<'a>> {
         {
             leaps += later - offset;
         }
-        Seen::new(observation, stamp.steady_ms.saturating_add_signed(offset + leaps))
+        Seen {
+            leaps,
+            ..Seen::new(observation, stamp.steady_ms.saturating_add_signed(offset + leaps))
+        }
     }));
     all.reverse();
     all

@@ -35,7 +35,7 @@ pub async fn page(
     Current(site): Current,
     Query(Parameters { filter, to }): Query<Parameters>,
 ) -> Result<Json<Page>, Refusal> {
-    let cut = move |(Events(mut all), silent): (_, std::collections::BTreeMap<_, _>)| {
+    let cut = move |(Events(mut all), lacks): (_, crate::Lacks)| {
         all.retain(|event| matches(event, &filter));
         let (total, to) = (all.len(), to.unwrap_or(usize::MAX).min(all.len()));
         let from = to.saturating_sub(PAGE);
@@ -44,7 +44,7 @@ pub async fn page(
             to,
             total,
             incidents: all.drain(from..to).rev().collect(),
-            silent_hosts: silent.len(),
+            silent_hosts: lacks.hosts.len(),
         }
     };
     let (sender, page) = oneshot::channel();

@@ -8,15 +8,14 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::{Json, http::StatusCode};
 use deploy::events::{Excerpts, Lengths, Logbook, Observation, Page};
-use deploy::share::{Job, Share};
 use deploy::{Error, api};
 use futures_util::future::join_all;
-use port::NodeId;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 /// Before a round. A fault is seen by all hosts at once, whose keepers are then busy with it.
@@ -26,6 +25,8 @@ const RETRY: Duration = Duration::from_secs(60);
 /// Between two rounds while nothing happens. Such a round only counts the pages' ages.
 const QUIET: Duration = Duration::from_secs(60 * 60);
 const LIMIT: Duration = Duration::from_secs(10);
+/// For an heir to take what a host that is being retired has been told.
+const BEQUEST: Duration = Duration::from_secs(1);
 /// A request has this much and one line more, so that it crosses a slow link in time.
 const REQUEST_BYTES: usize = 1 << 16;
 /// What a keeper takes. That is room for any line, and for the names of all pages.
@@ -34,7 +35,9 @@ pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 pub struct Copies {
     /// By keeper, if that is known: how much of each page of this host's it has.
     given: Mutex<BTreeMap<u32, Lengths>>,
-    news: Notify,
+    news: watch::Sender<()>,
+    /// While a change is about to retire this host: the next plan's keepers, and a network that has them.
+    heirs: watch::Sender<Option<(BTreeSet<u32>, net::Network)>>,
     /// Also held during a merge, so that no line is added twice.
     ages: Mutex<Ages>,
 }
@@ -42,11 +45,16 @@ pub struct Copies {
 impl Copies {
     pub fn new(logbook: &Logbook) -> Self {
         let ages = Ages::open(logbook.clone(), Instant::now()).into();
-        Self { given: Mutex::default(), news: Notify::new(), ages }
+        Self { given: Mutex::default(), news: Default::default(), heirs: Default::default(), ages }
     }
 
     pub fn prompt(&self) {
-        self.news.notify_one()
+        self.news.send_replace(())
+    }
+
+    /// The change that was to retire this host has been given up.
+    pub fn stay(&self) {
+        self.heirs.send_replace(None);
     }
 
     /// For a host that may have started on another disk.
@@ -56,49 +64,77 @@ impl Copies {
     }
 }
 
-fn keepers(share: &Share) -> BTreeSet<u32> {
-    let (mut own, mut known) = (None, BTreeMap::<u32, BTreeSet<u32>>::new());
-    for member in &share.members {
-        match &member.job {
-            Job::Recorder { zone, .. } => own = own.or(Some(*zone)),
-            Job::Medium { peers, .. } => {
-                for (peer, node) in
-                    peers.iter().flat_map(|it| it.nodes.iter().map(move |n| (it, n)))
-                {
-                    if let NodeId::Recorder { zone, .. } = *node {
-                        known.entry(zone).or_default().insert(peer.endpoint.host);
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
-    let zone = own.or(known.keys().next().copied());
-    let hosts = zone.and_then(|zone| known.remove(&zone)).unwrap_or_default();
-    hosts.into_iter().filter(|&host| host != share.host).collect()
+fn keepers(host: &Host) -> BTreeSet<u32> {
+    let all = host.bundle.network.directory.keepers.iter().copied();
+    all.filter(|&it| it != host.bundle.number()).collect()
 }
 
+/// Each keeper has rounds of its own, so a silent keeper delays no other.
 pub async fn keep_copying(host: Arc<Host>) -> anyhow::Result<()> {
-    let (network, keepers) = (&host.bundle.network, keepers(&host.bundle.share));
-    if lock(&host.events.author).compared == 0 {
-        clock::compare(&host, &keepers).await;
-    }
+    let (host, keepers) = (&*host, keepers(&host));
+    // Until a keeper has the start, nothing would tell of this boot if the disk were lost.
+    let is_boot = lock(&host.events.author).compared == 0;
+    // The rounds without a keeper count the pages' ages.
+    let copies = keepers.iter().copied().map(Some).chain([None]).map(|keeper| {
+        let round = move || copy_to(host, &host.bundle.network, keeper.into_iter().collect());
+        after_news(host, is_boot, round)
+    });
+    let clocks = after_news(host, is_boot, || async {
+        clock::compare(host, &keepers).await;
+        let author = lock(&host.events.author);
+        author.compared == author.sequence
+    });
+    host.events.copies.stay();
+    tokio::join!(join_all(copies), clocks, keep_bequeathing(host));
+    Ok(())
+}
+
+/// Never returns. A round says whether it has done its work.
+async fn after_news<Round: Future<Output = bool>>(
+    host: &Host,
+    mut is_urgent: bool,
+    round: impl Fn() -> Round,
+) {
+    let mut news = host.events.copies.news.subscribe();
     loop {
-        tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
-        let (is_done, _) =
-            tokio::join!(copy_to(&host, network, keepers.clone()), clock::compare(&host, &keepers));
-        let pause = if is_done { QUIET } else { RETRY };
-        let _ = tokio::time::timeout(pause, host.events.copies.news.notified()).await;
+        if !std::mem::take(&mut is_urgent) {
+            tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
+        }
+        news.mark_unchanged();
+        let pause = if round().await { QUIET } else { RETRY };
+        let _ = tokio::time::timeout(pause, news.changed()).await;
     }
 }
 
-/// Returns whether every keeper has all.
-pub async fn copy(host: &Host) -> bool {
-    copy_to(host, &host.bundle.network, keepers(&host.bundle.share)).await
+/// For a host that a change is about to retire. These hosts refuse it from the moment that they follow the change,
+/// so until then it gives them all that it sees without a pause.
+pub async fn hand_over(host: &Host, network: net::Network, heirs: BTreeSet<u32>) {
+    host.events.copies.heirs.send_replace(Some((heirs.clone(), network.clone())));
+    copy_to(host, &network, heirs).await;
 }
 
-/// The same for any hosts of this network.
-pub async fn copy_to(host: &Host, network: &net::Network, keepers: BTreeSet<u32>) -> bool {
+async fn keep_bequeathing(host: &Host) {
+    let mut news = host.events.copies.news.subscribe();
+    while news.changed().await.is_ok() {
+        bequeath(host).await;
+    }
+}
+
+/// Returns whether all that the host has noted will outlast a change that is under way.
+pub async fn bequeath(host: &Host) -> bool {
+    let Some((heirs, network)) = host.events.copies.heirs.borrow().clone() else { return true };
+    let copies = heirs.into_iter().map(|it| copy_to(host, &network, [it].into()));
+    let any = FuturesUnordered::from_iter(copies).any(std::future::ready);
+    tokio::time::timeout(BEQUEST, any).await.unwrap_or(false)
+}
+
+/// For a host that ends.
+pub async fn copy(host: &Host) {
+    tokio::join!(copy_to(host, &host.bundle.network, keepers(host)), bequeath(host));
+}
+
+/// Returns whether each of these hosts has all.
+async fn copy_to(host: &Host, network: &net::Network, keepers: BTreeSet<u32>) -> bool {
     let (log, keep_seconds) = (host.events, host.bundle.settings.keep_seconds);
     let pages = spawn_blocking(move || {
         let unwritten = log.flush();
@@ -128,13 +164,14 @@ async fn give(
         serde_json::from_slice::<Vec<u64>>(&reply.ok()?).ok()
     };
     let given = || lock(&log.copies.given);
-    if !given().contains_key(&keeper) {
-        let theirs = send(&pages.keys().map(|&page| (page, Vec::new())).collect()).await?;
-        // Copies may have their lines in any order, so a part of one says nothing.
-        let alike = pages.iter().zip(theirs).filter(|((_, own), theirs)| *own == theirs);
-        given().insert(keeper, alike.map(|((&page, _), length)| (page, length)).collect());
-    }
+    // A greeting may put the keeper in doubt at any step, and a host that ends has no further round.
     loop {
+        if !given().contains_key(&keeper) {
+            let theirs = send(&pages.keys().map(|&page| (page, Vec::new())).collect()).await?;
+            // Copies may have their lines in any order, so a part of one says nothing.
+            let alike = pages.iter().zip(theirs).filter(|((_, own), theirs)| *own == theirs);
+            given().insert(keeper, alike.map(|((&page, _), length)| (page, length)).collect());
+        }
         let known = given().get(&keeper)?.clone();
         let lacking = pages.iter().map(|(page, &end)| (*page, *known.get(page).unwrap_or(&0)..end));
         let lacking = Vec::from_iter(lacking.filter(|(_, bytes)| !bytes.is_empty()));
@@ -143,7 +180,9 @@ async fn give(
         }
         let (excerpts, ends) = spawn_blocking(move || cut(&log.logbook, lacking)).await.ok()?;
         send(&excerpts).await?;
-        given().get_mut(&keeper)?.extend(ends);
+        if let Some(known) = given().get_mut(&keeper) {
+            known.extend(ends)
+        }
     }
 }
 

@@ -29,6 +29,8 @@ pub struct Lookout {
 struct Instance {
     node: String,
     plan: u64,
+    /// Whether it has no other instance and the run no other host, so that nothing goes on without it.
+    is_alone: bool,
     summary: Summary,
     /// While it takes itself for the leader.
     term: Option<Term>,
@@ -90,8 +92,9 @@ impl Lookout {
                 Stalls::new(image.controller, trace::TICK_MS / f64::from(share.triggers_per_tick));
             due.inspect(|&time| stalls.await_start(time, outputs.len() as u32));
             let term = due.map(|_| Term::new(plan, Default::default()));
-            self.instances
-                .push((Instance { node, plan, term, stalls, ..Instance::default() }, lamps));
+            let is_alone = bundle.is_local() && image.instance().is_none();
+            let instance = Instance { node, plan, is_alone, term, stalls, ..Instance::default() };
+            self.instances.push((instance, lamps));
         }
     }
 }
@@ -107,15 +110,26 @@ impl Instance {
         let (summary, last) =
             (health.summary, std::mem::replace(&mut self.summary, health.summary));
         let (node, term) = (self.node.clone(), Term::new(self.plan, summary.latest));
+        let takeover = summary.took_over_ms.filter(|&it| Some(it) != last.took_over_ms);
         if summary != last && summary.running {
-            self.term = Some(term);
             self.stalls.take_report(now, health);
+            // The other instance may have led between two terms, although this one was never seen to stand by.
+            let is_later = |it: Term| {
+                summary.is_paired
+                    && it.epoch != [0; 2]
+                    && it < term
+                    && it.instance() == term.instance()
+            };
+            if self.term.replace(term).is_none_or(is_later) && !self.is_alone {
+                let (node, streams) = (node.clone(), self.stalls.streams());
+                note(takeover.unwrap_or(now), Fact::Leading { node, term, streams });
+            }
         }
         let lapse = summary.stood_still_ms.filter(|&it| Some(it) != last.stood_still_ms);
         if let Some((span, term)) = lapse.zip(self.term) {
             self.stalls.add_lapse(span, (&node, term), note);
         }
-        if let Some(time) = summary.took_over_ms.filter(|&it| Some(it) != last.took_over_ms) {
+        if let Some(time) = takeover {
             self.stalls.forget(time);
             self.substituted = None;
             note(time, Fact::Takeover { node: node.clone(), term });
@@ -201,8 +215,22 @@ mod tests {
         }
     }
 
-    /// With a look every two seconds.
     fn facts(reports: &[Health]) -> Vec<(u64, Fact)> {
+        let mut all = all_facts(reports);
+        all.retain(|it| !matches!(it.1, Fact::Leading { .. }));
+        all
+    }
+
+    #[test]
+    fn an_instance_tells_when_it_runs_after_a_start_and_after_it_has_stood_by() {
+        let reports = [idle(1, false), leading(2, 0), leading(3, 0), idle(4, true), leading(5, 0)];
+        let leads = || Fact::Leading { node: "c3".into(), term: TERM, streams: 1 };
+        let deposed = Fact::Deposed { node: "c3".into(), failing: None };
+        assert_eq!(all_facts(&reports), [(4000, leads()), (8000, deposed), (10_000, leads())]);
+    }
+
+    /// With a look every two seconds.
+    fn all_facts(reports: &[Health]) -> Vec<(u64, Fact)> {
         let mut instance =
             Instance { node: "c3".into(), stalls: Stalls::new(0, 20.0), ..Instance::default() };
         let (inputs, mut facts) = (BTreeMap::from([(4, "track".into())]), Vec::new());

@@ -13,12 +13,13 @@ mod stalls;
 mod unsaved;
 
 use super::Host;
+use crate::claims::Refusal;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
 use clock::{Clock, Reading};
 use copies::Copies;
-pub use copies::{copy, copy_to, keep_copying};
+pub use copies::{copy, hand_over, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
 use deploy::events::{
@@ -145,6 +146,17 @@ impl EventLog {
         self.note_at(u64::MAX, fact)
     }
 
+    /// For what a client is told has been written down.
+    pub fn take(&self, fact: Fact) -> Result<(), Refusal> {
+        let author = &mut *lock(&self.author);
+        if author.has_stopped {
+            return Err(ending());
+        }
+        let now = self.read_clock(author);
+        self.write(author, now, 0, fact);
+        Ok(())
+    }
+
     /// For what began at an earlier time, by [`now_ms`].
     fn note_at(&self, time: u64, fact: Fact) {
         let author = &mut *lock(&self.author);
@@ -248,6 +260,15 @@ impl EventLog {
     }
 }
 
+fn ending() -> Refusal {
+    (StatusCode::SERVICE_UNAVAILABLE, "this host is ending".into())
+}
+
+/// Fails if what the host has taken may end with it. Its client then tells another host.
+pub async fn vouch(host: &Host) -> Result<(), Refusal> {
+    copies::bequeath(host).await.then_some(()).ok_or_else(ending)
+}
+
 /// Looks at the instances, the neighbours and the clock, and writes down any time in which it could not.
 pub async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
     let (log, mut last) = (host.events, now_ms());
@@ -279,7 +300,9 @@ pub fn routes(host: Arc<Host>) -> Router {
         };
         spawn_blocking(read).await.or(Err(StatusCode::GONE))
     };
-    let index = async |State(log): Log| {
+    let log = host.events;
+    let index = async move || {
+        crate::reports::note_senders(&host);
         let read = move || {
             let (unwritten, mut pages) = (log.flush(), log.logbook.pages());
             for (page, lines) in unwritten {
@@ -297,5 +320,5 @@ pub fn routes(host: Arc<Host>) -> Router {
             api::COPY_EVENTS,
             post(copies::take).layer(DefaultBodyLimit::max(copies::MAX_REQUEST_BYTES)),
         )
-        .with_state(host.events)
+        .with_state(log)
 }

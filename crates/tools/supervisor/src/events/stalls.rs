@@ -62,6 +62,10 @@ impl Stalls {
         }));
     }
 
+    pub fn streams(&self) -> u32 {
+        self.buffers.iter().map(|it| it.streams).sum()
+    }
+
     /// For a time without triggers. If the whole machine stood still, no look and no report has counted it.
     pub fn add_lapse(
         &mut self,

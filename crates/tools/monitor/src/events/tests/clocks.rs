@@ -79,3 +79,26 @@ fn a_line_that_no_host_has_is_a_gap() {
     let gap = "what host east saw from here until its next line that can be read may be missing";
     assert_eq!(texts_of("gap", &[], &east), [gap]);
 }
+
+#[test]
+fn a_leap_of_all_clocks_changes_nothing_whichever_boots_live_through_it() {
+    let order = |verb| Fact::Command(Command::plain(verb));
+    let silent = Fact::Silent { host: "east".into() };
+    let west = [(4_000, order("b")), (8_000, order("d")), (10_100, silent), (70_000, order("e"))];
+    let first = [(2_000, order("a")), (6_000, order("c")), (10_000, Fact::Stopped)];
+    for by_ms in [-3_600_000, -45_000, 3_600_000] {
+        let step = (50_000, Fact::Notice(deploy::events::Notice::ClockStepped { by_ms }));
+        let (before, after) = ([(20_000, started()), step.clone()], [(60_000, started())]);
+        for (rest, running) in
+            [(&before[..], &ALL[..]), (&before, &[]), (&after, &ALL), (&[], &["west"])]
+        {
+            let west = written_by("west", &[&west[..], std::slice::from_ref(&step)].concat());
+            let mut all = [written_by("east", &[&first, rest].concat()), west].concat();
+            let expected = lines(running, &all);
+            for it in all.iter_mut().filter(|it| it.time_ms >= TODAY + step.0) {
+                it.time_ms = it.time_ms.saturating_add_signed(by_ms);
+            }
+            assert_eq!(lines(running, &all), expected, "{by_ms} {rest:?} {running:?}");
+        }
+    }
+}

@@ -114,3 +114,57 @@ fn two_hosts_that_witness_each_others_stalls_count_no_stream_twice() {
     let stalls = texts("stall", &ALL, &side("c0", 1, "west"), &side("c1", 0, "east"));
     assert!(stalls.len() == 2 && stalls.iter().all(|it| it.starts_with("1 stream")), "{stalls:?}");
 }
+
+fn leading(node: &str, epoch: u64) -> Fact {
+    Fact::Leading { node: node.into(), term: term(epoch), streams: 2 }
+}
+
+#[test]
+fn the_stall_of_a_standby_that_stands_down_lasts_until_either_instance_leads() {
+    let node = "c0+standby";
+    let stalls = |east: &[(u64, Fact)], then: &[(u64, Fact)]| {
+        let deposed = Fact::Deposed { node: node.into(), failing: None };
+        let west = [(10_000, waits(node, 2, Awaited::Recorders)), (14_000, deposed)];
+        texts("stall", &ALL, east, &[&west, then].concat())
+    };
+    let stall = |length| [format!("2 streams stalled for {length}, waiting for the recorders")];
+    assert_eq!(stalls(&[], &[(16_000, leading(node, 2))]), stall("6 s"));
+    assert_eq!(stalls(&[(17_000, takeover("c0", 2))], &[]), stall("7 s"));
+    assert_eq!(stalls(&[(13_990, leading("c0", 2))], &[]), stall("4 s"));
+    assert_eq!(stalls(&[], &[]), stall("at least 4 s"));
+}
+
+#[test]
+fn an_outage_lasts_through_restarts_of_the_leaders_host() {
+    let stalls = |before: &[(u64, Fact)], east: &[(u64, Fact)], west: &[(u64, Fact)]| {
+        let restarts = [(500, leading("c0", 1)), (13_200, started()), (18_000, started())];
+        texts("stall", &ALL, &[before, &restarts, east].concat(), west)
+    };
+    let (stall, stop) = ((10_000, waits("c0", 2, Awaited::Recorders)), (13_000, Fact::Stopped));
+    let (both, back) = ([stall.clone(), stop.clone()], [(25_000, leading("c0", 2))]);
+    let away = [(25_000, leading("c0+standby", 2)), (25_000, takeover("c0+standby", 2))];
+    let whole = ["2 streams stalled for 15 s, waiting for the recorders"];
+    assert_eq!(stalls(&both, &back, &[]), whole);
+    assert_eq!(stalls(&both, &[], &away), whole);
+    assert_eq!(stalls(&[stall], &back, &[]), whole);
+    assert!(stalls(&both, &[], &[])[0].contains("for at least 3 s"));
+    let unseen = ["2 streams stalled for 12 s, after host east fell silent"];
+    assert_eq!(stalls(&[stop], &back, &[]), unseen);
+}
+
+#[test]
+fn neither_a_stop_of_all_hosts_nor_one_that_a_standby_makes_up_for_is_an_outage() {
+    let down = [(10_000, Fact::Stopped), (20_000, started())];
+    let east = [down.clone(), [(500, leading("c0", 1)), (25_000, leading("c0", 3))]].concat();
+    assert_eq!(texts("stall", &ALL, &east, &down), [""; 0]);
+    let west = [(10_100, leading("c0+standby", 2)), (10_100, takeover("c0+standby", 2))];
+    let east = [&east[..], &[(25_000, takeover("c0", 3))]].concat();
+    assert_eq!(texts("stall", &ALL, &east, &west), [""; 0]);
+}
+
+#[test]
+fn a_stall_that_a_takeover_ends_has_the_takeovers_cause() {
+    let east = [(10_000, mishap("c0", Mishap::Died)), (10_000, waits("c0", 1, Awaited::Itself))];
+    let stalls = texts("stall", &ALL, &east, &[(13_000, takeover("c0+standby", 2))]);
+    assert_eq!(stalls, ["1 stream stalled for 3 s, after c0 died"]);
+}

@@ -1,0 +1,9 @@
+# K152: a frozen keeper delayed all copies
+
+Found by model-run outside testing.
+
+- **How it showed:** Sound keepers got a copy only every 11 to 15 s.
+- **Cause:** One round waited for all keepers.
+- **Fix:** Each keeper has rounds of its own.
+- **Test:** Only the tester's script, since a test would have to be timed.
+- **Cost and limits:** None.
