@@ -369,6 +369,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K81: a new sensor stalls the station that is ahead](k81-new-sensor-stalls-a-station.md)
 - [K82: a new link stalls another region](k82-new-link-stalls-a-region.md)
 - [K83: a restore on another placement stalls a station](k83-restore-stalls-a-station.md)
+- [K84, K86 to K88: ties that still stall a stream or drop a link (open)](k84-ties-that-still-stall.md)
+- [K90: a change of the reader's area joins links that `plan` refuses](k90-readers-change-joins-links.md)
 - [K91: an input file that ends too soon stops the region that is ahead](k91-short-file-ends-a-region.md)
 - [K92: an ended stream blocks every change](k92-ended-stream-blocks-changes.md)
 - [K93: `change` calls a sound history unfounded](k93-sound-history-called-unfounded.md)

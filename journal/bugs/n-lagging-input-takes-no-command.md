@@ -11,7 +11,7 @@ The promise is that of two commands to one controller, the later gets a later ti
 | Let `x` catch up | A region would tick faster than its clock, and its timers would run short. |
 | Stall `ahead` together with `x` | A fault in one region would drop the lamps of another. |
 
-We kept the promise. A `change` to the same model brings all regions to one tick, and so ends the wait.
+We kept the promise. A `change` to a model that joins the two inputs, if only by an `assert`, brings them to one tick, and so ends the wait.
 
 A restore, or a change that goes round a dead controller, begins each region at its own tick. The new plan does not know which earlier values were commands, so it keeps the order only within each region there.
 

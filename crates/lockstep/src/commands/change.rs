@@ -92,6 +92,10 @@ fn narrow(args: &mut Args) -> Result<Option<Deployment>> {
     if area.name.is_some() {
         provision::areas::introduce(&railway, &mut area.field.surroundings.links)?;
     }
+    if let Some(earlier) = &earlier {
+        let links = [&earlier.settings.field.links, &area.field.surroundings.links];
+        crate::links::sources::check_new_trunks((&args.launch, &deployment), &railway, links)?;
+    }
     args.launch = args.launch.of_area(&area);
     Ok(Some(area.deployment))
 }

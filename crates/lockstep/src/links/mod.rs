@@ -2,6 +2,7 @@
 
 pub mod closed;
 pub mod report;
+pub mod sources;
 pub mod timing;
 
 use crate::exit::refuse;

@@ -89,7 +89,7 @@ impl<'a> Part<'a> {
 
     /// The links from one controller to another show one tick, so their outputs must not drift apart. A region
     /// drifts from another whenever it alone waits, for an input or for another controller.
-    fn check_trunks(&self) -> Result<()> {
+    pub(super) fn check_trunks(&self) -> Result<()> {
         let Self { graph, plan: Plan { stages, .. }, .. } = *self;
         let regions = stages.regions();
         let flagged = graph.inputs.iter().map(|it| &it.column.name);

@@ -109,6 +109,20 @@ fn a_new_flag_and_a_new_sensor_begin_at_their_scans_tick_and_no_restore_ties_wha
 }
 
 #[test]
+fn a_resume_makes_no_flag_of_an_input_that_is_far_behind() {
+    let site = Sandbox::new();
+    let body = format!("west = if west_in and sound then 1 else 0; {EAST}");
+    let model = model(&site, "model", ["; sound: bool", "", ""], &body);
+    let mut run = site.start(&model);
+    outage(&site, LEAD);
+    site.ok("stop --dir run");
+    run.exit_code();
+    site.write("safe.csv", "signal,value,valid\neast_in,true,sound\n");
+    let resume = site.spawn(&format!("run {model} --field east_in --safe safe.csv --dir run"));
+    resume.expect(2, "s ahead of `sound`");
+}
+
+#[test]
 fn a_dry_run_judges_the_present_state_of_the_station_that_is_ahead() {
     let site = Sandbox::new();
     let with = |name, property: &str| {
@@ -169,7 +183,7 @@ fn a_dropped_station_that_was_behind_keeps_its_last_ticks_until_they_are_old() {
     outage(&site, 2 * LEAD);
     change(&site, "alone.lus --placement alone.csv");
     let [west, east] = ["west", "east"].map(|it| first_tick(&site, it));
-    site.await_floor("run", west);
+    site.await_floor("run", west - 1);
     let since = await_more(&site, "run", "east", 0) - east;
     assert!(since >= KEEP, "the last ticks of `west` were dropped after {since} ticks");
 }

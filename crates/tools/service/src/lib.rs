@@ -26,7 +26,7 @@ pub use checker::{Checker, Seconder};
 pub use ends::WrongValue;
 pub use rehearsal::rehearse;
 pub use resume::Resumption;
-pub use ties::check_ties;
+pub use ties::{check_ties, check_ties_to_resume};
 
 /// Hears what is being done, how far that is, and where it will end.
 pub type Tell<'a> = &'a (dyn Fn(&str, u64, u64) + Sync);

@@ -2,6 +2,8 @@
 
 use crate::Error;
 use crate::draft::sensors;
+use crate::ends::Ends;
+use client::timeline::Timeline;
 use deploy::{Cluster, FieldSettings, Ties};
 use provision::Planned;
 use std::collections::HashMap;
@@ -14,16 +16,28 @@ pub fn check_ties(ended: &Cluster, planned: &Planned, field: &FieldSettings) -> 
     let last = ended.past.chapters.last().into_iter();
     let kept =
         last.flat_map(|it| it.inputs.iter().chain(&it.streams)).filter(|it| it.stop.is_none());
-    check(ended, (planned, field), kept.map(|it| (&it.column.name, it.ticks.end)).collect())
+    check(
+        added(ended, (planned, field), []),
+        kept.map(|it| (&it.column.name, it.ticks.end)).collect(),
+    )
 }
 
-/// The same for columns that have these `ends`.
-pub fn check(
-    old: &Cluster,
-    new: (&Planned, &FieldSettings),
-    ends: HashMap<&String, u64>,
-) -> Result<(), Error> {
-    for set in added(old, new, []) {
+/// The same for a `stopped` run that goes on with its plan, and with other declarations.
+pub fn check_ties_to_resume(stopped: &Cluster, field: &FieldSettings) -> Result<(), Error> {
+    let added = of(stopped, field).since(&of(stopped, &stopped.settings.field), |name| name);
+    if added.is_empty() {
+        return Ok(());
+    }
+    check_ends(added, &Ends::ask(&mut Timeline::new(stopped))?)
+}
+
+pub fn check_ends(sets: Vec<Vec<String>>, ends: &Ends) -> Result<(), Error> {
+    let moving = ends.all().filter(|it| it.stop().is_none());
+    check(sets, moving.map(|it| (&it.column.name, it.end())).collect())
+}
+
+fn check(sets: Vec<Vec<String>>, ends: HashMap<&String, u64>) -> Result<(), Error> {
+    for set in sets {
         let ends = set.iter().filter_map(|name| Some((*ends.get(name)?, name.clone())));
         if let Some(((least, behind), (most, ahead))) = ends.clone().min().zip(ends.max())
             && most - least > SHORT_WAIT
@@ -34,6 +48,10 @@ pub fn check(
     Ok(())
 }
 
+fn of<'a>(cluster: &'a Cluster, field: &'a FieldSettings) -> Ties<'a> {
+    Ties::new(field, cluster.manifest.inputs.iter().map(|it| (&*it.column.name, it.controller)))
+}
+
 /// `carried` has the position of the old input that each new input is. Any other input goes by its name.
 pub fn added(
     old: &Cluster,
@@ -41,11 +59,9 @@ pub fn added(
     carried: impl IntoIterator<Item = Option<usize>>,
 ) -> Vec<Vec<String>> {
     let (inputs, name) = (&old.manifest.inputs, |input: usize| &*graph.inputs[input].column.name);
-    let before = inputs.iter().map(|it| (&*it.column.name, it.controller));
     let after = (plan.programs.iter().zip(0..))
         .flat_map(|(program, at)| sensors(program).map(move |(_, input)| (name(input), at)));
     let renamed = |(new, old): (_, Option<usize>)| Some((name(new), &*inputs[old?].column.name));
     let former = HashMap::<_, _>::from_iter(carried.into_iter().enumerate().filter_map(renamed));
-    Ties::new(field, after)
-        .since(&Ties::new(&old.settings.field, before), |it| former.get(it).unwrap_or(&it))
+    Ties::new(field, after).since(&of(old, &old.settings.field), |it| former.get(it).unwrap_or(&it))
 }

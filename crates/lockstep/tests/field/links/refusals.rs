@@ -81,6 +81,31 @@ fn links_between_two_controllers_must_keep_step() {
 }
 
 #[test]
+fn so_must_links_that_a_change_of_their_readers_area_brings_to_one_controller() {
+    let site = sandbox();
+    site.write(
+        "model.lus",
+        "node main(key_1, key_2, in_1, in_2: bool) returns (out_1, out_2, go_1, go_2: bool);
+         let out_1 = key_1; out_2 = key_2; go_1 = not in_1; go_2 = not in_2; tel",
+    );
+    site.write("links.csv", "output,input\nout_1,in_1\nout_2,in_2\n");
+    site.write("safe.csv", "signal,value\nin_*,true\n");
+    let place = |second: &str, controllers: &str| {
+        let west = "key_1,west\nkey_2,west\nout_1,west\nout_2,west";
+        let east = format!("in_1,east\ngo_1,east\nin_2,{second}\ngo_2,{second}");
+        site.write("placement.csv", &format!("signal,controller\n{west}\n{east}\n"));
+        let hosts = host(&site, "west", 1, "west") + &host(&site, "east", 2, controllers);
+        site.write("hosts.toml", &hosts);
+    };
+    place("yard", "east yard");
+    let files = format!("{FILES} {DECLARED} {AREAS}");
+    site.ok(&format!("bundle {files} --out bundles"));
+    place("east", "east");
+    let change = format!("change {files} --bundles bundles --area east");
+    site.expect(2, "no wire joins `out_2` to `out_1`", &change);
+}
+
+#[test]
 fn every_host_and_controller_needs_an_area() {
     let site = sandbox();
     let (west, plan) = (host(&site, "west", 1, "west"), format!("plan {FILES} {DECLARED} {AREAS}"));

@@ -246,10 +246,7 @@ impl<'a> Change<'a> {
         let (old, new) = (self.timeline.cluster, (planned, field));
         match &self.course {
             Course::Even(carry) => self.ties = ties::added(old, new, carry.inputs()),
-            Course::Uneven { .. } => {
-                let moving = self.ends.all().filter(|it| it.stop().is_none());
-                ties::check(old, new, moving.map(|it| (&it.column.name, it.end())).collect())?
-            }
+            Course::Uneven { .. } => ties::check_ends(ties::added(old, new, []), &self.ends)?,
         }
         Ok(())
     }
