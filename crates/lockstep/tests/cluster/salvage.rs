@@ -166,6 +166,19 @@ fn two_old_disks_do_not_hide_the_volumes_of_a_third_whose_store_is_damaged() {
 }
 
 #[test]
+fn a_base_just_after_a_pulse_does_not_hold_that_pulse() {
+    let site = sandbox();
+    let _run = site.start("model.lus --placement placement.csv");
+    site.ok("set --dir run step 3");
+    let pulse: u64 = site.ok("set --dir run step 5 --pulse").trim().parse().unwrap();
+    site.await_saved(pulse + 10);
+    let (_, base) = site.store_checkpoint(pulse + 1).files().pop_first().unwrap();
+    let (_, _, state): (u64, u64, Vec<u8>) = postcard::from_bytes(&base).unwrap();
+    let model = site.as_host().model().unwrap().load().unwrap();
+    assert_eq!(reference::Checkpoint::from_bytes(&state, &model).unwrap().held, [Some(3)]);
+}
+
+#[test]
 fn a_salvage_begins_at_a_later_checkpoint_if_the_base_is_lost() {
     let site = sandbox();
     let run = site.start("model.lus --placement placement.csv");

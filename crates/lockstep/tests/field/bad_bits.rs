@@ -118,3 +118,38 @@ fn random_bad_bits_give_no_wrong_or_old_lamp_and_no_false_reading() {
     }
     bench.assert_no_false_reading();
 }
+
+/// Where the program's constants have this table, which both channels use.
+fn tables(memory: &Memory, table: &[u8]) -> Vec<u64> {
+    let section = memory.section(".rodata").unwrap();
+    let bytes = memory.read(&section).unwrap();
+    section.zip(bytes.windows(table.len())).filter(|it| it.1 == table).map(|it| it.0).collect()
+}
+
+#[test]
+fn a_bad_bit_in_the_table_of_digits_that_both_channels_share_prints_no_wrong_number() {
+    let last_digit = 2 * (READING % 100) + 1;
+    let bits = |memory: &Memory| {
+        tables(memory, b"00010203040506").into_iter().map(|at| (at + last_digit, 1)).collect()
+    };
+    let (said, _) = Bench::new().trial(bits).unwrap();
+    assert!(said.contains("channels differ"), "{said}");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k12-code-that-channels-share.md"]
+fn a_bad_bit_in_the_powers_of_ten_that_both_channels_share_latches_no_wrong_real() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(a: real) returns (x: real); let x = a; tel");
+    let _run = site.spawn("run m.lus --dir run --controllers 1 --field a");
+    let field = Field::start(&site, "x");
+    field.scan(r#"{"a": 1.5}"#);
+    field.until(is_live(1.5));
+    let memory = Memory::of(field.process.pid()).unwrap();
+    let powers = [1.0, 10.0, 100.0].map(f64::to_le_bytes).concat();
+    memory.flip(tables(&memory, &powers).into_iter().map(|at| (at + 14, 1))).unwrap();
+    field.scan(r#"{"a": 1.5}"#);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let inputs = site.ok("export --dir run --inputs");
+    assert_eq!(inputs.lines().skip(1).find(|it| !it.ends_with(",1.5")), None);
+}

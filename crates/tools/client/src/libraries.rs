@@ -68,6 +68,17 @@ impl Libraries {
         heads.max_by_key(|it| (it.extents().map(|it| it.last_ms).max(), it.contents.number))
     }
 
+    /// An input's value at `tick`, if the tick before is a command's and this one is not. That is the end of any pulse.
+    pub fn after_command(
+        &self,
+        (zone, head): (u32, Name),
+        input: Column,
+        tick: u64,
+    ) -> Result<Option<u64>, volumes::Error> {
+        let run = self.of(zone).read(head, &[(input, tick - 1..tick + 1)], true)?.remove(0);
+        Ok(run.commands.iter().map(|it| it.tick).eq([tick - 1]).then(|| run.values[1]))
+    }
+
     /// Whether the best copy of a volume that is to be had is pruned.
     pub fn has_pruned(&self, name: Name) -> bool {
         let copy = self.0.iter().find_map(|library| library.sources().volume(name).ok());

@@ -6,6 +6,7 @@
 mod inbox;
 mod outbox;
 mod pipe;
+mod readback;
 mod scan;
 mod sink;
 

@@ -1,6 +1,7 @@
 //! Outputs as JSON lines. A value's age is judged when its line is about to be written.
 
 use super::is_ready;
+use super::readback::{has_numbers, is_printed};
 use super::sink::Sink;
 use crate::clock::Moment;
 use crate::driver::Names;
@@ -174,15 +175,20 @@ impl Printer {
         let text = &mut self.text;
         let written = match output {
             Output::Live { tick, bits, born, until } => {
-                let _ = write!(text, r#"{{"stream": "{name}", "tick": {tick}, "#);
-                print_value(text, kind, bits);
+                text.extend([r#"{"stream": ""#, name]);
+                let from = text.len();
+                let _ = write!(text, r#"", "tick": {tick}, "#);
+                read_back::<CHANNEL>(text, from, |it| has_numbers(it, [tick.into()]));
+                print_value::<CHANNEL>(text, kind, bits);
                 let age = now.saturating_sub(born).as_micros().div_ceil(1_000);
                 let until = moment.as_boottime(until).as_millis();
+                let from = text.len();
                 writeln!(text, r#", "age_ms": {age}, "until_ms": {until}}}"#)
+                    .map(|()| read_back::<CHANNEL>(text, from, |it| has_numbers(it, [age, until])))
             }
             Output::Safe(bits) => {
                 text.extend([r#"{"stream": ""#, name, r#"", "#]);
-                print_value(text, kind, bits);
+                print_value::<CHANNEL>(text, kind, bits);
                 writeln!(text, r#", "safe": true{role}}}"#)
             }
             Output::Stale => writeln!(text, r#"{{"event": "stale", "stream": "{name}"{role}}}"#),
@@ -192,11 +198,21 @@ impl Printer {
 }
 
 #[inline(always)]
-fn print_value(text: &mut String, kind: &Kind, bits: u64) {
+fn print_value<const CHANNEL: u8>(text: &mut String, kind: &Kind, bits: u64) {
     let quote = if let Kind::Enum(_) = kind { "\"" } else { "" };
     text.extend([r#""value": "#, quote]);
+    let from = text.len();
     kind.format_into(bits, text);
+    read_back::<CHANNEL>(text, from, |it| is_printed(it, kind, bits));
     text.push_str(quote);
+}
+
+/// Channel B leaves out what it [reads back](super::readback) as another number, so the channels differ.
+#[inline(always)]
+fn read_back<const CHANNEL: u8>(text: &mut String, from: usize, is_right: impl Fn(&str) -> bool) {
+    if CHANNEL == 1 && !is_right(&text[from..]) {
+        text.truncate(from);
+    }
 }
 
 fn unread() -> io::Error {

@@ -76,8 +76,12 @@ impl Parser {
             true => serde_json::from_str::<Name>(json).map_err(malformed)?.0,
             false => Cow::Borrowed(json),
         };
-        let bits = names.input_signal(input).column.kind.parse(&text);
-        self.scan.values.push((input, bits.map_err(|cause| format!("`{name}`: {cause}"))?));
+        let kind = &names.input_signal(input).column.kind;
+        let bits = kind.parse(&text).map_err(|cause| format!("`{name}`: {cause}"))?;
+        if CHANNEL == 1 && !super::readback::is_parsed(&text, kind, bits) {
+            return Err(crate::Error::ChannelsDiffer.to_string());
+        }
+        self.scan.values.push((input, bits));
         Ok(())
     }
 }

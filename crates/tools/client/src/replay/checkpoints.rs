@@ -11,6 +11,7 @@ use crate::timeline::Timeline;
 use crate::{Error, at_once};
 use deploy::events::Finding;
 use deploy::past::{Base, FirstState};
+use reference::Checkpoint;
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -167,6 +168,18 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
     };
     let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);
     let Some(mut found) = found else { return Ok(None) };
+    // A salvage may have no tick of an input after the base, and must not take a pulse for what that input holds.
+    let ends = timeline.ends_of_pulses(found.tick)?;
+    if !ends.is_empty() {
+        let model = timeline.cluster.editions()?[edition].model.load()?.with_properties();
+        let unreadable = |cause| Error::FirstState { tick: found.tick, cause };
+        let mut state =
+            Checkpoint::from_bytes(&found.envelope.state, &model).map_err(unreadable)?;
+        for (input, held) in model.inputs().iter().zip(&mut state.held) {
+            *held = ends.get(&input.name).copied().or(*held);
+        }
+        found.envelope.state = state.to_bytes(&model);
+    }
     for number in timeline.cluster.past.first_edition_at(found.tick)..edition {
         let mut replay = Replay::with_properties(timeline, editions, number, found.tick)?;
         replay.advance(timeline, found.tick)?;

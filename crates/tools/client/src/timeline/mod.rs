@@ -1,6 +1,7 @@
 //! A column's whole history: its part in each chapter of the [past](deploy::past), and then the
 //! recorders'. Columns are matched by name, so they may come and go with the model, and change their types.
 
+mod pulses;
 mod track;
 
 pub use track::{Piece, Track};

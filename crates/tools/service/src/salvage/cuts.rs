@@ -96,9 +96,9 @@ fn cut(whole: &Cluster, regions: &[usize], cuts: &Cuts) -> Result<Cluster, Error
     let mut ends = Vec::from_iter(regions.iter().map(|it| cuts.get(it).copied()));
     for ((input, Kept { zone, ticks, .. }), end) in (0..).zip(&chapter.inputs).zip(&mut ends) {
         let Some(end) = end.as_mut().filter(|it| **it > 0 && ticks.contains(it)) else { continue };
-        let span = (Column::Input(input), *end - 1..*end + 1);
-        match libraries.of(*zone).read(chapter.heads[*zone as usize], &[span], true) {
-            Ok(runs) => *end += u64::from(runs[0].commands.iter().map(|it| it.tick).eq([*end - 1])),
+        let chain = (*zone, chapter.heads[*zone as usize]);
+        match libraries.after_command(chain, Column::Input(input), *end) {
+            Ok(next) => *end += u64::from(next.is_some()),
             // The tick before is in no volume that has the first kept tick, and so was not in its entry.
             Err(volumes::Error::Lost(_) | volumes::Error::NoTick { .. })
                 if *end <= ticks.start.max(whole.past.floor()) => {}
