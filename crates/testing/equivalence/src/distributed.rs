@@ -3,8 +3,9 @@
 use crate::Subject;
 use anyhow::{Context, Result, bail, ensure};
 use machine::Value;
-use machine::program::Source;
-use planner::{Options, Placement};
+use machine::program::{BufferRef, Source};
+use planner::hosts::Host;
+use planner::{Hosts, Options, Placement, Plan};
 use protocol::entry::StopCause;
 use sim::scenario::PATIENCE_NS;
 use sim::{Cluster, Setup};
@@ -30,16 +31,34 @@ impl Subject {
             }
             Spread::Automatic(count) => Placement::automatic(&self.graph, count)?,
         };
-        let run = |options| self.run(&placement, &options, seed);
+        let run = |options| self.run(planner::plan(&self.graph, &placement, &options)?, seed);
         run(Options::textbook()).context("with the textbook plan")?;
         let stages =
             run(Options { shadows: false, ..Options::default() }).context("without shadows")?;
         Ok(run(Options::default()).context("with shadows")? > stages)
     }
 
+    /// Checks a plan for three hosts of one core each. The placement is automatic, with about every fifth block moved.
+    pub fn check_on_small_hosts(&self, seed: u64) -> Result<()> {
+        let (count, moved) = random_models::Case::new(seed).placement(self.graph.blocks.len());
+        let automatic = Placement::automatic(&self.graph, count)?.of_block;
+        let blocks = automatic.into_iter().zip(moved).zip(seed..);
+        let of_block = blocks.map(|((stays, moved), it)| if it % 5 == 0 { moved } else { stays });
+        self.check_placed_on_small_hosts(&Placement::numbered(count, of_block.collect()), seed)
+    }
+
+    pub fn check_placed_on_small_hosts(&self, placement: &Placement, seed: u64) -> Result<()> {
+        let host = |domain| Host { cores: 1.0, domain, ..Host::ample(&format!("h{domain}")) };
+        let count = placement.controllers.len() as u32;
+        let of_controller = (0..count).map(|it| it * 3 / count).collect();
+        let hosts = Hosts { hosts: (0..3).map(host).collect(), of_controller, ..Hosts::default() };
+        let plan = planner::plan_for(&self.graph, placement, hosts, &Options::default())?;
+        self.run(plan, seed).map(drop).context("on small hosts")
+    }
+
     /// Returns how many stages the plan has.
-    fn run(&self, placement: &Placement, options: &Options, seed: u64) -> Result<usize> {
-        let plan = planner::plan(&self.graph, placement, options)?;
+    fn run(&self, plan: Plan, seed: u64) -> Result<usize> {
+        check_tethers(&plan)?;
         let buffers = plan.programs.iter().flat_map(|program| &program.buffers);
         let stages = buffers.filter(|buffer| matches!(buffer.source, Source::Stage(_))).count();
         let mut cluster = Cluster::new(plan.programs, Setup::standard(seed, self.inputs.clone()));
@@ -64,4 +83,18 @@ impl Subject {
         }
         Ok(stages)
     }
+}
+
+/// Only a shadow's home may fill the mirror with which it compares itself.
+fn check_tethers(plan: &Plan) -> Result<()> {
+    let exports = plan.programs.iter().flat_map(|it| &it.buffers).flat_map(|it| &it.exports);
+    for BufferRef { controller, buffer } in exports.filter(|it| it.is_raced).map(|it| it.mirror) {
+        for reader in &plan.programs[controller as usize].buffers {
+            let Source::Stage(stage) = &reader.source else { continue };
+            let is_tether =
+                stage.reads.iter().any(|it| it.buffer == buffer && !it.compares.is_empty());
+            ensure!(!is_tether, "a shadow fills a tether of controller {controller}");
+        }
+    }
+    Ok(())
 }

@@ -23,6 +23,7 @@ pub fn check_seed(seed: u64, distributed: bool) -> Result<Tally> {
         subject.check_flattened()?;
         let spread = if seed.is_multiple_of(5) { Spread::Automatic(3) } else { Spread::Random };
         let has_shadows = distributed && subject.check_distributed(spread, seed)?;
+        distributed.then(|| subject.check_on_small_hosts(seed)).transpose()?;
         let mut tally =
             Tally { models: 1, models_with_shadows: has_shadows.into(), ..Tally::default() };
         for stream in &subject.expected {

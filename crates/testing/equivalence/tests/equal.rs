@@ -49,3 +49,28 @@ fn the_corpus_equals_the_reference_flattened_and_distributed() -> Result<()> {
             check().with_context(|| case.name.clone())
         })
 }
+
+#[test]
+fn a_controller_with_a_copy_of_a_detour_and_another_reader_of_it_is_planned() -> Result<()> {
+    let text = "node Line(track: bool) returns (lamp: bool);
+        var clear, seen, a, b, c, d, e, f, g, h, k: bool;
+        let clear = not track; seen = track; a = clear xor pre pre h; b = a; c = b; d = c; e = d xor pre seen;
+        f = pre e; g = pre clear xor pre pre k; h = g xor f; k = h; lamp = pre f; tel";
+    let model = lustre::load_text("m", text, None)?;
+    let placed = ["a d", "h", "e", "clear seen c g lamp", "track f b k"].into_iter().zip(0..);
+    let rows = Vec::from_iter(placed.flat_map(|(signals, line)| {
+        let row = move |it: &str| trace::PlacementRow {
+            line,
+            signal: it.into(),
+            controller: format!("c{line}"),
+        };
+        signals.split(' ').map(row)
+    }));
+    let placement = planner::Placement::from_rows(&flatten::flatten(&model)?, &rows)?;
+    let subject = Subject::new(&model, (0..100).map(|it| vec![u64::from(it % 7 < 3)]).collect())?;
+    // Each turn puts other controllers together on a host.
+    (0..5).try_for_each(|turn| {
+        let of_block = placement.of_block.iter().map(|it| (it + turn) % 5).collect();
+        subject.check_placed_on_small_hosts(&planner::Placement::numbered(5, of_block), 1)
+    })
+}

@@ -2,12 +2,31 @@
 
 use super::layout::Copies;
 use crate::stages::{Channel, Role, Stage, StageGraph, StageId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A reader takes the copy on its own controller if there is one. Else, if no cycle waits for it, it
 /// takes the one beside its own core, which saves a link, or for a hub's rows a repeater there. Else
 /// it takes some of the replicas.
+///
+/// All readers on one controller take the same copies of a stage, since they share one mirror of it.
 pub fn stages(copies: &Copies) -> StageGraph {
+    let mut detours = FxHashSet::default();
+    loop {
+        let stages = wire(copies, &mut detours);
+        let passes_a_copy = |(channel, to): (&Channel, StageId)| {
+            let (from, controller) = (stages.stage(channel.from), stages.stage(to).controller);
+            channel.role == Role::Data
+                && from.controller != controller
+                && detours.contains(&(controller, from.home))
+        };
+        if !stages.channels().any(passes_a_copy) {
+            return stages;
+        }
+    }
+}
+
+/// `detours` gains each controller that gets its own copy of a [detour](is_detour), with that stage.
+fn wire(copies: &Copies, detours: &mut FxHashSet<(u32, StageId)>) -> StageGraph {
     let (homes, fields) = (copies.layout.homes, fields(copies));
     let (mut stages, patrons) = (homes.clone(), copies.patrons());
     let mut shadows: FxHashMap<(u32, StageId), StageId> = FxHashMap::default();
@@ -27,8 +46,10 @@ pub fn stages(copies: &Copies) -> StageGraph {
             let (body, is_hub) = (channel.from, copies.is_shared_hub[channel.from as usize]);
             let patron = patrons[controller as usize];
             let near = [controller].into_iter().chain(patron).find(|&it| copies.holds(it, body));
-            let near =
-                near.or((home != reader && is_detour(copies, body, home)).then_some(controller));
+            if near.is_none() && home != reader && is_detour(copies, body, home) {
+                detours.insert((controller, body));
+            }
+            let near = near.or(detours.contains(&(controller, body)).then_some(controller));
             let repeater =
                 patron.filter(|&it| is_hub && near.is_none() && patrons[it as usize].is_none());
             let replicas = copies.replicas(body).count();
