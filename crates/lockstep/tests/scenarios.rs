@@ -32,13 +32,13 @@ const PASSING: &str = "tick,occupied,speed,signal,third,signal/count,note
 #[test]
 fn inputs_hold_between_rows_and_each_scenario_begins_at_tick_0() {
     let sandbox = sandbox(PASSING);
-    sandbox.write("clear.csv", "tick,signal\n98,Red\n99,Green\n");
+    sandbox.write("clear.csv", "tick,signal,speed\n0,,1\n98,Red,\n99,Green,\n");
     let arguments = "test m.lus s.csv clear.csv";
     assert_eq!(
         sandbox.ok(arguments),
         "ok: s.csv: 6 expected values\nok: clear.csv: 2 expected values\n"
     );
-    sandbox.expect(0, "clear.csv leaves out 2 inputs at tick 0", arguments);
+    sandbox.expect(0, "clear.csv leaves out 1 input at tick 0", arguments);
 }
 
 #[test]
@@ -84,4 +84,16 @@ fn a_scenario_with_a_cell_that_would_be_passed_over_is_refused() {
     ] {
         sandbox(scenario).expect(2, refusal, "test m.lus s.csv");
     }
+}
+
+#[test]
+fn an_output_that_is_undefined_between_rows_fails_its_scenario() {
+    let sandbox = sandbox("tick,speed,brake\n0,20,false\n10,0,\n20,20,false\n");
+    sandbox.write(
+        "m.lus",
+        "node m(speed: int) returns (brake: bool); let brake = 1000 div speed < 10; tel",
+    );
+    let error =
+        "s.csv:3: at tick 10, `brake` is undefined by division by zero (m.lus:1), which ends";
+    sandbox.expect(1, error, "test m.lus s.csv");
 }

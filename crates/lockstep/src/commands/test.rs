@@ -5,7 +5,7 @@ use crate::exit::BadInput;
 use crate::links::closed::{ClosedLink, ClosedLinkArgs};
 use anyhow::{Result, ensure};
 use lustre::Model;
-use reference::{Interpreter, Outcome, Tally};
+use reference::{Interpreter, Outcome, Tally, Undefined};
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -46,10 +46,14 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     let named = scenarios.iter().flatten().flat_map(|row| &row.cells).map(|cell| cell.0);
-    let shown = Vec::from_iter(BTreeSet::from_iter(named.chain(links.iter().map(|it| it.output))));
+    let streams = model.inputs().len()..model.inputs().len() + model.outputs().len();
+    let shown = Vec::from_iter(BTreeSet::from_iter(
+        named.filter(|&it| it >= streams.start).chain(streams.clone()),
+    ));
     let interpreter = Interpreter::showing(&shown, &model).bad_input()?;
     let (initial, inputs) = (interpreter.state(), &signals[..model.inputs().len()]);
-    let mut bench = Bench { model: &model, signals: &signals, inputs, shown, interpreter };
+    let mut bench =
+        Bench { model: &model, signals: &signals, inputs, shown, interpreter, ends: Vec::new() };
     crate::verdicts::print(&reference::skipped(&model));
 
     let (mut failed, mut written) = (0, Ok(()));
@@ -57,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         let file = path.display().to_string();
         note_defaults(&file, inputs, &rows[0], &links);
         bench.interpreter.set_state(&initial);
+        bench.ends = vec![None; streams.len()];
         let failures = bench.run(&file, rows, links.clone());
         failures
             .iter()
@@ -93,9 +98,11 @@ struct Bench<'a> {
     /// Every variable of the model. The `inputs` come first.
     signals: &'a [Column],
     inputs: &'a [Column],
-    /// The signals that the interpreter gives, in ascending order.
+    /// The signals that the interpreter gives, in ascending order. The streams come first.
     shown: Vec<usize>,
     interpreter: Interpreter,
+    /// For each stream, the undefined value that has ended it, and its tick.
+    ends: Vec<Option<(Undefined, u64)>>,
 }
 
 impl Bench<'_> {
@@ -111,10 +118,19 @@ impl Bench<'_> {
         links.iter_mut().for_each(|it| it.deliver(inputs.to_mut()));
         let step = self.interpreter.step(&inputs);
         tally.note(tick, &step);
+        for (end, value) in self.ends.iter_mut().zip(step.outputs) {
+            *end = end.or(value.err().map(|it| (it, tick)));
+        }
         for link in links {
-            link.send(step.outputs[self.shown.partition_point(|&it| it < link.output)].ok());
+            let stream = link.output - self.inputs.len();
+            link.send(step.outputs[stream].ok().filter(|_| self.ends[stream].is_none()));
         }
         step.outputs
+    }
+
+    fn describe(&self, undefined: Undefined) -> String {
+        let fault = self.interpreter.fault(self.model, undefined);
+        format!("undefined by {}", fault.expect("every input is known").with_place())
     }
 
     /// A scenario's failures, each with its line.
@@ -139,13 +155,8 @@ impl Bench<'_> {
                 let found = match values[self.shown.partition_point(|&it| it < signal)] {
                     Ok(bits) if agree(kind, bits, wanted) => continue,
                     Ok(bits) => kind.format(bits),
-                    Err(undefined) => {
-                        let fault = self.interpreter.fault(self.model, undefined);
-                        format!(
-                            "undefined by {}",
-                            fault.expect("every input is known").with_place()
-                        )
-                    }
+                    Err(_) if signal < self.inputs.len() + self.ends.len() => continue,
+                    Err(undefined) => self.describe(undefined),
                 };
                 let wanted = kind.format(wanted);
                 failures.push((
@@ -154,11 +165,20 @@ impl Bench<'_> {
                 ));
             }
         }
+        let line_at = |tick| rows.iter().rfind(|row| row.tick <= tick).unwrap_or(&rows[0]).line;
+        for (end, Column { name, .. }) in self.ends.iter().zip(&self.signals[self.inputs.len()..]) {
+            failures.extend(end.map(|(undefined, tick)| {
+                let cause = self.describe(undefined);
+                (
+                    line_at(tick),
+                    format!("at tick {tick}, `{name}` is {cause}, which ends its stream"),
+                )
+            }));
+        }
         for verdict in tally.verdicts(self.model, &self.interpreter) {
             match verdict.outcome {
                 Outcome::Broken(ticks) => {
-                    let in_force = rows.iter().rfind(|row| row.tick <= ticks.first);
-                    failures.push((in_force.unwrap_or(&rows[0]).line, verdict.to_string()));
+                    failures.push((line_at(ticks.first), verdict.to_string()))
                 }
                 Outcome::Undefined(..) => eprintln!("warning: {file}: {verdict}"),
                 Outcome::Skipped(_) => {}
