@@ -1,10 +1,11 @@
 //! Arguments that several commands share.
 
 use crate::exit::BadInput;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{PossibleValue, TypedValueParser};
 use deploy::ModelText;
 use flatten::{Begins, Graph};
 use lustre::{Dialect, Error, Model, Prover, Reading, Rules};
+use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use trace::PlacementRow;
@@ -23,15 +24,32 @@ pub struct ReadingArgs {
     #[arg(long, value_name = "NAME")]
     pub main: Option<String>,
     /// Follow this prover where the provers read the model differently [default: refuse that].
-    #[arg(long, value_name = "PROVER", value_parser = prover())]
+    #[arg(long, value_name = "PROVER", value_parser = ProverParser)]
     pub verified_with: Option<Prover>,
     /// For one area, its variables of the main node.
     #[arg(skip)]
     area: Option<Vec<String>>,
 }
 
-fn prover() -> impl TypedValueParser<Value = Prover> {
-    PossibleValuesParser::new(Prover::ALL.map(Prover::name)).try_map(|name| name.parse())
+/// Unlike a list of possible values, it suggests no similar name, since that prover reads some models differently.
+#[derive(Clone)]
+struct ProverParser;
+
+impl TypedValueParser for ProverParser {
+    type Value = Prover;
+
+    fn parse_ref(
+        &self,
+        command: &clap::Command,
+        arg: Option<&clap::Arg>,
+        value: &OsStr,
+    ) -> Result<Prover, clap::Error> {
+        str::parse::<Prover>.parse_ref(command, arg, value)
+    }
+
+    fn possible_values(&self) -> Option<Box<dyn Iterator<Item = PossibleValue> + '_>> {
+        Some(Box::new(Prover::ALL.into_iter().map(|it| it.name().into())))
+    }
 }
 
 impl ModelArgs {

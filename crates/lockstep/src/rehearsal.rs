@@ -29,7 +29,9 @@ pub fn run(cluster: &Cluster, new: (&lustre::Model, &Migration), time: Duration)
         );
     }
     for (input, value) in assumed {
-        eprintln!("note: the new input {input} was taken to be {value} throughout");
+        let is_old = cluster.manifest.inputs.iter().any(|it| it.column.name == input);
+        let new = if is_old { "" } else { "new " };
+        eprintln!("note: the {new}input {input} was taken to be {value} throughout");
     }
     for verdict in &verdicts {
         eprintln!("{}: {verdict}", if verdict.is_broken() { "error" } else { "warning" });

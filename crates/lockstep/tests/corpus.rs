@@ -29,6 +29,12 @@ fn random_models_export_what_the_reference_prints_even_where_streams_stop() {
 }
 
 #[test]
+fn an_unknown_prover_is_refused_with_no_other_in_its_place() {
+    let said = Sandbox::new().stderr(2, "check model.lus --verified-with kind2-4");
+    assert!(said.contains("Leave the option out") && !said.contains("similar"), "{said}");
+}
+
+#[test]
 fn a_run_is_verified_and_resumed_as_the_prover_that_it_began_with_reads_it() {
     let sandbox = Sandbox::new();
     let model = "const LIMIT: int^3 = [40, 80, 120]; node board() returns (shown: int); var t: int;

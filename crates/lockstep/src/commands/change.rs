@@ -285,7 +285,11 @@ impl Lists {
             .take(self.most)
             .for_each(|it| self.text += &format!("warning: {it}\n"));
         let state = match &change.course {
-            Course::Even(carry) => carry.listing(),
+            Course::Even(carry) => {
+                let title = "warning: properties that lack their past, and may never be evaluated";
+                self.add(title, carry.lacking_history().iter().map(String::as_str).collect());
+                carry.listing()
+            }
             Course::Uneven { name, tick } => {
                 return self.text += &format!(
                     "note: {name} stands still at tick {tick}, so each stream goes on from where it is, with all state\n"
@@ -309,6 +313,8 @@ impl Lists {
         let (ended, revived) = stopped.partition(|it| undefined.contains(it));
         self.add("streams that have stopped, and go on after a gap", revived);
         self.add("streams that have stopped, and still have no value", ended);
+        let live = undefined.into_iter().filter(|name| change.stopped().all(|it| it.name != *name));
+        self.add("warning: streams that would end now, since they have no value", live.collect());
 
         let service::Outlook { ticks, lead, slowed_for, wait } = change.outlook(planned);
         let [lead, slowed_for, rest] = [lead, slowed_for, wait].map(|it| it.as_secs_f64());

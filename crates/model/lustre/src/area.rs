@@ -77,7 +77,8 @@ pub(crate) fn cut(mut model: Model) -> Result<Model, Error> {
     })?;
     for span in part.shared {
         if model.main().asserts.iter().all(|it| it.span != span) {
-            let contract = Property { kind: PropertyKind::Contract, name: node.name.clone() };
+            let contract =
+                Property { kind: PropertyKind::Contract, name: node.name.clone(), is_named: true };
             model.properties.written.entry(span).or_insert(contract);
         }
         model

@@ -21,6 +21,8 @@ pub struct Property {
     pub kind: PropertyKind,
     /// The name that it was given, or else the start of its text.
     pub name: String,
+    /// Whether it was given that name.
+    pub is_named: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +72,7 @@ impl Model {
             Err(error) => error.to_string().lines().next().unwrap_or_default().into(),
         };
         let mut model = self.clone();
-        let all = Property { kind: PropertyKind::Invariant, name: "*".into() };
+        let all = Property { kind: PropertyKind::Invariant, name: "*".into(), is_named: false };
         model.properties.written.insert(Span::default(), all);
         model.properties.skipped.insert(Span::default(), reason);
         model
@@ -88,9 +90,14 @@ impl Model {
         self.dialect.load_from(path, &mut Saved::new(&files), main, extent)
     }
 
+    /// Whether the user has said that Kind 2 verified it.
+    pub fn is_for_kind2(&self) -> bool {
+        self.dialect.reading.is_kind2()
+    }
+
     /// What to call the assertion or property at `span`: "assert", or such as "guarantee `safe`".
     pub fn describe_assertion(&self, span: Span) -> String {
-        let Some(Property { kind, name }) = self.properties.written.get(&span) else {
+        let Some(Property { kind, name, .. }) = self.properties.written.get(&span) else {
             return "assert".into();
         };
         match kind {

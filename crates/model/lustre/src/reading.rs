@@ -29,7 +29,11 @@ impl FromStr for Prover {
 
     fn from_str(name: &str) -> Result<Self, String> {
         let found = Prover::ALL.into_iter().find(|prover| prover.name() == name);
-        found.ok_or_else(|| format!("expected one of {}", Prover::ALL.map(Prover::name).join(", ")))
+        found.ok_or_else(|| format!(
+            "lockstep follows only {}. If another prover or version verified the model, do not name one of these, \
+            which may give it other values. Leave the option out, and rewrite whatever is then refused",
+            Prover::ALL.map(Prover::name).join(", ")
+        ))
     }
 }
 

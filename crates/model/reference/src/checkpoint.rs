@@ -91,6 +91,16 @@ impl Fault {
         Fault { file: String::new(), line: 0, cause }
     }
 
+    /// That of a property's own memory which a change could not carry over, so that no earlier state has it either.
+    pub fn not_carried() -> Self {
+        Fault { cause: "it looks back to before a change".into(), ..Self::no_history() }
+    }
+
+    /// Whether it is one of those two.
+    pub fn is_of_history(&self) -> bool {
+        *self == Self::no_history() || *self == Self::not_carried()
+    }
+
     /// The cause, and the place if it has one.
     pub fn with_place(&self) -> String {
         match self {

@@ -1,10 +1,8 @@
-//! Which of the properties' own memories go on across a change of model.
+//! The properties' own memories where a stored state lacks them: after a new plan of the same model, and after a change
+//! of model that a release up to 0.5.0 made. A later change stores them with the state that it carries.
 //!
-//! A property speaks of the variables of its node by their names. If both models have it, with the same name and
-//! the same form, then it speaks of one history, of which the change is just a tick. So it keeps what it remembers.
-//!
-//! A call's path may pass to another call, as when an array grows. So a call's properties go on only if that call's
-//! state is as it was.
+//! Such a history keeps the meaning that its release gave it. A property goes on if both models have it with the same
+//! name and the very same form, in a call with the same path and the same state.
 
 use crate::rule::{Leaf, Rule};
 use crate::unfold::{Assert, Unfolded};

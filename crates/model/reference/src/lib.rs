@@ -9,8 +9,10 @@
 mod assumptions;
 mod checkpoint;
 mod inheritance;
+mod moves;
 mod part;
 mod prover;
+mod ranges;
 pub mod regions;
 pub mod rule;
 mod schedule;
@@ -215,6 +217,11 @@ impl Interpreter {
         self.state().into_iter().any(is_lost)
     }
 
+    /// The value at the last tick of one of [`Unfolded::asserts`]. It holds while its instance is idle.
+    fn holds(&self, assertion: usize) -> Value {
+        self.split.asserts[assertion].value(&self.results[0])
+    }
+
     /// Why one of its values is undefined. A value that is only unknown has no fault.
     pub fn fault(&self, model: &Model, undefined: Undefined) -> Option<Fault> {
         Fault::of(undefined, model, &self.faults)
@@ -248,19 +255,26 @@ impl Interpreter {
         outputs.clear();
         outputs.extend(split.outputs.iter().map(|&result| at(result)));
         unmet.clear();
-        unmet.extend(split.asserts.iter().filter_map(
-            |&Assert { holds, active, span, instance, .. }| {
-                let undefined = match (at(active), at(holds)) {
-                    (Ok(0) | Err(Undefined::Unknown), _) | (_, Ok(1) | Err(Undefined::Unknown)) => {
-                        return None;
-                    }
-                    (active, holds) => active.and(holds).err(),
-                };
-                Some(Unmet { span, instance, undefined })
-            },
-        ));
-        unmet.sort_by_key(|it| (it.span, it.undefined.is_some()));
-        unmet.dedup_by_key(|it| (it.span, it.undefined.is_some()));
+        unmet.extend(split.asserts.iter().filter_map(|it| match it.value(last) {
+            Ok(1) | Err(Undefined::Unknown) => None,
+            value => Some(it.unmet(value.err())),
+        }));
+        Unmet::keep_firsts(unmet);
         Step { outputs, unmet }
+    }
+}
+
+impl Assert {
+    /// Its leaves are positions in `results`.
+    fn value(&self, results: &[Value]) -> Value {
+        match (results[self.active as usize], results[self.holds as usize]) {
+            (Ok(0), _) | (_, Ok(1)) => Ok(1),
+            (_, Err(Undefined::Unknown)) => Err(Undefined::Unknown),
+            (active, holds) => active.and(holds),
+        }
+    }
+
+    fn unmet(&self, undefined: Option<Undefined>) -> Unmet {
+        Unmet { span: self.span, instance: self.instance, undefined }
     }
 }

@@ -1,11 +1,13 @@
 //! Whether a model may start in mid-run, in a state that another model has left.
 
-use crate::assumptions::upstream;
-use crate::inheritance::Inheritance;
-use crate::unfold::Unfolded;
-use crate::{Checkpoint, Interpreter, Step, Tally, Unmet, Value, Verdict, lustre_from};
-use lustre::{Model, PropertyKind, Span};
-use rustc_hash::FxHashSet;
+use crate::moves::Moves;
+use crate::ranges::{Ranged, ranged};
+use crate::unfold::{Assert, Unfolded};
+use crate::{Checkpoint, Fault, Interpreter, Step, Tally, Undefined, Unmet, Verdict, lustre_from};
+use crate::{Outcome, Ticks};
+use lustre::{Model, Span};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// For how many ticks a start is followed. At a change's tick, the streams wait for that.
 const LOOK_AHEAD: u64 = 10;
@@ -14,19 +16,22 @@ const LOOK_AHEAD: u64 = 10;
 pub struct StartJudge {
     model: Model,
     judged: Model,
+    /// Its outputs are the `ranged` variables.
     interpreter: Interpreter,
-    initial: Vec<Value>,
-    inheritance: Option<Inheritance>,
+    ranged: Vec<Ranged>,
+    moves: Option<Moves>,
     /// The state that was last judged, with what the properties remember.
     start: Checkpoint,
 }
 
-/// The old model with its properties, before the same tick. A judge is always given the same model.
+/// The old model with its properties, before the same tick.
 pub struct Before<'a> {
     pub model: &'a Model,
     pub interpreter: &'a mut Interpreter,
     /// As they were at its last tick.
     pub inputs: &'a [Option<u64>],
+    /// Gives the second interpreter what its properties go on remembering of the first.
+    pub inherit: &'a dyn Fn(&Interpreter, &mut Interpreter),
 }
 
 pub struct Judgement {
@@ -39,71 +44,113 @@ pub struct Judgement {
 impl StartJudge {
     pub fn new(model: &Model) -> Result<Self, lustre::Error> {
         let (model, judged) = (model.clone(), model.with_properties());
-        let interpreter = Interpreter::new(&judged)?;
-        let (initial, start) = (interpreter.state(), interpreter.present(&judged));
-        Ok(Self { model, judged, interpreter, initial, inheritance: None, start })
+        let ranged = ranged(&judged, &Unfolded::new(&judged));
+        let interpreter =
+            Interpreter::showing(&Vec::from_iter(ranged.iter().map(|it| it.variable)), &judged)?;
+        let start = interpreter.present(&judged);
+        Ok(Self { model, judged, interpreter, ranged, moves: None, start })
     }
 
-    /// Whether the model has anything to prove.
+    /// Whether the model has a property or an assertion.
+    pub fn has_claims(&self) -> bool {
+        self.has_properties() || !self.interpreter.split.asserts.is_empty()
+    }
+
+    /// Whether the model has anything to prove. To Kind 2, a subrange is such a thing.
     pub fn has_properties(&self) -> bool {
         !self.judged.properties.written.is_empty()
+            || self.judged.is_for_kind2() && !self.ranged.is_empty()
+    }
+
+    /// Whether the properties have memories of their own.
+    pub fn has_property_state(&self) -> bool {
+        self.interpreter.has_property_state()
     }
 
     /// Whether [`Before`] can make a difference.
     pub fn needs_old_model(&self) -> bool {
         let mut asserts = self.interpreter.split.asserts.iter();
-        self.interpreter.has_property_state()
-            || asserts.any(|it| is_assumed(&self.judged, it.span, it.instance))
+        self.interpreter.has_property_state() || asserts.any(|it| it.is_assumption(&self.judged))
     }
 
-    /// Starts the model at `tick` in `state`, and keeps these inputs for as long as its assumptions allow.
+    /// Starts the model at `tick` in `state`, and keeps these inputs. Only an assumption that standing still would break
+    /// without the change too has the inputs that it reads [move](Moves).
     pub fn judge(
         &mut self,
         state: &Checkpoint,
         tick: u64,
-        inputs: &[Option<u64>],
+        held: &[Option<u64>],
         mut before: Option<Before>,
     ) -> Judgement {
-        let Self { model, judged, interpreter, initial, inheritance, start } = self;
-        interpreter.set_state(initial);
-        let inputs = &steady_inputs(judged, interpreter, inputs);
-        interpreter.restore(&state.convert(model, judged));
-        if let Some(old) = before.as_ref().filter(|_| interpreter.lacks_history()) {
-            let inheritance =
-                inheritance.get_or_insert_with(|| Inheritance::new(judged, old.model));
-            inheritance.pass(old.interpreter, interpreter);
-        }
-        *start = interpreter.present(judged);
-
-        let (mut objections, mut warnings) = (Tally::default(), Tally::default());
-        let note =
-            |tally: &mut Tally, at, unmet: &[Unmet]| tally.note(at, &Step { outputs: &[], unmet });
-        let mut open = Vec::new();
-        for at in tick..tick + LOOK_AHEAD {
-            let unmet = interpreter.step(inputs).unmet;
-            let is_void = unmet.iter().any(|it| it.breaks_assumption(judged));
-            if is_void && at > tick {
-                break;
+        self.begin(state, before.as_ref());
+        let Self { judged, interpreter, ranged, moves, .. } = self;
+        let (mut objections, mut warnings) = (Vec::new(), Tally::default());
+        let (mut inputs, mut excuses, mut at) = (held.to_vec(), None, tick);
+        let (mut outside, mut told) = (BTreeMap::new(), BTreeSet::new());
+        while at < tick + LOOK_AHEAD && objections.is_empty() {
+            interpreter.step(&inputs);
+            let mut void =
+                Vec::from_iter(interpreter.broken().filter(|it| it.1.is_assumption(judged)));
+            if !void.is_empty() {
+                let excuses =
+                    excuses.get_or_insert_with(|| Excuses::new(before.as_mut(), interpreter, held));
+                let counts = count_by_spelling(judged, void.iter().map(|it| it.1.span));
+                void.retain(|&(number, it)| {
+                    let spelling = spelling(judged, it.span);
+                    let blame = excuses.blame(number, (&spelling, counts[&spelling]), at == tick);
+                    objections
+                        .extend((blame == Blame::Change && at == tick).then(|| it.unmet(None)));
+                    blame == Blame::StandingStill && it.is_assumed
+                });
             }
-            let excuses = before.as_mut().filter(|_| is_void).map(Before::broken_assumptions);
-            let is_excused = |it: &Unmet| {
-                it.breaks_assumption(judged)
-                    && excuses.as_ref().is_some_and(|all| all.contains(&spelling(judged, it.span)))
-            };
-            let broken: Vec<Unmet>;
-            (broken, open) = unmet.iter().partition(|it| it.undefined.is_none());
-            let (excused, broken): (Vec<_>, Vec<_>) = broken.into_iter().partition(is_excused);
-            note(&mut warnings, at, &excused);
-            note(&mut objections, at, &broken);
-            if is_void || !broken.is_empty() {
-                break;
+            if !void.is_empty() {
+                let numbers = Vec::from_iter(void.iter().map(|it| it.0));
+                moves.get_or_insert_with(|| Moves::new(judged)).satisfy(
+                    &numbers,
+                    interpreter,
+                    &mut inputs,
+                );
             }
+            let mut assumptions = Vec::new();
+            told.extend(objections.iter().map(|it: &Unmet| it.span));
+            for (_, it) in interpreter.broken().filter(|it| told.insert(it.1.span)) {
+                let list =
+                    if it.is_assumption(judged) { &mut assumptions } else { &mut objections };
+                list.push(it.unmet(None));
+            }
+            note(&mut warnings, at, assumptions);
+            for (it, value) in ranged.iter().zip(&interpreter.outputs) {
+                if value.is_ok_and(|bits| !it.column.kind.contains(bits)) {
+                    outside.entry(it.span).or_insert_with(|| out_of_range(judged, it, at));
+                }
+            }
+            at += 1;
         }
-        note(&mut warnings, tick, &open);
-        let [mut objections, warnings] =
-            [objections, warnings].map(|it| it.verdicts(judged, interpreter));
+        note(&mut warnings, tick, interpreter.unevaluated());
+        let mut broken = Tally::default();
+        note(&mut broken, at - 1, objections);
+        let [mut objections, mut warnings] =
+            [broken, warnings].map(|it| it.verdicts(judged, interpreter));
         objections.retain(Verdict::is_broken);
+        let list = if judged.is_for_kind2() { &mut objections } else { &mut warnings };
+        list.extend(outside.into_values());
         Judgement { objections, warnings }
+    }
+
+    fn begin(&mut self, state: &Checkpoint, before: Option<&Before>) {
+        let Self { model, judged, interpreter, start, .. } = self;
+        interpreter.restore(&state.convert(model, judged));
+        if let Some(old) = before.filter(|_| interpreter.has_property_state()) {
+            (old.inherit)(old.interpreter, interpreter);
+        }
+        let lost = interpreter.faults.iter_mut().filter(|it| it.is_of_history());
+        lost.for_each(|it| *it = Fault::not_carried());
+        *start = Checkpoint { held: state.held.clone(), ..interpreter.present(judged) };
+    }
+
+    /// The state that was last judged, as it is stored, if the properties have memories to add to it.
+    pub fn state_with_properties(&self) -> Option<Vec<u8>> {
+        self.interpreter.has_property_state().then(|| self.start.to_bytes(&self.judged))
     }
 
     /// The model as Lustre that starts in the state which was last judged.
@@ -112,15 +159,99 @@ impl StartJudge {
     }
 }
 
+fn note(tally: &mut Tally, tick: u64, mut unmet: Vec<Unmet>) {
+    Unmet::keep_firsts(&mut unmet);
+    tally.note(tick, &Step { outputs: &[], unmet: &unmet });
+}
+
+fn out_of_range(model: &Model, variable: &Ranged, tick: u64) -> Verdict {
+    let (file, line) = model.sources.locate(variable.span);
+    Verdict {
+        file: file.into(),
+        line,
+        kind: Some(lustre::PropertyKind::Invariant),
+        subject: format!("the range of `{}`", variable.column.name),
+        instance: String::new(),
+        outcome: Outcome::Broken(Ticks { first: tick, last: tick, count: 1 }),
+    }
+}
+
+/// What has broken an assumption.
+#[derive(Clone, Copy, PartialEq)]
+enum Blame {
+    /// The inputs as they really are, which broke it before the change.
+    Inputs,
+    /// That the judge holds the inputs still.
+    StandingStill,
+    Change,
+}
+
+/// What becomes of the assumptions without the carried state.
+struct Excuses {
+    /// Those of the old model, by their spelling.
+    old: FxHashMap<String, Breaches>,
+    /// For each of the new model, whether inputs that stand still come to break it from any state.
+    is_restless: Vec<bool>,
+}
+
+/// In how many instances the old model breaks an assumption.
+#[derive(Default)]
+struct Breaches {
+    at_last_tick: usize,
+    at_once: usize,
+    at_most: usize,
+}
+
+impl Excuses {
+    fn new(before: Option<&mut Before>, new: &mut Interpreter, held: &[Option<u64>]) -> Self {
+        let is_restless = new.aside(|new| {
+            new.set_state(&vec![Err(Undefined::Unknown); new.split.memories.len()]);
+            let mut first_broken = vec![None; new.split.asserts.len()];
+            for tick in 0..LOOK_AHEAD {
+                new.step(held);
+                new.broken().for_each(|it| _ = first_broken[it.0].get_or_insert(tick));
+            }
+            first_broken.into_iter().map(|it| it > Some(0)).collect()
+        });
+        Self { old: before.map(Before::breaches).unwrap_or_default(), is_restless }
+    }
+
+    /// The new model breaks an assumption of this spelling in `count` instances.
+    fn blame(&self, number: usize, (spelling, count): (&str, usize), is_at_once: bool) -> Blame {
+        match self.old.get(spelling) {
+            Some(old) if count > if is_at_once { old.at_once } else { old.at_most } => {
+                Blame::Change
+            }
+            Some(old) if old.at_last_tick >= count => Blame::Inputs,
+            None if is_at_once && !self.is_restless[number] => Blame::Change,
+            _ => Blame::StandingStill,
+        }
+    }
+}
+
 impl Before<'_> {
-    /// Those that one more tick on the same inputs would break.
-    fn broken_assumptions(&mut self) -> FxHashSet<String> {
-        let (model, state) = (self.model, self.interpreter.state());
-        let unmet = self.interpreter.step(self.inputs).unmet.iter();
-        let broken = unmet.filter(|it| it.breaks_assumption(model));
-        let broken = broken.map(|it| spelling(model, it.span)).collect();
-        self.interpreter.set_state(&state);
-        broken
+    fn breaches(&mut self) -> FxHashMap<String, Breaches> {
+        let (model, inputs) = (self.model, self.inputs);
+        let counts = |old: &Interpreter| count_by_spelling(model, old.broken().map(|it| it.1.span));
+        let last = self.interpreter.last_inputs.as_ref().map(|_| counts(self.interpreter));
+        let later = self.interpreter.aside(|old| {
+            Vec::from_iter((0..LOOK_AHEAD).map(|_| {
+                old.step(inputs);
+                counts(old)
+            }))
+        });
+        let all = self.interpreter.split.asserts.iter().filter(|it| it.is_assumption(model));
+        let breaches =
+            count_by_spelling(model, all.map(|it| it.span)).into_keys().map(|spelling| {
+                let count = |at: &FxHashMap<String, usize>| at.get(&spelling).copied().unwrap_or(0);
+                let breaches = Breaches {
+                    at_last_tick: last.as_ref().map_or(0, count),
+                    at_once: count(&later[0]),
+                    at_most: later.iter().map(count).fold(0, usize::max),
+                };
+                (spelling, breaches)
+            });
+        breaches.collect()
     }
 }
 
@@ -128,33 +259,43 @@ fn spelling(model: &Model, span: Span) -> String {
     model.sources.text(span).split_whitespace().collect()
 }
 
-/// `inputs`, but with those unknown that break an assumption by standing still, even from the initial state. No
-/// other state is to blame for that. `interpreter` is before tick 0.
-fn steady_inputs(
-    model: &Model,
-    interpreter: &mut Interpreter,
-    inputs: &[Option<u64>],
-) -> Vec<Option<u64>> {
-    interpreter.step(inputs);
-    let unmet = interpreter.step(inputs).unmet.iter();
-    let broken = Vec::from_iter(unmet.filter(|it| it.breaks_assumption(model)).map(|it| it.span));
-    if broken.is_empty() {
-        return inputs.to_vec();
+fn count_by_spelling(model: &Model, spans: impl Iterator<Item = Span>) -> FxHashMap<String, usize> {
+    let mut counts = FxHashMap::default();
+    spans.for_each(|it| *counts.entry(spelling(model, it)).or_default() += 1);
+    counts
+}
+
+impl Interpreter {
+    /// Does `work`, and is then as it was.
+    fn aside<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let saved = (self.results.clone(), self.last_inputs.clone(), self.tick);
+        let outcome = work(self);
+        (self.results, self.last_inputs, self.tick) = saved;
+        outcome
     }
-    let all = Unfolded::new(model);
-    let asserts = all.asserts.iter().filter(|it| broken.contains(&it.span));
-    let read = upstream(&all, asserts.map(|it| it.holds).collect());
-    (0..).zip(inputs).map(|(leaf, input)| input.filter(|_| !read.contains(&leaf))).collect()
+
+    /// Each assertion of each instance that was false at the last tick, with its number.
+    fn broken(&self) -> impl Iterator<Item = (usize, Assert)> {
+        self.split.asserts.iter().copied().enumerate().filter(|it| self.holds(it.0) == Ok(0))
+    }
+
+    /// Those that had no value at the last tick, for any reason.
+    fn unevaluated(&mut self) -> Vec<Unmet> {
+        let unknown = Undefined::Carried(self.faults.len() as u32);
+        let cause =
+            "it depends on an input that has no reading, or that may not stand still".into();
+        self.faults.push(Fault { cause, ..Fault::no_history() });
+        let undefined = self.split.asserts.iter().enumerate().filter_map(|(number, it)| {
+            let why = self.holds(number).err()?;
+            Some(it.unmet(Some(if why == Undefined::Unknown { unknown } else { why })))
+        });
+        undefined.collect()
+    }
 }
 
-/// A called node's assumption is not assumed: its caller must prove it.
-fn is_assumed(model: &Model, span: Span, instance: u32) -> bool {
-    let property = model.properties.written.get(&span);
-    property.is_none_or(|it| it.kind == PropertyKind::Assumption && instance == 0)
-}
-
-impl Unmet {
-    fn breaks_assumption(&self, model: &Model) -> bool {
-        self.undefined.is_none() && is_assumed(model, self.span, self.instance)
+impl Assert {
+    /// Whether it speaks of what the model is given, as opposed to what the model does.
+    fn is_assumption(&self, model: &Model) -> bool {
+        self.is_assumed || !model.properties.written.contains_key(&self.span)
     }
 }

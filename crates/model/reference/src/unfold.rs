@@ -1,7 +1,7 @@
 //! Writes down the rule of every leaf of every instance, straight from the meaning of each form.
 
 use crate::rule::{Leaf, Rule};
-use lustre::{Binary, Cause, Expr, ExprId, Form, Model, Node, NodeId, Span, Var};
+use lustre::{Binary, Cause, Expr, ExprId, Form, Model, Node, NodeId, PropertyKind, Span, Var};
 
 #[derive(Clone, Default)]
 pub struct Unfolded {
@@ -61,7 +61,8 @@ pub struct Assert {
     pub span: Span,
     /// The [`Instance::owner`] of the instance that it is in.
     pub instance: u32,
-    pub is_of_main_contract: bool,
+    /// Whether the user's prover took it for granted.
+    pub is_assumed: bool,
 }
 
 /// An instance's `active` and `reset`, where `None` is always active, and never reset.
@@ -198,13 +199,13 @@ impl Unfolded {
                 let doubt = self.add(Rule::Undefined(Cause::Unsupported), span);
                 holds = self.add(Rule::Binary(Binary::Or, [holds, doubt]), span);
             }
-            self.asserts.push(Assert {
-                holds,
-                active,
-                span,
-                instance: owner,
-                is_of_main_contract: is_main_contract,
-            });
+            let is_assumed = match model.properties.written.get(&span) {
+                // A called node's assumption is for its caller to prove.
+                Some(it) => it.kind == PropertyKind::Assumption && is_main_contract,
+                // JKind ignores the `assert`s of a called node.
+                None => instance == 0 || model.is_for_kind2(),
+            };
+            self.asserts.push(Assert { holds, active, span, instance: owner, is_assumed });
         }
         outputs
     }

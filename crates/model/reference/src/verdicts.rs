@@ -16,6 +16,14 @@ pub struct Unmet {
     pub undefined: Option<Undefined>,
 }
 
+impl Unmet {
+    /// Leaves the first instance in which each is false, and the first in which it is undefined.
+    pub(crate) fn keep_firsts(all: &mut Vec<Self>) {
+        all.sort_by_key(|it| (it.span, it.undefined.is_some()));
+        all.dedup_by_key(|it| (it.span, it.undefined.is_some()));
+    }
+}
+
 /// Adds up the steps of one model.
 #[derive(Default)]
 pub struct Tally(BTreeMap<(bool, Span), (Unmet, Ticks)>);

@@ -1,7 +1,7 @@
 //! Properties and contracts: what is broken, what is not evaluated, and what happens to their own state.
 
 use lustre::Model;
-use reference::{Before, Checkpoint, Interpreter, StartJudge, Tally, Verdict};
+use reference::{Checkpoint, Interpreter, StartJudge, Tally, Verdict};
 
 fn load(text: &str) -> Model {
     lustre::load_text("m", text, None).unwrap_or_else(|error| panic!("{error}"))
@@ -59,6 +59,7 @@ fn each_spelling_of_a_property_is_evaluated_and_named() {
         ("--%PROPERTY \"small\" y < 2;", "small"),
         ("(*%PROPERTY y < 2; *)", "y < 2"),
         ("/*!PROPERTY : y < 2; */", "y < 2"),
+        ("(*%PROPERTY \"small\": y < 2; *)", "small"),
         ("check y < 2;", "y < 2"),
         ("check invariant \"small\" y < 2;", "small"),
         ("check \"small\" y < 0 provided x > 1;", "small"),
@@ -307,63 +308,39 @@ fn a_state_is_not_blamed_for_an_input_that_may_not_stand_still() {
     assert_eq!(verdicts(true), ["m:2: property `off` is broken at tick 2"]);
 }
 
-fn locking(body: &str) -> String {
-    format!(
-        "node latch(on, off: bool) returns (q: bool); let q = on or not off and (false -> pre q); tel \
-         node m(a, rel: bool) returns (lock, green: bool); let lock = latch(a, rel); {body} tel"
-    )
-}
-
-/// The objections and the warnings at a change between two such models at tick 2, with the lock set or else freed.
-fn judge_change(old: &str, new: &str, frees: bool) -> [Vec<String>; 2] {
-    let (old, new) = (load(&locking(old)).with_properties(), load(&locking(new)));
-    let after = |model: &Model, is_set: bool| {
-        let mut interpreter = Interpreter::new(model).unwrap();
-        interpreter.restore(&state_after(model, &format!("{is_set} false; false false")));
-        interpreter
-    };
-    let (state, inputs) = (after(&new, !frees).present(&new), &[Some(0); 2]);
-    let before = Before { model: &old, interpreter: &mut after(&old, true), inputs };
-    let judgement = StartJudge::new(&new).unwrap().judge(&state, 2, inputs, Some(before));
-    [judgement.objections, judgement.warnings].map(lines)
-}
-
 #[test]
-fn a_property_that_both_models_have_is_evaluated_across_the_tick_of_a_change() {
-    let model = "green = a; check \"held\" true -> (pre lock and not rel => lock);";
-    assert_eq!(judge_change(model, model, false), [[""; 0]; 2]);
-    assert_eq!(judge_change(model, model, true)[0], ["m:1: property `held` is broken at tick 2"]);
-    assert_eq!(judge_change(model, &model.replace("held", "held again"), true), [[""; 0]; 2]);
-}
-
-#[test]
-fn a_property_keeps_its_whole_past_through_an_edit_of_the_main_node_but_not_of_itself() {
-    let old = "green = not lock; check \"red\" latch(a, rel) = not green;";
-    assert_eq!(judge_change(old, &old.replace("not lock", "not (lock or a)"), false), [[""; 0]; 2]);
-    assert_eq!(
-        judge_change(old, &old.replace("not lock", "true"), false)[0],
-        ["m:1: property `red` is broken at tick 2"]
+fn a_property_of_a_call_that_cannot_be_run_is_listed() {
+    let text = "node imported fog(x: int) returns (y: bool);
+        node inner(x: int) returns (y: bool); let y = true; check \"small\" x < 2; assert x > 0; tel
+        node watch(x: int; f: bool) returns (y: bool); let y = f and inner(x); tel
+        node m(x: int) returns (y: int); var seen: bool; let y = x; seen = watch(x, fog(x)); tel";
+    let [property, assert] = &judge(text, "3")[..] else { panic!("{:?}", judge(text, "3")) };
+    assert!(
+        property.contains("`small` is not evaluated") && property.contains("`fog`"),
+        "{property}"
     );
-    let [objections, warnings] = judge_change(old, &old.replace("a, rel", "rel, a"), true);
-    assert!(objections.is_empty() && warnings[0].contains("`red` is not evaluated"));
+    assert!(assert.contains("assert is not evaluated"), "{assert}");
 }
 
 #[test]
-fn a_start_is_judged_by_a_new_property_that_looks_back_several_ticks() {
-    let new = "green = a; check \"brief\" not (false -> pre (false -> pre lock));";
-    assert_eq!(
-        judge_change("green = a;", new, false)[0],
-        ["m:1: property `brief` is broken at tick 4"]
-    );
-    assert_eq!(judge_change("green = a;", new, true), [[""; 0]; 2]);
-}
-
-#[test]
-fn a_start_that_breaks_an_assert_is_refused_unless_the_old_model_breaks_that_assert_too() {
-    let (new, broken) =
-        ("green = a; assert not lock;", "m:1: assert is broken at tick 2, which voids the proof");
-    for old in ["green = a;", "green = a; assert a;"] {
-        assert_eq!(judge_change(old, new, false), [vec![broken], vec![]]);
+fn the_text_for_a_prover_assumes_a_called_nodes_assert_only_for_kind_2() {
+    let text = "node f(x: int) returns (y: int); let y = x; assert x > 0; tel
+        node m(x: int) returns (y: int); let y = f(x); tel";
+    for prover in lustre::Prover::ALL.map(Some).into_iter().chain([None]) {
+        let files = [("m".to_owned(), text.to_owned())];
+        let model = lustre::Reading::from(prover).load_files(&files, None).unwrap();
+        let written = reference::lustre_from(&model, &state_after(&model, "1")).unwrap();
+        let is_kind2 = prover.is_some_and(|it| it != lustre::Prover::JKind);
+        assert_eq!([written.contains("  assert "), !written.contains("%PROPERTY")], [is_kind2; 2]);
     }
-    assert_eq!(judge_change(new, new, false), [vec![], vec![broken]]);
+}
+
+#[test]
+fn the_text_for_a_prover_has_each_subrange_as_a_property() {
+    let text = "node m(x: int) returns (y: subrange [0, 3] of int); var z: subrange [1, *] of int;
+        let y = x; z = x; tel";
+    assert_eq!(
+        broken_in_prover_text(text, "1", "3; 4; 0"),
+        [("property `range_of_y`".into(), 1), ("property `range_of_z`".into(), 2)]
+    );
 }

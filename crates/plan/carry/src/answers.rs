@@ -2,7 +2,7 @@
 
 use crate::Refusal;
 use crate::graph::{Renames, Variable};
-use crate::migration::{Migration, OLD, Row};
+use crate::migration::{Migration, OLD, PROPERTY, Row};
 use crate::names::{Side, StateId};
 use crate::numbered::Both;
 use reference::rule::Leaf;
@@ -16,6 +16,7 @@ pub const DROP: &str = "drop";
 const AFRESH: &str = "afresh";
 const COMPUTE: &str = "compute";
 const STARTED: &str = "started";
+pub const UNCHECKED: &str = "unchecked";
 
 /// What a name of the new model begins with.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +49,8 @@ pub struct Answers {
     pub drops: BTreeMap<StateId, Standing>,
     /// The new name and the old name of each renamed constructor.
     pub constructors: Vec<([String; 2], Standing)>,
+    /// The names of the properties that need no longer be evaluated.
+    pub unchecked: BTreeMap<String, Standing>,
 }
 
 impl Answer {
@@ -73,7 +76,7 @@ impl Answer {
         }
     }
 
-    fn of_old_name(old: &Side, name: &str) -> Option<Self> {
+    pub fn of_old_name(old: &Side, name: &str) -> Option<Self> {
         old.state_named(name)
             .map(Self::State)
             .or_else(|| old.variable_named(name).map(Self::Variable))
@@ -164,6 +167,10 @@ impl Answers {
                 Ok(())
             } else if let Some(name) = row.signal.strip_prefix(OLD) {
                 answers.add_drop(sides.old, (name, &row.from), standing)
+            } else if let Some(name) = row.signal.strip_prefix(PROPERTY) {
+                answers.unchecked.insert(name.into(), standing);
+                let other = || format!("a property takes only `{UNCHECKED}`");
+                row.from.eq_ignore_ascii_case(UNCHECKED).then_some(()).ok_or_else(other)
             } else if migration.is_drafted() {
                 answers.add_named(sides, row, standing)
             } else {

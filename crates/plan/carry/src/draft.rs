@@ -1,12 +1,12 @@
 //! Writes the migration file that an engineer confirms.
 
-use crate::answers::{DROP, Standing};
+use crate::answers::{DROP, Standing, UNCHECKED};
 use crate::mapping::Mapping;
-use crate::migration::{AS_LISTED, GROUP, HEADER, MODELS, OLD};
+use crate::migration::{AS_LISTED, GROUP, HEADER, MODELS, OLD, PROPERTY};
 use crate::names::{Side, StateId, spelling};
 use crate::suggestions::{Reason, Reasons};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{Discriminant, discriminant};
 
 /// Unedited state has a group for each node, or a single group if it is in more nodes than this.
@@ -46,7 +46,12 @@ impl DraftRow {
 }
 
 impl Draft {
-    pub(crate) fn new(mapping: &Mapping, reasons: &Reasons, dropped: &[StateId]) -> Self {
+    pub(crate) fn new(
+        mapping: &Mapping,
+        reasons: &Reasons,
+        dropped: &[StateId],
+        ended: &BTreeMap<String, String>,
+    ) -> Self {
         let (sides, answers) = (mapping.sides.each_ref(), &mapping.answers);
         let mut rows = Vec::from_iter(answers.constructors.iter().map(|([now, was], standing)| {
             let family = Family { stem: now.clone(), ..Family::default() };
@@ -88,6 +93,13 @@ impl Draft {
                 family,
             });
         }
+        rows.extend(ended.iter().map(|(name, reason)| DraftRow {
+            signal: format!("{PROPERTY}{name}"),
+            from: UNCHECKED.into(),
+            reason: reason.clone(),
+            standing: answers.unchecked.get(name).copied().unwrap_or(Standing::Suggested),
+            family: Family { stem: name.clone(), ..Family::default() },
+        }));
 
         let downstream = Some(discriminant(&Reason::Downstream(String::new())));
         rows.sort_by_key(|it| it.family.reason == downstream);

@@ -6,7 +6,7 @@ use lustre::{Expr, Form, Model, Node};
 use petgraph::{algo::kosaraju_scc, graph::DiGraph, unionfind::UnionFind};
 use reference::Value;
 use reference::rule::{Leaf, Rule};
-use reference::unfold::{Instance, Memory, Place, Unfolded, width_of};
+use reference::unfold::{Assert, Instance, Memory, Place, Unfolded, width_of};
 use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -27,6 +27,7 @@ pub struct Graph {
     pub memories: Numbered<Memory>,
     pub memory_kinds: Numbered<Kind>,
     pub instances: Numbered<Instance>,
+    pub asserts: Vec<Assert>,
     /// The main node's inputs are the first of the leaves, and of `variables`.
     pub input_count: u32,
     pub outputs: Vec<Leaf>,
@@ -64,8 +65,8 @@ impl Variable {
 impl Graph {
     /// Refuses a same-tick cycle.
     pub fn new(model: &Model, renames: &Renames) -> Result<Self, lustre::Error> {
-        let all = Unfolded::with_distinct_variables(model);
-        let order = all.order(model)?;
+        let mut all = Unfolded::with_distinct_variables(model);
+        let order = all.order_with_properties(model)?;
         let renamed = |Column { name, kind }| Column { name, kind: rename(kind, renames) };
 
         let mut columns = model.variables().into_iter().map(renamed).zip(all.variables(model));
@@ -97,6 +98,7 @@ impl Graph {
             memories: Numbered(all.memories),
             memory_kinds: Numbered(Vec::new()),
             instances: Numbered(all.instances),
+            asserts: all.asserts,
             input_count: all.input_count as u32,
             outputs: all.outputs,
             variables,
@@ -211,6 +213,15 @@ impl Graph {
     pub fn variables_in(&self, instance: u32) -> &[Variable] {
         let Range { start, end } = self.variables_of[instance];
         &self.variables.0[start as usize..end as usize]
+    }
+
+    /// It ends in `/`, but for the main node's, which is empty.
+    pub fn path_of(&self, instance: u32) -> &str {
+        self.variables_in(instance).first().map_or("", |it| it.split_path().0)
+    }
+
+    pub fn caller(&self, instance: u32) -> Option<u32> {
+        Some(self.instances[instance].call?.instance)
     }
 
     /// The leaf that reads a memory as it is, before any restart.

@@ -14,6 +14,9 @@
 //! draft         writes the file
 //! mapping       the source of each new memory
 //! values        the new state from the old
+//! inputs        the new inputs from the old, after the change
+//! calls         which old call goes on as each new call
+//! histories     what the properties go on remembering
 //! regions       the parts that can be carried at different ticks
 //! rehearsal     the new model beside the old, on past inputs
 //! ```
@@ -21,11 +24,14 @@
 //! Apart from reading the file, all of it is pure, and gives the same for the same arguments.
 
 mod answers;
+mod calls;
 mod classes;
 mod draft;
 mod graph;
 mod guards;
+mod histories;
 mod homes;
+mod inputs;
 mod mapping;
 mod migration;
 mod names;
@@ -46,13 +52,15 @@ pub use rehearsal::{Difference, Rehearsal, Rehearsed};
 use answers::{Answer, Answers};
 use flatten::Begins;
 use graph::Graph;
+use histories::Histories;
+use inputs::Inputs;
 use lustre::Model;
 use mapping::{Mapping, Source};
 use names::{Side, StateId};
 use numbered::{Both, Numbered};
 use pairs::Pairs;
 use proof::Proof;
-use reference::Checkpoint;
+use reference::{Checkpoint, Interpreter};
 use values::Present;
 
 /// A way from each later state of the old model to a state of the new model.
@@ -60,8 +68,11 @@ pub struct Carry {
     mapping: Mapping,
     sources: Numbered<Source>,
     dropped: Vec<StateId>,
+    histories: Histories,
     /// Whether the old model has run a tick, so that each `->` with no clock has had its first.
     has_run: bool,
+    /// What each new input would hold after a change at the state that this was made from.
+    held: Vec<Option<u64>>,
 }
 
 /// What goes with a state whose regions are at different ticks.
@@ -164,8 +175,18 @@ impl Carry {
         mapping.suggest(&present, &mut reasons);
         let sources = mapping.settle(&present, &mut reasons).map_err(|it| refuse(&mapping, it))?;
         let dropped = mapping.dropped(&sources);
-        let draft = Draft::new(&mapping, &reasons, &dropped);
-        Ok((Self { mapping, sources, dropped, has_run: now.last_inputs.is_some() }, draft))
+        let histories = Histories::new(
+            (&mapping, &sources),
+            &mapping.sides.new.model.with_properties(),
+            &renames,
+        )?;
+        let draft = Draft::new(&mapping, &reasons, &dropped, &histories.ended);
+        let held = |input| mapping.held(&present, input).ok().flatten();
+        let held = (0..mapping.sides.new.input_count).map(held).collect();
+        Ok((
+            Self { mapping, sources, dropped, histories, has_run: now.last_inputs.is_some(), held },
+            draft,
+        ))
     }
 
     /// The new model's state at K, from the old model's. It is refused if a value no longer fits, as when
@@ -186,15 +207,26 @@ impl Carry {
     }
 
     /// The new model's inputs, if they stay as they were in the last tick before `old`, which `new` comes from.
-    pub fn last_inputs(&self, old: &Checkpoint, new: &Checkpoint) -> Vec<Option<u64>> {
-        let (mapping, last) = (&self.mapping, old.last_inputs.as_deref().unwrap_or_default());
-        let input = |(input, held): (u32, &Option<u64>)| {
-            let is_told =
-                matches!(mapping.answers.answer(input), Some(Answer::Value(_) | Answer::Afresh));
-            let own = held.or(Some(mapping.sides.new.variables[input].kind.zero()));
-            mapping.input(input, last).filter(|_| !is_told).unwrap_or(own)
-        };
-        (0..).zip(&new.held).map(input).collect()
+    /// `is_set` says of each old input whether it holds a value, as opposed to having a driver or a file.
+    pub fn last_inputs(
+        &self,
+        old: &Checkpoint,
+        new: &Checkpoint,
+        is_set: &[bool],
+    ) -> Vec<Option<u64>> {
+        let last = old.last_inputs.as_ref().unwrap_or(&old.held);
+        Inputs::new(&self.mapping, &new.held, is_set).next(&self.mapping, last)
+    }
+
+    /// Gives the new model's properties what they go on remembering. Both interpreters are of their models
+    /// [with properties](Model::with_properties), and are before K.
+    pub fn inherit_history(&self, old: &Interpreter, new: &mut Interpreter) {
+        self.histories.pass(old, new);
+    }
+
+    /// The properties that remember all of their past, and begin without it.
+    pub fn lacking_history(&self) -> &[String] {
+        &self.histories.lacking
     }
 
     /// For each memory of the new model, the old memory that it is proved to equal, if any.

@@ -56,7 +56,7 @@ impl Mapping {
         own.numbered().map(|(memory, it)| it.unwrap_or_else(|| of_arrow(memory))).collect()
     }
 
-    fn own_source(&self, memory: u32) -> Option<Source> {
+    pub fn own_source(&self, memory: u32) -> Option<Source> {
         let Both { old, new } = &self.sides;
         if let Some(twin) = self.proof.proved[memory] {
             return Some(Source::Memory(twin));

@@ -59,7 +59,8 @@ impl Migration {
             trace::open_sheet(path, [signal, from, confirmed, under], 2).map_err(unreadable)?;
         // Sorting a spreadsheet can put rows above the header, where a title has whole sentences.
         let is_name = |cell: &String| {
-            let name = ["old ", "new ", GROUP, "as "].iter().find_map(|it| cell.strip_prefix(it));
+            let name =
+                [OLD, "new ", GROUP, PROPERTY, "as "].iter().find_map(|it| cell.strip_prefix(it));
             name.unwrap_or(cell).split_whitespace().count() == 1
         };
         let is_row = |[signal, from, _, under]: &[String; 4]| {
@@ -188,6 +189,8 @@ impl Migration {
 
 /// What stands before a name of the old model.
 pub const OLD: &str = "old ";
+/// What stands before the name of a property.
+pub const PROPERTY: &str = "property ";
 
 impl Row {
     /// `from`, read as a name of the old model.

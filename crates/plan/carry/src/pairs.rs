@@ -15,6 +15,7 @@ pub struct Pairs {
     /// By new leaf.
     pub variables: Numbered<Option<Leaf>>,
     pub memories: Numbered<Option<u32>>,
+    pub instances: Numbered<Option<u32>>,
     /// Leaves share one of these classes if they are the same function of the main node's variables.
     pub forms: Both<Numbered<Class>>,
 }
@@ -38,8 +39,10 @@ impl Pairs {
             Lists::new(side.instances.len(), all)
         });
         let mut memories = Numbered::new(sides.new.memories.len(), None);
+        let mut instances = Numbered::new(sides.new.instances.len(), None);
         let mut waiting = vec![Both { old: 0, new: 0 }];
         while let Some(pair) = waiting.pop() {
+            instances[pair.new] = Some(pair.old);
             if pair.new != 0 {
                 pair_variables(sides, pair, &mut variables);
             }
@@ -57,7 +60,7 @@ impl Pairs {
                 memories[memory] = paired.or(sides.old.states[old].memories.first().copied());
             }
         }
-        Self { variables, memories, forms }
+        Self { variables, memories, instances, forms }
     }
 }
 

@@ -29,6 +29,8 @@ pub enum Obstacle {
     Undefined,
     #[error("needs a value of the last tick that is not known")]
     Unknown,
+    #[error("cannot be computed, since its equation reads a new input, or state that is not kept")]
+    Incomputable,
     #[error("needs a value of a call with a clock, which may have been idle at the last tick")]
     Clocked,
     #[error("cannot start afresh behind a `->` that has had its first tick")]

@@ -1,6 +1,7 @@
 //! What would have been different, had a change been made earlier.
 
-use crate::answers::Answer;
+use crate::histories::Histories;
+use crate::inputs::Inputs;
 use crate::mapping::Mapping;
 use crate::{Carry, Refusal};
 use lustre::Model;
@@ -10,11 +11,11 @@ use trace::Kind;
 /// The new model, which runs beside the old one on the same inputs.
 pub struct Rehearsal {
     mapping: Mapping,
+    histories: Histories,
     /// The new model with its properties.
     judged: Model,
     interpreter: Interpreter,
-    /// For each new input, the value that it keeps if the old model lacks it.
-    assumed: Vec<u64>,
+    inputs: Inputs,
     /// For each stream that both models have: its old position, its new one, and how it has differed.
     streams: Vec<(usize, usize, Option<Difference>)>,
     tally: Tally,
@@ -38,7 +39,7 @@ pub struct Rehearsed {
     pub compared: usize,
     /// The earliest first.
     pub differences: Vec<Difference>,
-    /// Each input that has no past, and the value that it was given.
+    /// Each input that kept the value which the change gives it, and that value.
     pub assumed: Vec<(String, String)>,
     /// The new model's assertions and properties that were broken, or not evaluated.
     pub verdicts: Vec<Verdict>,
@@ -46,26 +47,26 @@ pub struct Rehearsed {
 
 impl Rehearsal {
     /// `state` is the old model's before the first tick to rehearse. At tick 0 there is none, and the
-    /// new model begins in its initial state.
-    pub fn new(carry: Carry, state: Option<&Checkpoint>) -> Result<Self, Refusal> {
+    /// new model begins in its initial state. `is_set` is as for [`Carry::last_inputs`].
+    pub fn new(carry: Carry, state: Option<&Checkpoint>, is_set: &[bool]) -> Result<Self, Refusal> {
         let model = &carry.mapping.sides.new.model;
         let judged = model.with_properties();
         let mut interpreter = Interpreter::new(&judged)?;
-        if let Some(state) = state {
-            interpreter.restore(&carry.apply(state)?.convert(model, &judged));
+        let (mapping, carried) = (&carry.mapping, state.map(|it| carry.apply(it)).transpose()?);
+        carried.iter().for_each(|it| interpreter.restore(&it.convert(model, &judged)));
+        let held = carried.as_ref().map_or(&carry.held, |it| &it.held);
+        let mut inputs = Inputs::new(mapping, held, is_set);
+        if let Some(last) = state.and_then(|it| it.last_inputs.as_ref()) {
+            inputs.next(mapping, last);
         }
-        let (mapping, sides) = (&carry.mapping, &carry.mapping.sides);
-        let assumed = (0..sides.new.input_count).map(|input| match mapping.answers.answer(input) {
-            Some(Answer::Value(bits)) => bits,
-            _ => sides.new.variables[input].kind.zero(),
-        });
         let streams =
             (0..).zip(&mapping.proof.streams).filter_map(|(new, old)| Some(((*old)?, new, None)));
-        let (assumed, streams) = (assumed.collect(), streams.collect());
+        let streams = streams.collect();
         Ok(Self {
             mapping: carry.mapping,
+            histories: carry.histories,
             interpreter,
-            assumed,
+            inputs,
             streams,
             judged,
             tally: Tally::default(),
@@ -78,15 +79,14 @@ impl Rehearsal {
     }
 
     /// `old` is the old model with its properties, before the first tick to rehearse.
-    pub fn inherit_history(&mut self, old: (&Interpreter, &Model)) {
-        self.interpreter.inherit_history(&self.judged, old);
+    pub fn inherit_history(&mut self, old: &Interpreter) {
+        self.histories.pass(old, &mut self.interpreter);
     }
 
     /// Runs one tick, at which the old model had these inputs and outputs.
     pub fn step(&mut self, tick: u64, inputs: &[Option<u64>], outputs: &[Value]) {
         let (mapping, sides) = (&self.mapping, &self.mapping.sides);
-        let input = |(input, &assumed)| mapping.input(input, inputs).unwrap_or(Some(assumed));
-        let step = self.interpreter.step(&Vec::from_iter((0..).zip(&self.assumed).map(input)));
+        let step = self.interpreter.step(&self.inputs.next(mapping, inputs));
         self.tally.note(tick, &step);
         for (old, new, difference) in &mut self.streams {
             let (was, would_be) = (outputs[*old], step.outputs[*new]);
@@ -112,13 +112,9 @@ impl Rehearsal {
         let (sides, compared) = (&self.mapping.sides, self.streams.len());
         let mut differences = Vec::from_iter(self.streams.into_iter().filter_map(|it| it.2));
         differences.sort_by_key(|it| it.first);
-        let unknown = vec![None; sides.old.input_count as usize];
-        let new = (0..)
-            .zip(self.assumed)
-            .filter(|&(input, _)| self.mapping.input(input, &unknown).is_none());
-        let assumed = new.map(|(input, bits)| {
+        let assumed = (0..).zip(self.inputs.held).filter_map(|(input, bits)| {
             let variable = &sides.new.variables[input];
-            (variable.path.clone(), variable.kind.format(bits))
+            Some((variable.path.clone(), variable.kind.format(bits?)))
         });
         Rehearsed {
             compared,

@@ -103,8 +103,8 @@ impl Mapping {
         }
     }
 
-    /// Replaces each suggestion that cannot be carried out: by `afresh`, and that by a value. Gives the sources, or
-    /// the obstacles to the engineer's own rows.
+    /// Replaces each suggestion that cannot be carried out: `compute` by the old variable, others by `afresh`, and that
+    /// by a value. Gives the sources, or the obstacles to the engineer's own rows.
     pub fn settle(
         &mut self,
         present: &Present,
@@ -121,6 +121,8 @@ impl Mapping {
             obstacles.dedup_by_key(|it| it.0);
             let (new, mut has_replaced) = (&self.sides.new, false);
             for (state, obstacle) in &obstacles {
+                let by_name =
+                    self.old_variable_of(*state).filter(|_| *obstacle == Obstacle::Incomputable);
                 let Some((answer, Standing::Suggested)) = self.answers.of_states.get_mut(state)
                 else {
                     continue;
@@ -138,6 +140,7 @@ impl Mapping {
                                 .unwrap_or(it.kind.zero()),
                         )
                     }
+                    Answer::Compute => by_name.unwrap_or(Answer::Afresh),
                     _ => Answer::Afresh,
                 };
                 if let Obstacle::DoesNotFit(_) = obstacle {
@@ -149,6 +152,14 @@ impl Mapping {
                 return if obstacles.is_empty() { Ok(sources) } else { Err(obstacles) };
             }
         }
+    }
+
+    /// The last value of the old variable that stands in the place of a state's variable.
+    fn old_variable_of(&self, state: StateId) -> Option<Answer> {
+        let (old, state) = (&self.sides.old, &self.sides.new.states[state]);
+        let was = old.variable(self.pairs.variables[state.variable?]?)?;
+        Answer::of_old_name(old, &was.path)
+            .filter(|_| discriminant(&was.kind) == discriminant(&state.kind))
     }
 
     /// The old states whose values go nowhere. A row that gives a counterpart another value answers for it.

@@ -57,9 +57,16 @@ impl<'a> Present<'a> {
 pub enum Basis {
     /// Inputs and proved state, so it is the value that the new model would have had.
     Proved,
-    /// Also rows, and the counterparts of variables.
+    /// Also rows, and the counterparts of variables whose equations read new state.
     Named,
     Unknown,
+    /// The past of a variable that is edited and not kept. No old variable may stand in for what follows from that.
+    Edited,
+}
+
+/// Whether a stream ends at this value.
+fn has_ended(value: Value) -> bool {
+    value.is_err() && value != UNKNOWN
 }
 
 /// A value in another type. An undefined value stays as it is.
@@ -88,9 +95,14 @@ impl Mapping {
                 Rule::Input(_) => {
                     self.old_input(leaf).map(|it| (Basis::Proved, Source::Variable(it)))
                 }
-                Rule::Memory(it) => {
-                    self.proof.proved[it].map(|it| (Basis::Proved, Source::Memory(it)))
-                }
+                Rule::Memory(it) => match self.proof.proved[it] {
+                    Some(twin) => Some((Basis::Proved, Source::Memory(twin))),
+                    None => match self.earlier_self(it) {
+                        Some(it) => Some((Basis::Named, Source::Memory(it))),
+                        None => (new.remembered(it).and(self.pairs.memories[it]))
+                            .map(|_| (Basis::Edited, Source::Afresh)),
+                    },
+                },
                 _ => {
                     let worst = rule.operands().iter().map(|&it| bases[it].0).max();
                     Some((worst.unwrap_or(Basis::Proved), Source::Computed))
@@ -103,12 +115,24 @@ impl Mapping {
                 |it: Option<Leaf>| Some((Basis::Named, Source::Variable(it.filter(is_current)?)));
             bases[leaf] = match told[leaf] {
                 Some(Answer::Value(bits)) => (Basis::Named, Source::Value(bits)),
-                None | Some(Answer::Compute) if own.0 == Basis::Proved => own,
-                None | Some(Answer::Compute) => named(counterpart).unwrap_or(own),
+                None if own.0 == Basis::Unknown => named(counterpart).unwrap_or(own),
+                None | Some(Answer::Compute) => own,
                 Some(answer) => named(answer.old_variable(old)).unwrap_or(bases[leaf]),
             };
         }
         bases
+    }
+
+    /// The old memory that held, at K - 1, what an unproved memory would have held. Edited state has none unless
+    /// its row gives it an old value, since any other row says that the old values may mean something else.
+    fn earlier_self(&self, memory: u32) -> Option<u32> {
+        let (counterpart, twin) = (self.pairs.memories[memory], self.proof.twins[memory]);
+        match self.own_source(memory) {
+            Some(Source::Memory(it)) => Some(it),
+            Some(Source::Value(_)) if self.sides.new.is_arrow(memory) => twin,
+            Some(_) => twin.filter(|_| twin == counterpart),
+            None => counterpart.or(twin.filter(|_| self.sides.new.is_arrow(memory))),
+        }
     }
 
     /// What `compute` evaluates. For the hold of a call that has gained a clock, that is the call's output.
@@ -136,6 +160,14 @@ impl Mapping {
         Some(old.get(source as usize)?.and_then(|bits| from.convert(bits, to)))
     }
 
+    /// Whether a row gives a new input another value than that of an old input.
+    pub fn is_told(&self, input: Leaf) -> bool {
+        let old = &self.sides.old;
+        self.answers.answer(input).is_some_and(|it| {
+            it != Answer::Compute && it.old_variable(old).is_none_or(|it| it >= old.input_count)
+        })
+    }
+
     fn last_value(&self, present: &Present, leaf: Leaf, to: &Kind) -> Result<Value, Obstacle> {
         let variable = self.sides.old.variable(leaf).expect("it is a variable");
         if self.sides.old.is_clocked(variable.instance) {
@@ -149,7 +181,7 @@ impl Mapping {
         let (Both { old, new }, bases) = (&self.sides, self.bases());
         new.evaluate(|leaf, rule| {
             let value = match (bases[leaf], rule) {
-                ((Basis::Unknown, _), _) => Ok(UNKNOWN),
+                ((Basis::Unknown | Basis::Edited, _), _) => Ok(UNKNOWN),
                 ((_, Source::Value(bits)), _) => Ok(Ok(bits)),
                 ((_, Source::Variable(it)), _) => {
                     self.last_value(present, it, self.kinds(it, leaf).1)
@@ -188,7 +220,7 @@ impl Mapping {
     pub fn feeds_streams(&self, present: &Present, ended: bool) -> Numbered<bool> {
         let has_ended = |old: &Option<usize>| {
             let value = old.map(|it| present.last[self.sides.old.outputs[it]]);
-            value.is_some_and(|it| it.is_err() && it != UNKNOWN)
+            value.is_some_and(has_ended)
         };
         let streams = self.sides.new.outputs.iter().zip(&self.proof.streams);
         self.sides
@@ -207,6 +239,12 @@ impl Mapping {
         let computed = LazyCell::new(|| (self.computed(present), self.bases()));
         let is_live = LazyCell::new(|| new.upstream(new.outputs.iter().copied(), |_| true));
         let is_needed = LazyCell::new(|| self.feeds_streams(present, false));
+        let was_needed = LazyCell::new(|| {
+            old.upstream(
+                old.outputs.iter().copied().filter(|&it| !has_ended(present.last[it])),
+                |_| true,
+            )
+        });
         let (mut obstacles, mut faults) = (self.parted_twins(present), Vec::new());
         let mut first_value = |memory: u32| {
             let (kind, leaf) = (&new.memory_kinds[memory], new.leaf_of(memory));
@@ -227,7 +265,15 @@ impl Mapping {
                 }
             };
             let Err(undefined) = value else { return Ok(value) };
+            // A stream that has lived with it so far may go on doing so, but no other stream is given it.
+            is_proved &=
+                !matches!(sources[memory], Source::Memory(it) if !was_needed[old.leaf_of(it)]);
             faults.push(match Fault::of(undefined, origin, &present.faults) {
+                None if sources[memory] == Source::Computed
+                    && computed.1[self.operand(memory)].0 >= Basis::Unknown =>
+                {
+                    return Err(Obstacle::Incomputable);
+                }
                 None if is_live[leaf] => return Err(Obstacle::Unknown),
                 None => {
                     let span = new.expr(new.memories[memory].place).span;

@@ -6,7 +6,7 @@ use carry::{Carry, Draft, Migration, Rehearsal, Rehearsed};
 use client::replay::Replay;
 use client::rows;
 use client::timeline::Timeline;
-use deploy::Cluster;
+use deploy::{Cluster, InputMode};
 use lustre::Model;
 use std::ops::Range;
 
@@ -35,10 +35,11 @@ pub fn rehearse(
     let at_end = (ticks.start == 0).then(|| replay_to(end)).transpose()?.map(|it| it.0);
     let (carry, draft) =
         Carry::drafted(&old.model, model, migration, at_end.as_ref().unwrap_or(&state))?;
-    let mut rehearsal = Rehearsal::new(carry, at_end.is_none().then_some(&state))?;
+    let mut rehearsal =
+        Rehearsal::new(carry, at_end.is_none().then_some(&state), &are_set(cluster))?;
     if rehearsal.lacks_history() {
         let earlier = Replay::with_properties_before(&mut timeline, ticks.start)?;
-        rehearsal.inherit_history((&earlier.interpreter, &earlier.model));
+        rehearsal.inherit_history(&earlier.interpreter);
     }
     rows::for_each::<Error>(&mut timeline, &ends.inputs, ticks.clone(), false, |row| {
         tell("rehearsing", row.tick, end);
@@ -46,4 +47,11 @@ pub fn rehearse(
         Ok(())
     })?;
     Ok((ticks, rehearsal.finish(), draft))
+}
+
+/// Whether each input holds its value until it is `set` again.
+pub(crate) fn are_set(cluster: &Cluster) -> Vec<bool> {
+    let (settings, inputs) = (&cluster.settings, cluster.manifest.inputs.iter());
+    let is_manual = settings.inputs == InputMode::Manual;
+    inputs.map(|it| is_manual && !settings.field.is_field(&it.column.name)).collect()
 }

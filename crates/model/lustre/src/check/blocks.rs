@@ -27,6 +27,15 @@ pub enum Branch<'a> {
     Block { arms: Vec<(Option<Id>, Option<Branch<'a>>)>, span: Span },
 }
 
+impl Blockwise<'_> {
+    /// Its conditions and right sides.
+    pub fn values(&self) -> Vec<Id> {
+        let mut all = Vec::new();
+        self.body.iter().chain(&self.initial).for_each(|it| it.gather(&mut Vec::new(), &mut all));
+        all
+    }
+}
+
 impl<'a> Branch<'a> {
     /// Appends the indices of the variable, and the conditions and right sides.
     fn gather(&self, indices: &mut Vec<Name<'a>>, exprs: &mut Vec<Id>) {

@@ -29,6 +29,14 @@ impl<'a> Definition<'a> {
             Definition::Block(block) => vec![block.name],
         }
     }
+
+    /// The expressions that it is made of.
+    fn values(&self) -> Vec<Id> {
+        match self {
+            Definition::Equation(equation) => vec![equation.value],
+            Definition::Block(block) => block.values(),
+        }
+    }
 }
 
 /// A node's parts so far.
@@ -118,6 +126,7 @@ impl<'a> Checker<'a> {
             Err(failure) => {
                 let failure = self.survive(failure)?;
                 self.body.truncate(start);
+                self.omit_calls(definition.values(), &failure.clone().into_diagnostic());
                 let types = targets.iter().map(|&var| draft.vars[var as usize].ty.clone());
                 types.map(|ty| self.body.stand_in(failure.clone(), ty, span)).collect()
             }
@@ -263,6 +272,7 @@ impl<'a> Checker<'a> {
                     self.body.truncate(start);
                     let cause = self.survive(failure)?.into_diagnostic();
                     self.properties.skip(span, &cause, self.sources);
+                    self.omit_calls(vec![holds], &cause);
                     let (file, line) = self.sources.locate(span);
                     self.warn(cause.into_warning(format!(
                         "the assertion at {file}:{line} will not be checked"

@@ -15,6 +15,7 @@ mod names;
 mod nature;
 mod needs;
 mod nodes;
+mod omitted;
 mod operators;
 mod properties;
 mod types;
@@ -28,7 +29,7 @@ use body::Body;
 use names::{Globals, Scope};
 use nature::Outline;
 use nodes::{Checked, Variant};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::rc::Rc;
 
 /// The nodes with the main one last, their properties, and the warnings.
@@ -53,6 +54,7 @@ pub fn check<'a>(
         scope: Scope::default(),
         body: Body::new(rules, limits::INLINED_SIZE + limits::allowance(sources)),
         variants: FxHashMap::default(),
+        omitted: FxHashSet::default(),
         callers: Vec::new(),
         nodes: Vec::new(),
         properties: Properties {
@@ -137,6 +139,8 @@ struct Checker<'a> {
     /// Its expressions so far.
     body: Body,
     variants: FxHashMap<Variant<'a>, Result<Checked>>,
+    /// The nodes of which some call is not made.
+    omitted: FxHashSet<&'a str>,
     /// The nodes that are being checked, the main one first.
     callers: Vec<Name<'a>>,
     nodes: Vec<Node>,

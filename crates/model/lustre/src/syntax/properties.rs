@@ -117,6 +117,7 @@ impl<'a> Parser<'a> {
         let is_reachability = is_qualified && self.eat_word("reachable");
         _ = is_qualified && self.eat_word("invariant");
         let quoted = self.is(T::String).then(|| self.sources.text(self.take().span));
+        self.eat(T::Colon);
         let (at, first) = (self.at, self.span());
         let value = match is_reachability {
             true => Err(Failure::invalid(start, "no run can break a `reachable` property")),
@@ -135,7 +136,11 @@ impl<'a> Parser<'a> {
             name.replace_range(cut.., "...");
         }
         self.eat(T::Semicolon);
-        Claim { property: Property { kind, name }, value, span: self.since(start) }
+        Claim {
+            property: Property { kind, name, is_named: quoted.is_some() },
+            value,
+            span: self.since(start),
+        }
     }
 
     /// `e`, or `e provided c`.
@@ -176,7 +181,7 @@ impl<'a> Parser<'a> {
             let call = Call { node, args, clock: None, restart: None, defaults: None };
             self.add(start, Kind::Call(Box::new(call)))
         });
-        let property = Property { kind: PropertyKind::Contract, name: name.into() };
+        let property = Property { kind: PropertyKind::Contract, name: name.into(), is_named: true };
         Claim { property, value, span: start }
     }
 

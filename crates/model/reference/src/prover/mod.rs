@@ -7,11 +7,12 @@ mod history;
 mod sorts;
 
 use crate::assumptions::upstream;
+use crate::ranges::ranged;
 use crate::rule::{Leaf, Rule};
 use crate::unfold::{Assert, Unfolded};
 use crate::{Checkpoint, Interpreter, Value};
 use history::LookBack;
-use lustre::{Binary, Model, Num, PropertyKind, Unary};
+use lustre::{Binary, Model, Num, Unary};
 use rustc_hash::FxHashSet;
 use sorts::{Sort, Spelling};
 use trace::{Column, Kind};
@@ -32,7 +33,8 @@ pub fn lustre_from(model: &Model, state: &Checkpoint) -> Result<String, lustre::
     drop_first_ticks(&mut all, &order, &state);
     let roots =
         all.asserts.iter().flat_map(|it| [it.active, it.holds]).chain(all.outputs.iter().copied());
-    let needed = upstream(&all, roots.collect());
+    let ranged = Vec::from_iter(ranged(model, &all).iter().map(|it| &variables[it.variable]));
+    let needed = upstream(&all, roots.chain(ranged.iter().map(|it| it.0)).collect());
     order.retain(|leaf| needed.contains(leaf));
 
     let has_sized_words = model.sources.files.iter().any(|it| {
@@ -55,6 +57,10 @@ pub fn lustre_from(model: &Model, state: &Checkpoint) -> Result<String, lustre::
         .zip(&state)
         .map(|(it, value)| value.is_err() && all.serves_properties(model, it.place));
     writer.assertions(model, &history::look_backs(&all, &order, &Vec::from_iter(is_lacking)));
+    for (leaf, column) in ranged {
+        let condition = writer.range(*leaf, &column.kind).expect("it has a subrange");
+        writer.property(&format!("range of {}", column.name), &condition);
+    }
 
     let Node { inputs, outputs, locals, body, .. } = writer.node;
     let skipped = String::from_iter(crate::skipped(model).iter().map(|it| format!("-- {it}\n")));
@@ -160,18 +166,32 @@ impl Writer<'_> {
         for (leaf, column) in locals.iter().filter(|it| needed.contains(&it.0)) {
             self.name(*leaf, Role::Local, &column.name);
         }
-        for &(leaf, ref column) in inputs {
-            let (min, max) = match column.kind {
-                _ if self.sorts[leaf as usize] != Sort::Number(Num::Int) => continue,
-                Kind::Enum(ref constructors) => (0, constructors.len() as i128 - 1),
-                Kind::Int { min, max } if (min, max) != (i64::MIN.into(), i64::MAX.into()) => {
-                    (min, max)
-                }
-                _ => continue,
-            };
-            let name = &self.texts[leaf as usize];
-            self.line(format!("assert {name} >= {min} and {name} <= {max};"));
+        for (leaf, column) in inputs {
+            if let Some(condition) = self.range(*leaf, &column.kind) {
+                self.line(format!("assert {condition};"));
+            }
         }
+    }
+
+    /// What a type says of a leaf that is written as an `int`.
+    fn range(&self, leaf: Leaf, kind: &Kind) -> Option<String> {
+        let (min, max) = match *kind {
+            _ if self.sorts[leaf as usize] != Sort::Number(Num::Int) => return None,
+            Kind::Enum(ref constructors) => (0, constructors.len() as i128 - 1),
+            Kind::Int { min, max } => (min, max),
+            _ => return None,
+        };
+        // A prover's `int` has no ends, so `*` is no bound.
+        let bounds = [(">=", min, i64::MIN), ("<=", max, i64::MAX)].into_iter();
+        let bounds = bounds.filter(|it| it.1 != it.2.into());
+        let name = &self.texts[leaf as usize];
+        bounds.map(|(op, bound, _)| format!("{name} {op} {bound}")).reduce(|a, b| a + " and " + &b)
+    }
+
+    fn property(&mut self, name: &str, condition: &str) {
+        let name = self.declare(Role::Local, name, Sort::Bool);
+        self.line(format!("{name} = {condition};"));
+        self.line(format!("--%PROPERTY {name};"));
     }
 
     fn equations(&mut self, order: &[Leaf]) {
@@ -260,7 +280,7 @@ impl Writer<'_> {
         // Element n is true for the first n ticks.
         let mut early = vec!["false".to_owned()];
         let (all, paths) = (self.all, model.instances());
-        for &Assert { holds, active, span, instance, is_of_main_contract } in &all.asserts {
+        for &Assert { holds, active, span, instance, is_assumed } in &all.asserts {
             let (file, line) = model.sources.locate(span);
             let subject =
                 format!("{} {}", model.describe_assertion(span), paths[instance as usize]);
@@ -269,9 +289,7 @@ impl Writer<'_> {
             if all.rules[active as usize] != Rule::Const(1) {
                 condition = format!("({} => {condition})", self.texts[active as usize]);
             }
-            let kind = model.properties.written.get(&span).map(|property| property.kind);
-            // A called node's assumption is for its caller to prove.
-            if kind.is_none_or(|kind| kind == PropertyKind::Assumption && is_of_main_contract) {
+            if is_assumed {
                 self.line(format!("assert {condition};"));
                 continue;
             }
@@ -291,9 +309,7 @@ impl Writer<'_> {
             if is_unbounded {
                 self.line("-- Its own state may begin with any value, so a counterexample may be spurious.".into());
             }
-            let name = self.declare(Role::Local, &format!("{subject} line {line}"), Sort::Bool);
-            self.line(format!("{name} = {condition};"));
-            self.line(format!("--%PROPERTY {name};"));
+            self.property(&format!("{subject} line {line}"), &condition);
         }
     }
 }

@@ -15,7 +15,7 @@ fn rehearse(new: &str, rows: &str, from: u64) -> Rehearsed {
     (0..from).for_each(|tick| _ = interpreter.step(&[Some(tick)]));
     let state = interpreter.checkpoint(&old, vec![None]).unwrap();
     let carry = Carry::drafted(&old, &new, &plain(rows).unwrap(), &state).unwrap().0;
-    let mut rehearsal = Rehearsal::new(carry, (from > 0).then_some(&state)).unwrap();
+    let mut rehearsal = Rehearsal::new(carry, (from > 0).then_some(&state), &[false]).unwrap();
     (from..10).for_each(|tick| {
         rehearsal.step(tick, &[Some(tick)], interpreter.step(&[Some(tick)]).outputs)
     });
@@ -57,4 +57,26 @@ fn renamed_columns_follow_the_carry_file_and_new_inputs_stand_still() {
 fn a_past_input_that_the_new_type_lacks_is_unknown() {
     let new = OLD.replace("v: int", "v: subrange [0, 8] of int");
     assert_eq!(rehearse(&new, "", 2).differences[0], difference("aspect", 1, 9, "Red", "unknown"));
+}
+
+#[test]
+fn a_variable_that_becomes_an_input_keeps_its_value_as_in_the_change() {
+    let new = "node m(v, sum: int) returns (speed: int); let speed = v + sum; tel";
+    assert_eq!(rehearse(new, "sum,keep", 4).differences, [difference("speed", 6, 4, "4", "10")]);
+}
+
+#[test]
+fn a_row_gives_a_set_input_its_value_until_that_is_set_again() {
+    let model = load("node m(v: int) returns (speed: int); let speed = v; tel");
+    let mut interpreter = Interpreter::new(&model).unwrap();
+    interpreter.step(&[Some(1)]);
+    let state = interpreter.checkpoint(&model, vec![Some(1)]).unwrap();
+    let differences = |is_set| {
+        let carry = Carry::new(&model, &model, &plain("v,40").unwrap(), &state).unwrap();
+        let mut rehearsal = Rehearsal::new(carry, Some(&state), &[is_set]).unwrap();
+        (1..).zip([1, 1, 2, 1]).for_each(|(tick, v)| rehearsal.step(tick, &[Some(v)], &[Ok(v)]));
+        rehearsal.finish().differences
+    };
+    assert_eq!(differences(true), [difference("speed", 2, 1, "1", "40")]);
+    assert_eq!(differences(false), []);
 }

@@ -197,6 +197,7 @@ impl Change<'_> {
         };
         let (remains, carried) = side_by_side(|| remains(&mut self.timeline, &self.ends), carry);
         let ((opening, (closing, state)), remains) = (carried?, remains?);
+        let state = self.judge.as_ref().and_then(Judge::state_with_properties).unwrap_or(state);
 
         self.close(&mut past, &remains.rests, closing);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;

@@ -4,7 +4,8 @@
 use super::closing::Remains;
 use super::crosscheck::{Digests, Ended, Finding, Order, Question, digest_of_past};
 use super::present::Present;
-use super::{Change, Course, outrun_floor, read};
+use super::properties::Judge;
+use super::{Change, Course, keeps_state, outrun_floor, read};
 use crate::sweep::Sweep;
 use client::replay::Replay;
 use client::timeline::Timeline;
@@ -101,6 +102,8 @@ impl<'a> Work<'a> {
             };
             Ok((eras, ends, old, course))
         })?;
+        let is_same = keeps_state(cluster, &order.recipe.model, &order.migration)?;
+        let judge = if is_same { None } else { Judge::new(&new.model)? };
         let mut change = Change {
             timeline,
             eras,
@@ -113,7 +116,8 @@ impl<'a> Work<'a> {
             ties: Vec::new(),
             groups: None,
             migration: order.migration.clone(),
-            judge: None,
+            // The properties' memories are part of the state that both machines work out.
+            judge: judge.filter(Judge::has_property_state),
             verdicts: Vec::new(),
             course,
             undefined: Vec::new(),

@@ -81,6 +81,10 @@ pub enum Course {
     Uneven { name: String, tick: u64 },
 }
 
+fn keeps_state(cluster: &Cluster, text: &ModelText, migration: &Migration) -> Result<bool, Error> {
+    Ok(migration.is_empty() && text.is_same(&cluster.model()?))
+}
+
 fn is_gone(error: &Error) -> bool {
     matches!(error, Error::Client(client::Error::Pruned { .. } | client::Error::Dropped { .. }))
 }
@@ -155,7 +159,7 @@ impl<'a> Change<'a> {
         tell: Tell,
     ) -> Result<Self, Error> {
         let mut timeline = Timeline::new(cluster);
-        let keeps_state = migration.is_empty() && text.is_same(&cluster.model()?);
+        let keeps_state = keeps_state(cluster, text, migration)?;
         let idle =
             if keeps_state { BTreeMap::new() } else { find_idle(&mut timeline, STANDSTILL)? };
         let mut judge = if keeps_state { None } else { Judge::new(&model)? };
@@ -229,7 +233,7 @@ impl<'a> Change<'a> {
     /// The tick of the state that was last carried, and the new model as Lustre that starts in that state. There is
     /// none unless the new model has properties, and another text or state than the old model.
     pub fn prover_text(&self) -> Option<(u64, Result<String, lustre::Error>)> {
-        self.judge.as_ref().map(Judge::prover_text)
+        self.judge.as_ref().and_then(Judge::prover_text)
     }
 
     /// How each memory begins, for the new plan's graph.

@@ -2,6 +2,7 @@
 
 use super::is_gone;
 use crate::Error;
+use crate::rehearsal::are_set;
 use carry::Carry;
 use client::replay::Replay;
 use client::timeline::Timeline;
@@ -16,10 +17,14 @@ pub(super) struct Judge {
 }
 
 impl Judge {
-    /// There is none for a model with no properties.
+    /// There is none for a model with no properties and no assertions.
     pub fn new(model: &lustre::Model) -> Result<Option<Self>, Error> {
         let start = StartJudge::new(model).map_err(client::Error::from)?;
-        Ok(start.has_properties().then_some(Self { start, old: None, tick: 0 }))
+        Ok(start.has_claims().then_some(Self { start, old: None, tick: 0 }))
+    }
+
+    pub fn has_property_state(&self) -> bool {
+        self.start.has_property_state()
     }
 
     pub fn needs_old_model(&self) -> bool {
@@ -72,12 +77,15 @@ impl Judge {
         tick: u64,
     ) -> Result<Vec<Verdict>, Error> {
         self.follow(timeline, tick)?;
+        let inherit = &|old: &_, new: &mut _| carry.inherit_history(old, new);
         let before = self.old.as_mut().map(|Replay { model, interpreter, .. }| Before {
             model,
             interpreter,
             inputs: last.last_inputs.as_ref().unwrap_or(&last.held),
+            inherit,
         });
-        let judgement = self.start.judge(carried, tick, &carry.last_inputs(last, carried), before);
+        let inputs = carry.last_inputs(last, carried, &are_set(timeline.cluster));
+        let judgement = self.start.judge(carried, tick, &inputs, before);
         self.tick = tick;
         match judgement.objections.is_empty() {
             true => Ok(judgement.warnings),
@@ -85,7 +93,12 @@ impl Judge {
         }
     }
 
-    pub fn prover_text(&self) -> (u64, Result<String, lustre::Error>) {
-        (self.tick, self.start.prover_text())
+    /// The state that was last judged, as it is stored, if the properties have memories to add to it.
+    pub fn state_with_properties(&self) -> Option<Vec<u8>> {
+        self.start.state_with_properties()
+    }
+
+    pub fn prover_text(&self) -> Option<(u64, Result<String, lustre::Error>)> {
+        self.start.has_properties().then(|| (self.tick, self.start.prover_text()))
     }
 }

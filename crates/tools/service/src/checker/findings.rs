@@ -3,7 +3,7 @@
 use client::replay::Replay;
 use deploy::Manifest;
 use deploy::events::{Finding, Flaw};
-use reference::{Fault, Outcome, Step, Tally, Verdict};
+use reference::{Outcome, Step, Tally, Verdict};
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 
@@ -52,7 +52,7 @@ fn finding(verdict: Verdict, now: u64) -> Option<Finding> {
             (Flaw::BrokenAssert { file, line }, Some(ticks))
         }
         Outcome::Broken(ticks) => (Flaw::BrokenProperty { file, line, property }, Some(ticks)),
-        Outcome::Undefined(ticks, why) if why == Fault::no_history() && ticks.last + 1 < now => {
+        Outcome::Undefined(ticks, why) if why.is_of_history() && ticks.last + 1 < now => {
             return None;
         }
         Outcome::Undefined(ticks, why) => (

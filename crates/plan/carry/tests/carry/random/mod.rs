@@ -3,6 +3,7 @@
 
 mod author;
 mod edits;
+mod ghosts;
 mod oracle;
 mod proofs;
 mod routes;
