@@ -165,6 +165,7 @@ outdated, with the test that keeps its scenario.
 | [carry-by-proof](carry-by-proof.md) | Which state may a change carry without asking? |
 | [change-cross-check](change-cross-check.md) | What keeps a faulty machine from handing over a wrong plan or state? |
 | [properties](properties.md) | How are the proved properties evaluated, with no effect on a stream? |
+| [histories-of-properties](histories-of-properties.md) | Which of a property's memories go on across a change? |
 | [hosts-and-tokens](hosts-and-tokens.md) | How are hosts found with no master, and callers let in? |
 | [proven-addresses](proven-addresses.md) | Which of a name's addresses is the host? |
 | [first-start](first-start.md) | How is a first start told from a wiped disk? |

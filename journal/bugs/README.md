@@ -379,6 +379,22 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Changes and properties
 
+- [K96: `compute` kept the old value](k96-compute-keeps-the-old-value.md)
+- [K97: an `assert` blinded the check of a change](k97-assumption-blinds-the-check.md)
+- [K98: a new constructor dropped a property's history](k98-wider-enum-drops-history.md)
+- [K99: swapped equations ended a guarantee](k99-reordered-equations-lose-a-guarantee.md)
+- [K100: a longer array gave a ghost to another signal](k100-grown-array-moves-a-ghost.md)
+- [K101: a rehearsal ignored an input's row](k101-rehearsal-ignores-a-row.md)
+- [K102: an `assert` that JKind ignores was assumed](k102-assert-that-jkind-ignores.md)
+- [K103: the refusal of `kind2-4` suggested `kind2-3`](k103-another-prover-is-suggested.md)
+- [K104: the planner panicked on sound models](k104-planner-panics.md)
+- [K105: unknown state was proved into a live stream](k105-unknown-state-ends-a-stream.md)
+- [K106: a model with only `assert`s was not checked](k106-asserts-alone-are-not-checked.md)
+- [K107: a property beside an imported node vanished](k107-property-vanishes.md)
+- [K108: a named block property was not evaluated](k108-named-block-property.md)
+- [K109: the prover's file dropped a subrange](k109-prover-file-drops-a-subrange.md)
+- [A scenario passed although its stream had ended](p-scenario-passes-on-an-ended-stream.md)
+
 ### History
 
 - [K110: a bad bit in the checker became a saved value at the next change](k110-checkers-bad-bit.md)
