@@ -134,6 +134,11 @@ impl Driver {
         self.a.controller(input)
     }
 
+    /// Whether no other host has an instance that latches it.
+    pub fn is_sole_source(&self, input: Input) -> bool {
+        self.a.is_sole_source(input) && self.b.is_sole_source(input)
+    }
+
     /// Whether a change of model has dropped it, so that its readings are ignored, whatever they are.
     pub fn is_dropped(&self, input: Input) -> bool {
         self.a.is_dropped(input) && self.b.is_dropped(input)

@@ -5,10 +5,10 @@ use crate::cycle::{Head, Plan};
 use crate::inputs::Inputs;
 use crate::layout::Layout;
 use crate::map::{Mapped, Row, fault, host_of};
-use crate::needs::Fit;
+use crate::needs::{Fit, Latched, Needs, Whereabouts};
 use crate::outputs::Outputs;
 use crate::requests::Span;
-use field::{Driver, MAX_DRIVERS};
+use field::Driver;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
@@ -26,8 +26,6 @@ struct Taken {
     inputs: HashMap<String, u64>,
     /// Whether each output or record holds its last value, with a line that says so.
     fallbacks: HashMap<String, (bool, u64)>,
-    /// How many units have inputs of each controller.
-    units: HashMap<String, usize>,
     layout: Layout,
 }
 
@@ -41,7 +39,11 @@ pub fn load(map: &Path, devices: &[Mapped], first: &Driver) -> Result<Vec<Channe
     for device in devices {
         let mut channel = Channel::new(map, device, first, &mut taken)?;
         channel.outputs.arrange(&mut taken.layout, &signals).map_err(refuse)?;
-        channel.units.values().try_for_each(|it| taken.add_unit(it)).map_err(refuse)?;
+        channel
+            .units
+            .values()
+            .flat_map(|it| &it.requests)
+            .for_each(|it| taken.layout.add_request(it));
         channels.push(channel);
     }
     taken.layout.check().map_err(refuse)?;
@@ -105,6 +107,24 @@ impl Channel {
         Ok(Self { outputs, units })
     }
 
+    /// The device under the plan that its drivers have joined.
+    pub fn fit<'a>(&self, needs: &'a Needs) -> Fit<'a> {
+        let mut streams = self.outputs.whereabouts();
+        let mut inputs = self.units.values().flat_map(|Inputs { driver, requests }| {
+            requests.iter().flatten().map(|point| {
+                let controller = driver.controller(point.state)?.into();
+                Some(Latched { controller, is_sole: driver.is_sole_source(point.state) })
+            })
+        });
+        let place = |_: &str| streams.next().unwrap_or(Whereabouts::Dropped);
+        needs.fit(self.outputs.driver.max_age(), place, |_| inputs.next()?)
+    }
+
+    /// It rises whenever one of its drivers joins a start of the controllers.
+    pub fn starts(&self) -> u64 {
+        self.units.values().map(|it| it.driver.starts()).sum::<u64>() + self.outputs.driver.starts()
+    }
+
     pub fn plan(&self, Fit { timing, blocks, .. }: Fit, has_single_writes: bool) -> Plan {
         let heads = self.outputs.heads.iter().enumerate();
         Plan {
@@ -142,22 +162,6 @@ impl Taken {
             )),
             _ => Ok(()),
         }
-    }
-
-    fn add_unit(&mut self, inputs: &Inputs) -> Result<(), (u64, String)> {
-        inputs.requests.iter().for_each(|points| self.layout.add_request(points));
-        for (controller, line) in inputs.controllers() {
-            let count = self.units.entry(controller.into()).or_default();
-            *count += 1;
-            if *count > MAX_DRIVERS {
-                let cause = format!(
-                    "controller `{controller}` takes inputs from at most {MAX_DRIVERS} units: place \
-                     some of them on another controller"
-                );
-                return Err((line, cause));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -114,3 +114,28 @@ async fn connect_to_any(
     }
     outcome
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Read;
+
+    #[tokio::test]
+    async fn the_kernel_gives_a_write_up_after_the_time_out_and_one_that_it_still_has_is_spoilt_at_the_reset()
+     {
+        let device = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let timing = Timing { timeout: Duration::from_secs(9), units: 1, ..Timing::default() };
+        let mut connection =
+            Connection::open(String::new(), device.local_addr().ok(), timing).await.unwrap();
+        assert_eq!(rustix::net::sockopt::tcp_user_timeout(&connection.socket), Ok(9_000));
+        let (mut peer, mut frame) =
+            (device.accept().unwrap().0, [0, 1, 0, 0, 0, 6, 1, 5, 0, 0, 0xff, 0]);
+        assert!(
+            connection.send(&frame, Some(field::since_boot() + Duration::from_secs(600))).unwrap()
+        );
+        peer.peek(&mut [0]).unwrap();
+        drop(connection);
+        peer.read_exact(&mut frame).unwrap();
+        assert_eq!(frame[HEADER + 1], NO_FUNCTION);
+    }
+}

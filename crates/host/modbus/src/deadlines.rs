@@ -19,6 +19,7 @@ const USUAL_TAKEOVER: Duration = Duration::from_millis(120);
 pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
     check_lease(fit)?;
     let note = check_lamps(fit)?;
+    check_held(fit)?;
     check_watchdog(fit)?;
     feeders::check(fit)?;
     Ok(note)
@@ -32,14 +33,21 @@ pub fn unguarded(fit: &Fit) -> HashSet<usize> {
 }
 
 fn check_lease(Fit { needs, timing, .. }: &Fit) -> Result<(), Fault> {
-    let Some((point, reads)) = &needs.longest_scan else { return Ok(()) };
-    let age = |timing: &Timing| timing.reading_age(*reads);
+    let longest = needs.scans(timing.shares_reads).min_by_key(|it| Reverse(it.1));
+    let Some((point, reads)) = longest else { return Ok(()) };
+    let age = |timing: &Timing| timing.reading_age(reads);
     if age(timing) <= LEASE {
         return Ok(());
     }
+    let has_twins = needs.scans(false).map(|it| it.1).sum::<u32>() < timing.reads;
+    let twins = if has_twins {
+        ". With a gateway on each host, reads of one unit, table and length count twice"
+    } else {
+        ""
+    };
     let cause = format!(
         "`{}` misses the inputs' lease of {} ms: a reading can be {} ms old before the next replaces \
-         it, since a cycle has {}{}. Put addresses next to each other, or spread them over more devices{}",
+         it, since a cycle has {}{}{twins}. Put addresses next to each other, or spread them over more devices{}",
         point.name,
         LEASE.as_millis(),
         age(timing).as_millis(),
@@ -93,6 +101,29 @@ fn check_lamps(fit: &Fit) -> Result<Option<Fault>, Fault> {
         quicker(timing, |it| needs(lamp, it)[usize::from(!is_refused)] <= limit)
     );
     if is_refused { Err((point.line, cause)) } else { Ok(Some((point.line, cause))) }
+}
+
+/// An output that holds is sent no value that could be too old when it is carried out.
+fn check_held(fit: &Fit) -> Result<(), Fault> {
+    let oldest = fit.outputs.iter().filter(|it| it.0.holds).min_by_key(|it| Reverse(it.1.age));
+    let Some((Output { row, .. }, placed)) = oldest else { return Ok(()) };
+    let (timing, age) = (&fit.timing, placed.age.max(HYSTERESIS));
+    let least = |timing: &Timing| age + timing.silence();
+    if least(timing) <= fit.max_age {
+        return Ok(());
+    }
+    let cause = format!(
+        "`{}` might never be written: it gets {} ms old, and a write can be under way for {} of {} ms. \
+         Raise --max-age-ms from {} to {}{}",
+        row.name,
+        age.as_millis(),
+        counted(timing.units as usize, "time-out"),
+        timing.timeout.as_millis(),
+        fit.max_age.as_millis(),
+        (least(timing) + TAKEOVER).as_millis(),
+        quicker(timing, |it| least(it) + TAKEOVER <= fit.max_age)
+    );
+    Err((row.line, cause))
 }
 
 /// A standby's gateway with nothing to read connects only once it leads.

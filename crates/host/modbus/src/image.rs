@@ -79,12 +79,12 @@ impl Cells {
         if let Some(misfit) = &self.misfit {
             self.troubles.note(None, misfit, "");
         }
-        let outputs = &mut self.channel.outputs;
-        let starts = Some(outputs.driver.starts());
+        let starts = Some(self.channel.starts());
         if starts == self.starts {
             return None;
         }
-        let [first, second] = self.needs.each_ref().map(|needs| outputs.fit(needs));
+        let [first, second] = self.needs.each_ref().map(|needs| self.channel.fit(needs));
+        let outputs = &mut self.channel.outputs;
         outputs.adopt(&first);
         let effect = match outputs.unguarded.union(&outputs.barred).count() {
             0 => String::new(),

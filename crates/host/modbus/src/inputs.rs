@@ -46,12 +46,6 @@ impl Inputs {
         Ok(Point::new(row, coding, input))
     }
 
-    /// The controllers of its inputs, each with a line of the map.
-    pub fn controllers(&self) -> BTreeMap<&str, u64> {
-        let points = self.requests.iter().flatten();
-        points.filter_map(|it| Some((self.driver.controller(it.state)?, it.line))).collect()
-    }
-
     pub fn begin(&self) -> (Reading, Vec<Span>) {
         let runs = |request| self.runs(request).into_iter().map(move |run| (request, run));
         let rest = VecDeque::from_iter((0..self.requests.len()).flat_map(runs));

@@ -31,11 +31,12 @@ impl<T> Default for Parts<T> {
 }
 
 impl<T: Ord> Parts<T> {
-    /// The lines of two parts, unless one part has all that the others have.
+    /// The lines of two parts, each of which has something that the other lacks. A third that has all does not help.
     fn split(&self) -> Option<[u64; 2]> {
-        let (line, largest) = self.0.iter().max_by_key(|(_, part)| part.len())?;
-        let (other, _) = self.0.iter().find(|(_, part)| !part.is_subset(largest))?;
-        Some([*line.max(other), *line.min(other)])
+        let mut parts = Vec::from_iter(&self.0);
+        parts.sort_by_key(|(_, part)| part.len());
+        let pair = parts.windows(2).find(|it| !it[0].1.is_subset(&it[1].1))?;
+        Some([pair[0].0.max(pair[1].0), pair[0].0.min(pair[1].0)])
     }
 }
 
@@ -53,8 +54,8 @@ impl Layout {
         }
     }
 
-    /// For the points of one head, which are of one output or one record. One head must have a coil of
-    /// each kind that its output has, and any other only repeats some of them.
+    /// For the points of one head, which are of one output or one record. Of any two heads, one must only
+    /// repeat some of the other's coils.
     pub fn add_head<T>(&mut self, points: &[Point<T>]) {
         self.add_request(points);
         let Point { name, line, place, .. } = &points[0];

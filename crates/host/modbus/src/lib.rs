@@ -5,7 +5,7 @@
 //! | `map`, `coding` | the map file, and a value as bits or registers |
 //! | `requests` | neighbouring addresses, joined within a device's limits |
 //! | `layout` | maps on which a lamp or a record could be seen in parts |
-//! | `needs`, `deadlines` | what a map asks of the plan, and maps whose cycles take too long |
+//! | `needs`, `deadlines`, `seats` | what a map asks of the plan, and maps that ask too much |
 //! | `feeders`, `vouching` | who may feed a unit's watchdog, and what the gateways of a pair tell each other of it |
 //! | `registry` | changes that a running gateway's map would not fit |
 //! | `channel`, `inputs`, `outputs` | a device's rows, and the drivers of their signals |
@@ -30,6 +30,7 @@ mod needs;
 mod outputs;
 mod registry;
 mod requests;
+mod seats;
 mod troubles;
 mod vouching;
 
@@ -70,7 +71,7 @@ pub enum Error {
 /// The devices of a map, checked against the model.
 pub struct Gateway {
     devices: Vec<Device>,
-    _registration: tempfile::NamedTempFile,
+    registration: registry::Registration,
 }
 
 impl Gateway {
@@ -90,23 +91,25 @@ impl Gateway {
         let (mut loaded, mut notes) = (Vec::new(), Vec::new());
         for ((mut channel, device), again) in first.zip(&again) {
             let needs = Needs::new(device, &channel, period).map_err(refuse)?;
-            let fit = channel.outputs.fit(&needs);
+            let fit = channel.fit(&needs);
             notes.extend(deadlines::check(&fit).map_err(refuse)?);
             channel.outputs.adopt(&fit);
             let plan = channel.plan(fit, device.limits.has_single_writes == Some(true));
             let needs = [needs, Needs::new(again, &channel, period).map_err(refuse)?];
-            let timing = channel.outputs.fit(&needs[1]).timing;
+            let timing = channel.fit(&needs[1]).timing;
             let monitor = Monitor::new(again, &mut channel, timing).map_err(refuse)?;
             let troubles = Troubles::new(&device.server, tell);
             loaded.push((plan, Cells::new(channel, monitor, needs, troubles)));
         }
+        let fits = loaded.iter().map(|(_, cells)| cells.channel.fit(&cells.needs[0]));
+        seats::check(&Vec::from_iter(fits)).map_err(refuse)?;
         let devices = loaded.iter().map(|(_, cells)| &cells.needs[0]).collect();
         let (dir, instance) = driver.opened_on();
         let entry = registry::Entry { map: map.display().to_string(), instance, devices };
-        let _registration = registry::register(&dir, &entry)?;
+        let registration = registry::Registration::new(dir, &entry)?;
         notes.into_iter().for_each(|note| tell(refuse(note).to_string()));
         let start = |(plan, cells)| Device::new(Cycle::new(plan, rand::random()), cells);
-        Ok(Self { devices: loaded.into_iter().map(start).collect(), _registration })
+        Ok(Self { devices: loaded.into_iter().map(start).collect(), registration })
     }
 
     pub fn devices(&self) -> usize {
@@ -117,6 +120,9 @@ impl Gateway {
     pub async fn run(self, stop: Arc<AtomicBool>) -> Result<(), Error> {
         let devices: JoinSet<_> =
             self.devices.into_iter().map(|it| it.serve(stop.clone())).collect();
-        devices.join_all().await.into_iter().collect()
+        tokio::select! {
+            outcomes = devices.join_all() => outcomes.into_iter().collect(),
+            never = self.registration.keep() => match never {},
+        }
     }
 }

@@ -2,9 +2,11 @@
 //! plan under a running gateway, so the two are kept apart.
 
 use crate::channel::Channel;
-use crate::cycle::{Block, Timing};
+use crate::cycle::{Block, Timing, twins};
+use crate::inputs::Inputs;
 use crate::layout::Fault;
 use crate::map::Mapped;
+use crate::requests::{Point, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -12,12 +14,13 @@ use std::time::Duration;
 #[derive(Serialize, Deserialize)]
 pub struct Needs {
     pub server: String,
-    /// With no writes, since their number depends on the plan.
+    /// With no requests, since their number depends on the plan.
     timing: Timing,
     pub watchdog_ms: Option<usize>,
-    /// The first input of the unit with the most reads, and their number.
-    pub longest_scan: Option<(Mention, u32)>,
-    /// In the order of their places.
+    /// For each unit with inputs: the first, the number of reads, and how many of those have twins.
+    scans: Vec<(Mention, u32, u32)>,
+    /// With their units, in the order of their places, as are the outputs.
+    inputs: Vec<(Mention, u8)>,
     outputs: Vec<Output>,
 }
 
@@ -43,6 +46,13 @@ pub struct Placed {
     /// Whether no other gateway takes turns at it.
     pub is_sole: bool,
     pub age: Duration,
+}
+
+/// What a plan makes of one input.
+pub struct Latched {
+    pub controller: String,
+    /// Whether no other gateway reads it.
+    pub is_sole: bool,
 }
 
 /// Where a plan has a mapped stream.
@@ -71,7 +81,8 @@ pub struct Fit<'a> {
     pub blocks: Vec<Block>,
     /// Without those that a change has dropped.
     pub outputs: Vec<(&'a Output, Placed)>,
-    /// Those that a change may have given to another host.
+    pub inputs: Vec<(&'a (Mention, u8), Latched)>,
+    /// The outputs that a change may have given to another host.
     pub elsewhere: Vec<&'a Output>,
     /// The units that both hosts may write at once, since they have outputs of several controllers with standbys.
     pub split_units: BTreeSet<u8>,
@@ -89,11 +100,17 @@ impl Needs {
                 holds: channel.outputs.holds(number),
             })
         }));
-        let longest = channel.units.values().rev().max_by_key(|it| it.requests.len());
-        let longest_scan = longest.map(|inputs| {
-            let point = &inputs.requests[0][0];
-            (Mention { name: point.name.clone(), line: point.line }, inputs.requests.len() as u32)
-        });
+        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
+        for (&unit, Inputs { requests, .. }) in &channel.units {
+            let mention = |point: &Point<_>| Mention { name: point.name.clone(), line: point.line };
+            let reads = Vec::from_iter(requests.iter().map(|it| Span::of(it)));
+            scans.push((
+                mention(&requests[0][0]),
+                reads.len() as u32,
+                twins(&reads).count() as u32,
+            ));
+            inputs.extend(requests.iter().flatten().map(|it| (mention(it), unit)));
+        }
         let Mapped { server, limits, rows, .. } = device;
         let [answer, timeout] = declared_times(device, outputs.iter().any(|it| !it.holds))?;
         let timing = Timing {
@@ -106,14 +123,20 @@ impl Needs {
             scans: channel.units.len() as u32,
             slots: 0,
             writes: 0,
-            reads: channel.units.values().map(|it| it.requests.len() as u32).sum(),
+            reads: 0,
+            shares_reads: false,
         };
         let (server, watchdog_ms) = (server.clone(), limits.watchdog_ms);
-        Ok(Self { server, timing, watchdog_ms, longest_scan, outputs })
+        Ok(Self { server, timing, watchdog_ms, scans, inputs, outputs })
     }
 
-    /// `place` is asked about each row's stream, in the order of their places.
-    pub fn fit(&self, max_age: Duration, mut place: impl FnMut(&str) -> Whereabouts) -> Fit<'_> {
+    /// `place` is asked about each row's stream, and `latch` about each input, in the order of their places.
+    pub fn fit(
+        &self,
+        max_age: Duration,
+        mut place: impl FnMut(&str) -> Whereabouts,
+        mut latch: impl FnMut(&str) -> Option<Latched>,
+    ) -> Fit<'_> {
         let mut elsewhere = Vec::new();
         let outputs = Vec::from_iter(self.outputs.iter().map(|it| match place(&it.row.name) {
             Whereabouts::Here(placed) => (it, Some(placed)),
@@ -125,8 +148,17 @@ impl Needs {
         }));
         let blocks = Vec::from_iter(outputs.chunk_by(|a, b| a.0.request == b.0.request).map(block));
         let slots = blocks.iter().map(|block| block.slots);
-        let timing =
-            Timing { slots: slots.clone().max().unwrap_or(0), writes: slots.sum(), ..self.timing };
+        let inputs =
+            Vec::from_iter(self.inputs.iter().filter_map(|it| Some((it, latch(&it.0.name)?))));
+        let shares_reads = inputs.iter().any(|it| !it.1.is_sole);
+        let reads = self.scans(shares_reads).map(|it| it.1).sum();
+        let timing = Timing {
+            reads,
+            shares_reads,
+            slots: slots.clone().max().unwrap_or(0),
+            writes: slots.sum(),
+            ..self.timing
+        };
         let outputs = Vec::from_iter(outputs.into_iter().filter_map(|it| Some((it.0, it.1?))));
         let (mut first, mut split_units) = (HashMap::new(), BTreeSet::new());
         for (output, Placed { controller, .. }) in outputs.iter().filter(|it| !it.1.is_sole) {
@@ -134,7 +166,14 @@ impl Needs {
                 split_units.insert(output.unit);
             }
         }
-        Fit { needs: self, max_age, timing, blocks, outputs, elsewhere, split_units }
+        Fit { needs: self, max_age, timing, blocks, outputs, inputs, elsewhere, split_units }
+    }
+
+    /// Each unit's first input, and the most reads that its scan takes.
+    pub fn scans(&self, shares_reads: bool) -> impl Iterator<Item = (&Mention, u32)> {
+        self.scans
+            .iter()
+            .map(move |(first, reads, twins)| (first, reads + twins * u32::from(shares_reads)))
     }
 }
 

@@ -4,7 +4,7 @@ use crate::coding::Coding;
 use crate::cycle::{Duty, Live, Order, Sharing};
 use crate::layout::{Fault, Layout, check_unnamed};
 use crate::map::{Row, Table, host_of};
-use crate::needs::{Fit, Needs, Placed, Whereabouts};
+use crate::needs::{Fit, Placed, Whereabouts};
 use crate::requests::{self, Point, Span};
 use crate::troubles::Troubles;
 use crate::vouching::Vouching;
@@ -150,11 +150,15 @@ impl Outputs {
         self.points(head)[0].state.safe.is_none()
     }
 
-    /// The device under the plan that the driver has joined.
-    pub fn fit<'a>(&self, needs: &'a Needs) -> Fit<'a> {
-        let (driver, mut points) = (&self.driver, self.requests.iter().flatten());
-        needs.fit(driver.max_age(), |_| {
-            let stream = points.next().expect("each row has a point").state.stream;
+    /// Which value a head has while it has no live one.
+    fn kept(&self, head: usize) -> &'static str {
+        if self.holds(head) { "last" } else { "safe" }
+    }
+
+    /// Where the plan that the driver has joined has each row's stream.
+    pub fn whereabouts(&self) -> impl Iterator<Item = Whereabouts> {
+        self.requests.iter().flatten().map(|point| {
+            let (driver, stream) = (&self.driver, point.state.stream);
             let (is_sole, age) = (driver.is_sole(stream), driver.planned_age(stream));
             let placed = driver.stream_controller(stream).map(|it| Placed {
                 controller: it.into(),
@@ -183,6 +187,7 @@ impl Outputs {
     }
 
     pub fn order(&mut self, number: usize, margin: Duration, troubles: &mut Troubles) -> Order {
+        let kept = self.kept(number);
         let head = &mut self.heads[number];
         renew_safe(&mut self.requests[head.request][head.points.clone()], &self.driver);
         let Lamp { name, streams, kept_up, .. } = &mut self.lamps[head.lamp];
@@ -224,7 +229,7 @@ impl Outputs {
                     margin.as_millis()
                 ),
             };
-            troubles.note(None, &format!("`{name}` is held at its safe value"), &cause);
+            troubles.note(None, &format!("`{name}` is held at its {kept} value"), &cause);
         }
         let until = until.filter(|_| !is_barred && !self.unguarded.contains(&number));
         let live =
@@ -241,7 +246,7 @@ impl Outputs {
         let tell = |point: &Point<Source>| {
             let kind = &self.driver.stream_signal(point.state.stream).column.kind;
             let value = bits(&point.state).map(|it| kind.format(it)).unwrap_or_default();
-            let kept = if self.holds(number) { "last" } else { "safe" };
+            let kept = self.kept(number);
             let what = format!("`{}` is held at its {kept} value", point.name);
             troubles.note(None, &what, &format!("the map has no way to write {value}"));
         };

@@ -3,19 +3,22 @@
 //! A gateway has no connection to its host's supervisor. It leaves its [`Needs`] in a file beside the
 //! catalogue, and locks that file for as long as it runs.
 
-use crate::needs::{Needs, Placed, Whereabouts};
-use crate::{Error, deadlines, map};
+use crate::needs::{Latched, Needs, Placed, Whereabouts};
+use crate::{Error, deadlines, map, seats};
 use field::Instance;
-use field::catalogue::Catalogue;
+use field::catalogue::{self, Catalogue};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::NamedTempFile;
 
 const PREFIX: &str = "field-gateway-";
+const REVIEW: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry<T> {
@@ -24,15 +27,42 @@ pub struct Entry<T> {
     pub devices: Vec<T>,
 }
 
-/// The entry counts until the file is dropped, or the process ends.
-pub fn register(dir: &Path, entry: &Entry<&Needs>) -> Result<NamedTempFile, Error> {
-    let create = || {
-        running(dir)?;
-        let mut file = NamedTempFile::with_prefix_in(PREFIX, dir)?;
-        file.as_file().lock()?;
-        file.write_all(&serde_json::to_vec(entry)?).map(|()| file)
-    };
-    create().map_err(|cause| field::Error::File { path: dir.into(), cause }.into())
+/// An entry counts until this is dropped, or the process ends.
+pub struct Registration {
+    dir: PathBuf,
+    text: Vec<u8>,
+    file: NamedTempFile,
+}
+
+impl Registration {
+    pub fn new(dir: PathBuf, entry: &Entry<&Needs>) -> Result<Self, Error> {
+        let text = serde_json::to_vec(entry).expect("it has only names and numbers");
+        let file =
+            create(&dir, &text).map_err(|cause| field::Error::File { path: dir.clone(), cause })?;
+        Ok(Self { dir, text, file })
+    }
+
+    /// Makes the file again whenever the host has started on a directory that was wiped or put back.
+    pub async fn keep(mut self) -> Infallible {
+        loop {
+            tokio::time::sleep(REVIEW).await;
+            let [own, found] = [self.file.as_file().metadata(), fs::metadata(self.file.path())]
+                .map(|it| it.ok().map(|it| (it.dev(), it.ino())));
+            if own != found
+                && self.dir.join(catalogue::FILE).exists()
+                && let Ok(file) = create(&self.dir, &self.text)
+            {
+                self.file = file;
+            }
+        }
+    }
+}
+
+fn create(dir: &Path, text: &[u8]) -> io::Result<NamedTempFile> {
+    running(dir)?;
+    let mut file = NamedTempFile::with_prefix_in(PREFIX, dir)?;
+    file.as_file().lock()?;
+    file.write_all(text).map(|()| file)
 }
 
 /// It removes the files of gateways that were killed. A gateway that has not written its file yet is left
@@ -56,25 +86,36 @@ fn running(dir: &Path) -> io::Result<Vec<Entry<Needs>>> {
 pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
     let entries = running(dir).map_err(|cause| field::Error::File { path: dir.into(), cause })?;
     for Entry { map, instance, devices } in entries {
-        let mut carriers = HashMap::<_, Vec<_>>::new();
+        let (mut streams, mut inputs) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         for port in next.ports.iter().filter(|it| instance.is_none_or(|own| own == it.instance)) {
             for (&stream, &age) in port.streams.iter().zip(&port.ages_ms) {
-                carriers.entry(&*next.streams[stream].column.name).or_default().push((port, age));
+                streams.entry(&*next.streams[stream].column.name).or_default().push((port, age));
+            }
+            for &input in &port.inputs {
+                inputs.entry(&*next.inputs[input].column.name).or_default().push(port);
             }
         }
         let place = |name: &str| {
-            let ((port, age), others) = carriers.get(name)?.split_first()?;
+            let ((port, age), others) = streams.get(name)?.split_first()?;
             let (is_sole, age) =
                 (!port.is_paired || !others.is_empty(), Duration::from_millis(*age));
             Some(Placed { controller: port.controller.clone(), is_sole, age })
         };
         let place =
             |name: &str| Whereabouts::new(place(name), || next.may_be_elsewhere(name, instance));
-        for needs in &devices {
-            let fit = needs.fit(Duration::from_millis(next.max_age_ms), place);
-            deadlines::check(&fit)
-                .map_err(|(line, cause)| map::fault(map.as_ref(), line, cause))?;
-        }
+        let latch = |name: &str| {
+            let (port, others) = inputs.get(name)?.split_first()?;
+            Some(Latched {
+                controller: port.controller.clone(),
+                is_sole: !port.is_paired || !others.is_empty(),
+            })
+        };
+        let max_age = Duration::from_millis(next.max_age_ms);
+        let fits = Vec::from_iter(devices.iter().map(|needs| needs.fit(max_age, place, latch)));
+        let outcome = fits.iter().try_for_each(|fit| deadlines::check(fit).map(drop));
+        outcome
+            .and(seats::check(&fits))
+            .map_err(|(line, cause)| map::fault(map.as_ref(), line, cause))?;
     }
     Ok(())
 }

@@ -39,6 +39,11 @@ impl Span {
         Self { first: points[0].place, count: points.iter().map(|it| it.coding.words()).sum() }
     }
 
+    /// How many its values take in a frame.
+    pub fn bytes(self) -> usize {
+        if self.first.table.has_bits() { self.count.div_ceil(8) } else { 2 * self.count }
+    }
+
     pub fn end(self) -> usize {
         usize::from(self.first.address) + self.count
     }

@@ -127,7 +127,7 @@ impl Pulse {
         Self { seat, cells, streams, next_at, vouched, doubts: 0 }
     }
 
-    /// Takes on the controller's stream number `place`. Only one with a safe value is a lamp. One
+    /// Takes on the controller's stream number `place`. One with a safe value or a place is a lamp. One
     /// with no `wiring` plays no part in a handover.
     pub fn add(&mut self, place: usize, is_lamp: bool, wiring: Option<Wiring>) {
         self.streams.insert(place, Followed { is_lamp, wiring, epoch: 0 });

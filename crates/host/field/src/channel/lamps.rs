@@ -440,15 +440,17 @@ impl Channel {
     fn join(&mut self, number: usize) -> Result<(), Error> {
         (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let Entry { signal, places, state, .. } = &self.streams.entries[number];
+        let wiring = state.as_ref().expect(GIVEN_OUT).wiring;
+        let is_lamp = signal.safe.is_some() || wiring.is_some();
         // A driver that serves both instances hands nothing over.
-        let wiring = state.as_ref().expect(GIVEN_OUT).wiring.filter(|_| places.len() == 1);
+        let wiring = wiring.filter(|_| places.len() == 1);
         for &(port, place) in places {
             if let Err(at) = self.followed.ports.binary_search(&port) {
                 self.followed.ports.insert(at, port);
             }
             self.links[port].listen(&self.host, port)?;
             if !self.followed.has_no_lamps {
-                self.links[port].serve(&self.host, port, place, signal.safe.is_some(), wiring)?;
+                self.links[port].serve(&self.host, port, place, is_lamp, wiring)?;
             }
         }
         Ok(())

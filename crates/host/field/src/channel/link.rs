@@ -40,11 +40,15 @@ impl Link {
         // A host makes its ports before its catalogue, and removes them when it ends.
         if self.port.is_none() && SIDE.flag(|| port.path.exists()) {
             let map = || DriverSide::map(&port.path, &port.shape().layout());
-            let cells = Taped(SIDE.attempt(|| {
-                let side = map()?;
+            let cells = SIDE.attempt(|| {
+                let side = match map() {
+                    Err(_) if !port.path.exists() => return Ok(None),
+                    side => side?,
+                };
                 self.lookout = Some(side.lookout());
-                Ok(Arc::new(Mutex::new(side)))
-            })?);
+                Ok(Some(Arc::new(Mutex::new(side))))
+            })?;
+            let Some(cells) = cells.map(Taped) else { return Ok(()) };
             let Layout { outgoing: incoming, incoming: outgoing } = shape(port).layout();
             self.port =
                 Some(Sealed::new(cells, &Layout { outgoing, incoming }, host.catalogue().run));

@@ -96,6 +96,10 @@ impl Channel {
         Some(&self.host.port(port).controller)
     }
 
+    pub fn is_sole_source(&self, Input(number): Input) -> bool {
+        !matches!(self.inputs.entries[number].places[..], [(port, _)] if self.host.port(port).is_paired)
+    }
+
     pub fn take_notices(&mut self) -> Vec<Error> {
         std::mem::take(&mut self.notices)
     }

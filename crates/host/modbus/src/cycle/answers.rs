@@ -2,6 +2,7 @@
 
 use super::frames::{Answer, Request};
 use super::heads::{self, Failure};
+use super::twins::Verdict;
 use super::{Asked, Cycle, Head, Image, Job, Link};
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ impl Cycle {
             self.asked = Some(asked);
             return image.trouble(Some(unit), "its answer does not fit the request", "");
         };
-        if let Link::Open { answers, .. } = &mut self.link {
-            *answers = answers.saturating_add(1);
+        if let Link::Open { has_worked, .. } = &mut self.link {
+            *has_worked = true;
         }
         (self.failures, self.has_fallen_silent) = (0, false);
         self.unanswered.clear();
@@ -31,7 +32,9 @@ impl Cycle {
         self.tally.answers += 1;
         self.tally.answering += now.saturating_sub(asked.sent).min(self.timing.timeout);
         let quiet_until = now + self.timing.answer;
-        let is_believed = self.units.note_answer(unit, is_write, self.number, quiet_until);
+        self.units.note_answer(unit, self.number);
+        let is_believed =
+            matches!(answer, Answer::Done(_)) && self.units.believe(unit, is_write, quiet_until);
         let is_spare = matches!(self.jobs.front(), Some(Job::Spare));
         let heads = &mut self.plan.heads[asked.heads.clone()];
         let failure = match answer {
@@ -44,7 +47,10 @@ impl Cycle {
                 None
             }
             Answer::Done(words) if is_believed && !is_spare && !self.is_scan_withheld => {
-                image.take(span, &words);
+                match self.twins.settle(span, words) {
+                    Verdict::Take(words) => image.take(span, &words),
+                    Verdict::AskAgain => self.jobs.insert(1, Job::Read(span)),
+                }
                 None
             }
             Answer::Refused { is_busy, cause } => {

@@ -94,8 +94,7 @@ impl Request {
             // The answer repeats the address, and the count or the one value.
             return (data == &self.frame[HEADER + 2..HEADER + 6]).then(Vec::new);
         }
-        let Span { first, count } = self.span;
-        let bytes = if first.table.has_bits() { count.div_ceil(8) } else { 2 * count };
+        let (first, bytes) = (self.span.first, self.span.bytes());
         if data.len() != 1 + bytes || usize::from(data[0]) != bytes {
             return None;
         }
@@ -120,6 +119,7 @@ fn explain(function: u8, exception: u8) -> String {
         3 => "illegal data value; set `max_registers` or `max_bits`, if it takes fewer at once",
         4 => "server device failure",
         BUSY => "server device busy",
+        8 => "memory parity error",
         _ => "not a standard one",
     };
     format!("exception {exception} to function {function}, {meaning}")

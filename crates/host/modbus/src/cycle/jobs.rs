@@ -54,6 +54,7 @@ impl Cycle {
             Job::Write { block, has_spare, .. } => self.ask_write(block, has_spare, now, image),
             Job::Scan(unit) if self.units.may_read(unit, now) => {
                 reads = image.begin_scan(unit);
+                self.twins.begin_scan(unit, if self.timing.shares_reads { &reads } else { &[] });
                 // While units die together, a lease that has run out would only run out again.
                 let end = now + reads.len() as u32 * self.timing.answer;
                 self.is_scan_withheld =
@@ -99,6 +100,8 @@ impl Cycle {
         image: &mut impl Image,
     ) -> &mut [Head] {
         let (numbers, is_too_slow) = (self.plan.blocks[block].heads.clone(), self.is_too_slow());
+        // A gateway that ends hears no more heartbeats, and is soon done with any unit that answers.
+        let may_rescue = !self.is_ending || self.units.is_silent(self.unit_of(block));
         let (heads, margin) = (&mut self.plan.heads[numbers.clone()], self.timing.margin());
         for (number, head) in numbers.zip(&mut *heads) {
             let mut order = image.order(number, margin);
@@ -114,7 +117,7 @@ impl Cycle {
         }
         heads::fill(heads);
         let unit = heads[0].span.first.unit;
-        if heads::rescue(heads, self.units.watchdog(unit), &self.timing, now) {
+        if may_rescue && heads::rescue(heads, self.units.watchdog(unit), &self.timing, now) {
             let detail = "this gateway puts out the lamps that it does not lead; if that one runs, \
                           check that both hosts have the same drivers, with the same maps";
             image.trouble(Some(unit), "no word from the other host's gateway", detail);

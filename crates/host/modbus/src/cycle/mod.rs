@@ -12,12 +12,14 @@ mod interface;
 mod jobs;
 mod link;
 mod timing;
+mod twins;
 mod units;
 
 pub use frames::HEADER;
 pub use heads::{HYSTERESIS, Head};
 pub use interface::{Action, Block, Duty, Event, Image, Live, Order, Plan, Sharing};
 pub use timing::Timing;
+pub use twins::twins;
 
 use crate::requests::Span;
 use frames::Request;
@@ -26,6 +28,7 @@ use link::Link;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
+use twins::Twins;
 use units::Units;
 
 #[derive(Clone, Copy)]
@@ -73,6 +76,7 @@ pub struct Cycle {
     /// The blocks, from the one that has gone longest without a write. A whole cycle keeps their order.
     order: Vec<usize>,
     units: Units,
+    twins: Twins,
     link: Link,
     /// How many connections have failed since the last answer.
     failures: u32,
@@ -104,6 +108,7 @@ impl Cycle {
             order: (0..plan.blocks.len()).collect(),
             plan,
             units: Units::default(),
+            twins: Twins::default(),
             link: Link::Closed { until: Duration::ZERO },
             failures: 0,
             has_fallen_silent: false,
@@ -178,13 +183,20 @@ impl Cycle {
     pub fn handle(&mut self, event: Event, now: Duration, image: &mut impl Image) {
         match event {
             Event::Connected => {
-                self.link = Link::Open { from: now + self.timing.connect_wait, answers: 0 };
+                self.link = Link::Open {
+                    from: now + self.timing.connect_wait,
+                    requests: 0,
+                    has_worked: false,
+                };
             }
             Event::Closed(cause) => self.note_closed(cause, now, image),
             Event::Sent => {
                 let asked = self.asked.as_mut().expect("it follows `Send`");
                 asked.sent = now;
                 self.unanswered.push(now);
+                if let Link::Open { requests, .. } = &mut self.link {
+                    *requests = requests.saturating_add(1);
+                }
                 if let Some(lost) = self.lost.take().filter(|it| !it.is_like(&asked.request)) {
                     self.units.note_stray(lost.span.first.unit, lost.is_write);
                 }

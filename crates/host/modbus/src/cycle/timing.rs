@@ -6,14 +6,14 @@ use std::time::Duration;
 /// How much later than it left a heartbeat may count.
 const HEARTBEAT_DELAY: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
     /// The longest that a sound unit takes to answer, or the device to accept a connection.
     pub answer: Duration,
     /// After this long, a request is neither answered nor carried out any more.
     pub timeout: Duration,
     pub connect_wait: Duration,
-    /// The most requests that the device answers on one connection.
+    /// The most requests that the device takes on one connection.
     pub max_requests: Option<u32>,
     /// The least time from one cycle's start to the next.
     pub period: Duration,
@@ -23,6 +23,8 @@ pub struct Timing {
     /// The requests of one cycle.
     pub writes: u32,
     pub reads: u32,
+    /// Whether the other host's gateway reads too. The reads then count each [twin](super::twins) twice.
+    pub shares_reads: bool,
     /// The most of those writes that are for one [block](super::Block).
     pub slots: u32,
 }

@@ -78,21 +78,21 @@ impl Units {
         self.struck.clear();
     }
 
-    /// Returns whether the answer may be believed. If not, the unit's true answer comes by `quiet_until`.
-    pub fn note_answer(
-        &mut self,
-        unit: u8,
-        is_write: bool,
-        cycle: u64,
-        quiet_until: Duration,
-    ) -> bool {
-        let (was_silent, state) = (self.is_silent(unit), self.states.entry(unit).or_default());
-        if was_silent {
+    pub fn note_answer(&mut self, unit: u8, cycle: u64) {
+        if self.is_silent(unit) {
             self.silent.retain(|&it| it != unit);
-            state.proven_from = cycle + 2;
+            self.states.entry(unit).or_default().proven_from = cycle + 2;
         }
-        let may_be_stray = std::mem::take(&mut state.strays)[usize::from(is_write)];
-        if may_be_stray && !is_write {
+    }
+
+    /// Whether an answer that is no exception may be believed. If not, the unit's true answer comes by `quiet_until`.
+    /// An exception may be the serial gateway's own, and so does not show that the unit is done with earlier requests.
+    pub fn believe(&mut self, unit: u8, is_write: bool, quiet_until: Duration) -> bool {
+        let state = self.states.entry(unit).or_default();
+        let may_be_stray = std::mem::take(&mut state.strays[usize::from(is_write)]);
+        if !may_be_stray {
+            state.strays = [false; 2];
+        } else if !is_write {
             state.quiet_until = quiet_until;
         }
         !may_be_stray

@@ -18,6 +18,10 @@ pub enum Fault {
     Dropped(u64),
     /// Its answer is given for the unit's next request, which is not carried out.
     Swapped,
+    /// The serial gateway says by itself that it is busy.
+    Busy,
+    /// It gets the late answer to another master's read of this address.
+    Stray(u8),
 }
 
 #[derive(Clone, Debug)]
@@ -122,7 +126,8 @@ impl Device {
         }
         self.collisions += u32::from(now < self.busy_until);
         let fault = self.faults.as_mut().and_then(|choose| choose(&request));
-        let (time, is_carried_out, answer) = match (fault, self.swapped.remove(&unit)) {
+        let swapped = if fault == Some(Fault::Busy) { None } else { self.swapped.remove(&unit) };
+        let (time, is_carried_out, answer) = match (fault, swapped) {
             _ if self.dead.contains(&unit) => {
                 (self.own_timeout, false, self.reports_absence.then(|| request.exception(11)))
             }
@@ -131,6 +136,10 @@ impl Device {
             (Some(Fault::Slow(time)), _) => (time, true, Some(request.answer())),
             (Some(Fault::Refused(code)), _) => (self.answer, false, Some(request.exception(code))),
             (Some(Fault::Misfit), _) => (self.answer, true, Some(request.reply(6, &[0; 4]))),
+            (Some(Fault::Busy), _) => (1, false, Some(request.exception(6))),
+            (Some(Fault::Stray(address)), _) => {
+                (self.answer, false, Some(request.reply(4, &[2, 0, address])))
+            }
             (Some(Fault::Ignored), _) => (0, false, None),
             (Some(Fault::Held(time)), _) => (time, true, None),
             (Some(Fault::Dropped(time)), _) => {

@@ -2,6 +2,7 @@
 
 mod device;
 mod lamps;
+mod late_answers;
 mod pair;
 mod random;
 mod two_gateways;

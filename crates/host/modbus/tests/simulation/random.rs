@@ -12,6 +12,7 @@ fn for_each_seed(trial: impl Fn(Map, &mut World, &mut SmallRng)) {
         let random = &mut SmallRng::seed_from_u64(seed);
         let answer = random.random_range(1..=20);
         let map = Map {
+            shares_reads: false,
             units: random.random_range(1..=5),
             writes: random.random_range(1..=3),
             heads: random.random_range(1..=4),

@@ -78,6 +78,17 @@ fn a_unit_that_is_dead_for_both_gateways_costs_the_other_unit_no_lamp() {
 }
 
 #[test]
+fn a_gateway_that_ends_beside_a_dead_unit_leaves_the_other_hosts_lamp_lit() {
+    let mut pair = Pair::new(Map { units: 2, ..GATEWAY }, &[0, 1, 0, 1]);
+    pair.sides.iter_mut().for_each(|side| side.port.dead.extend([1]));
+    pair.run(pair.life);
+    pair.sides[1].host.is_deaf = true;
+    pair.sides[1].cycle.as_mut().unwrap().end();
+    pair.run(3_000);
+    assert!(pair.lamps[0].changes.is_empty() && pair.lamps[1].shown == RED);
+}
+
+#[test]
 fn a_new_gateway_does_not_vouch_for_the_lamps_that_it_has_not_taken_on() {
     assert_rescued(|pair| pair.restart(1));
 }

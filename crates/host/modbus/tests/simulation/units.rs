@@ -164,3 +164,20 @@ fn a_device_that_closes_its_connections_unannounced_is_still_served_and_named() 
     assert!(world.shown() == [GREEN; 16] && world.field.units[0].scans > 0);
     assert!(world.field.troubles.contains("lost the connection"));
 }
+
+#[test]
+fn requests_that_get_no_answer_count_towards_a_connections_limit() {
+    let mut world = World::new(Map { max_requests: Some(4), ..GATEWAY });
+    world.device.dead.insert(1);
+    world.run(2_000);
+    assert!(world.sent.chunk_by(|a, b| a.connection == b.connection).all(|it| it.len() <= 4));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k19-units-that-die-together.md"]
+fn units_that_die_together_cost_a_sound_unit_no_lease() {
+    let mut world = World::new(SIXTEEN);
+    world.device.dead.extend(1..16);
+    world.run(5_000);
+    assert_eq!(world.field.units[0].lapses, 0);
+}

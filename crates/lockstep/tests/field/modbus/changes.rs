@@ -47,6 +47,30 @@ fn a_lamp_is_kept_safe_while_its_watchdog_is_too_slow_for_the_limit_of_a_resumed
     await_words(&device, RED, &[1]);
 }
 
+#[test]
+fn a_change_that_gives_one_controller_seventeen_units_is_refused_even_after_the_gateways_file_is_lost()
+ {
+    let model = "node main(a: bool^16; b: bool) returns (x, y: bool); let x = a[0]; y = b; tel";
+    let site = Sandbox::new();
+    site.write("model.lus", model);
+    site.write("placement.csv", "signal,controller\na,hut\nx,hut\nb,post\ny,post\n");
+    site.write("joined.csv", "signal,controller\na,hut\nx,hut\nb,hut\ny,hut\n");
+    let _run = site.spawn(&format!("{RUN} --field *"));
+    let (device, address) = device(Limits { units: (1..=17).collect(), ..Limits::default() });
+    let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
+    let _gateway =
+        gateway(&site, address, &format!("signal,table,address,unit{rows}\nb,discrete,0,17"));
+    eventually("it reads", || device.take_record().pop());
+    let entry = || {
+        let mut files = std::fs::read_dir(site.path("run")).unwrap().flatten();
+        files.find(|it| it.file_name().to_string_lossy().starts_with("field-gateway-"))
+    };
+    std::fs::remove_file(entry().unwrap().path()).unwrap();
+    eventually("it is made again", entry);
+    let change = "change model.lus --dir run --yes --placement joined.csv";
+    site.expect(2, ":18: controller `hut` takes inputs from at most 16 units", change);
+}
+
 /// Sixteen signals and tracks of a generated railway are on one device, and all other inputs are random.
 /// `CONTROLLERS` and `CHANGES` set the size.
 #[test]

@@ -63,3 +63,15 @@ fn a_gateway_that_waits_for_a_device_still_counts_as_its_lamps_driver() {
     site.await_more("run", 250);
     assert!(is_only_driver());
 }
+
+#[test]
+fn a_seventeenth_device_is_refused_for_a_controller_with_a_gateway_on_each_host() {
+    let model = "node main() returns (x: bool^17); let x = true^17; tel";
+    let (site, _run) = hut(model, "x", "x,false", "--standby");
+    let device = Device::new(Limits::default()).unwrap();
+    let rows = String::from_iter(
+        (0..17).map(|n| format!("\nx[{n}],{},coil,{n}", device.listen(0).unwrap())),
+    );
+    site.write("map.csv", &timed(&format!("signal,device,table,address{rows}")));
+    site.spawn("modbus --dir run --map map.csv --instance home").expect(2, "on at most 16 devices");
+}

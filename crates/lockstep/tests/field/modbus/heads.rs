@@ -35,6 +35,14 @@ fn a_map_on_which_a_lamp_or_record_could_be_seen_in_parts_is_refused() {
             "1,aspect[0],coil,0,Yellow\n2,aspect[0],coil,0,Green",
             "map.csv:3: `aspect[0]` takes several writes",
         ),
+        (
+            "1,aspect[0],coil,0,Red\n1,aspect[0],coil,8,Green\n2,aspect[0],coil,0,Red\n2,aspect[0],coil,1,Green",
+            "map.csv:3: `aspect[0]` takes several writes, here and for line 2",
+        ),
+        (
+            "1,board.head,holding,0\n1,board.tail,holding,2\n2,board.head,holding,0\n2,board.tail,holding,1\n1,train.head,input,0\n1,train.tail,input,1",
+            "map.csv:3: the record `board`",
+        ),
         ("1,train.head,input,0\n1,train.tail,input,2", "map.csv:3: the record `train` takes"),
         ("1,train.head,input,0\n2,train.tail,input,1", "so it could be torn"),
         (

@@ -34,3 +34,27 @@ points,coil,0,Normal,hold\npoints,coil,1,Reverse,Hold\nlamp,coil,2\nspare,coil,3
     site.signal("hut", Signal::CONT);
     await_words(&device, RED, &[1, 0, 0, 0]);
 }
+
+#[test]
+fn an_output_that_holds_is_refused_if_it_could_not_be_written_and_else_counts_as_driven() {
+    let model = "node main() returns (x, y: bool); let x = true; y = true; tel";
+    let (site, _run) = hut(model, "x y", "y,false", "--standby");
+    let (_device, address) = device(Limits::default());
+    let start = |timeout| {
+        let map = format!(
+            "signal,table,address,fallback,answer_ms,timeout_ms\nx,coil,0,hold,10,{timeout}"
+        );
+        site.spawn(&format!(
+            "modbus --dir run --map {} --instance home",
+            write_map(&site, address, &map)
+        ))
+    };
+    start(1_000).expect(2, ":2: `x` might never be written");
+    let _gateway = start(100);
+    eventually("the standby lacks its driver", || {
+        let status = site.output("status --dir run").stdout;
+        String::from_utf8_lossy(&status)
+            .contains("no driver serves 1 lamp of hut+standby")
+            .then_some(())
+    });
+}

@@ -168,3 +168,19 @@ fn assert_falls_once(model: &str, rows: &str) {
     });
     assert!(next > fall + field::LEASE, "{:?}", next - fall);
 }
+
+#[test]
+fn with_a_gateway_on_each_host_a_changed_answer_that_could_be_another_reads_is_asked_for_again() {
+    let model = "node main(a, b: bool) returns (x: bool); let x = a and b; tel";
+    let (site, _run) =
+        hut(model, "a b x", "a,false\nb,false\nx,false", "--standby --field * --max-age-ms 2000");
+    let (device, address) = device(Limits::default());
+    let map =
+        write_map(&site, address, "signal,table,address\na,discrete,0\nb,discrete,3\nx,coil,0");
+    let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
+    for value in [1, 0, 1] {
+        device.set(Table::Discrete.at(0), &[value; 4]);
+        await_words(&device, RED, &[value]);
+    }
+    assert!(device.take_record().windows(2).any(|it| it.iter().all(|it| it.first == CLEAR)));
+}

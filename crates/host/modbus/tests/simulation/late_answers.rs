@@ -1,0 +1,30 @@
+//! Answers that a serial gateway passes off as another read's. The world fails any scan that takes one.
+
+use crate::device::Fault;
+use crate::world::*;
+
+const TWINS: Map = Map { units: 1, writes: 0, reads: 2, ..GATEWAY };
+
+#[test]
+fn a_late_answer_is_not_believed_after_any_number_of_exceptions() {
+    for exceptions in 0..4 {
+        let mut world = World::new(TWINS);
+        let mut faults = [vec![Fault::Busy; exceptions], vec![Fault::Swapped]].concat();
+        world.misbehave(move |it| faults.pop_if(|next| *next == Fault::Busy || it.address == 2));
+        world.run(1_000);
+        assert!(world.field.units[0].scans > 80);
+    }
+}
+
+#[test]
+fn a_late_answer_to_the_other_gateway_is_not_believed_and_costs_no_lease() {
+    for (first, every) in (0..6).flat_map(|first| (3..9).map(move |it| (first, it))) {
+        let (mut world, mut count) = (World::cold(Map { shares_reads: true, ..TWINS }, 200), first);
+        world.misbehave(move |it| {
+            count += 1;
+            (count % every == 0).then_some(Fault::Stray(2 - it.address as u8))
+        });
+        world.run(1_000);
+        assert!(world.field.units[0].scans > 40 && world.field.units[0].oldest <= LEASE);
+    }
+}
