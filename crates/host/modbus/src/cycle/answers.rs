@@ -1,21 +1,37 @@
 //! What follows from a request's answer, or from its time-out.
 
-use super::frames::{Answer, Request};
+use super::frames::{Answer, Request, is_put_off};
 use super::heads::{self, Failure};
 use super::twins::Verdict;
 use super::{Asked, Cycle, Head, Image, Job, Link};
 use std::time::Duration;
 
+/// So many requests back, an answer is taken for a late one.
+const RECENT: u16 = 4_096;
+
 impl Cycle {
     pub(super) fn receive(&mut self, frame: &[u8], now: Duration, image: &mut impl Image) {
         let Some(asked) = self.asked.take_if(|it| it.request.is_meant_by(frame)) else {
-            return image.trouble(None, "an answer came after its time-out", "raise `timeout_ms`");
+            let number = frame.first_chunk().map_or(self.transaction, |&it| u16::from_be_bytes(it));
+            return match self.transaction.wrapping_sub(number) {
+                1..=RECENT => {
+                    image.trouble(None, "an answer came after its time-out", "raise `timeout_ms`")
+                }
+                _ => image.trouble(None, "an answer has the number of no recent request", ""),
+            };
         };
         let Request { span, is_write, .. } = asked.request;
         let unit = span.first.unit;
         let Some(answer) = asked.request.answer(frame) else {
             self.asked = Some(asked);
-            return image.trouble(Some(unit), "its answer does not fit the request", "");
+            return match is_put_off(frame) {
+                true => image.trouble(
+                    Some(unit),
+                    "it has put the request off",
+                    "exception 5, acknowledge",
+                ),
+                false => image.trouble(Some(unit), "its answer does not fit the request", ""),
+            };
         };
         if let Link::Open { has_worked, .. } = &mut self.link {
             *has_worked = true;

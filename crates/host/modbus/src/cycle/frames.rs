@@ -109,6 +109,10 @@ impl Request {
     }
 }
 
+pub fn is_put_off(frame: &[u8]) -> bool {
+    matches!(frame.get(HEADER..), Some([_, EXCEPTION..=u8::MAX, NOT_DONE_YET]))
+}
+
 fn explain(function: u8, exception: u8) -> String {
     let meaning = match exception {
         1 if function >= 15 => "illegal function; if it has only 5 and 6, set `writes` to single",

@@ -28,3 +28,15 @@ fn a_late_answer_to_the_other_gateway_is_not_believed_and_costs_no_lease() {
         assert!(world.field.units[0].scans > 40 && world.field.units[0].oldest <= LEASE);
     }
 }
+
+#[test]
+fn an_answer_that_is_put_off_or_has_a_strange_number_is_named_as_such() {
+    let mut world = World::new(TWINS);
+    world.misbehave(|_| Some(Fault::Refused(5)));
+    world.run(100);
+    let strange = modbus::cycle::Event::Received(&[0x70, 0, 0, 0, 0, 5, 0, 4, 2, 0, 0]);
+    world.cycle.handle(strange, ms(world.field.now), &mut world.field);
+    for trouble in ["it has put the request off", "an answer has the number of no recent request"] {
+        assert!(world.field.troubles.contains(trouble), "{:?}", world.field.troubles);
+    }
+}

@@ -136,10 +136,25 @@ fn a_gateway_whose_standby_is_paused_hears_of_the_other_gateway_through_the_cont
     let site = two_lamps();
     let (_run, device, _gateways) = split_leads(&site, "--max-age-ms 2000");
     site.signal("post+standby", Signal::STOP);
+    await_steady(&device);
+}
+
+fn await_steady(device: &Device) {
     let mut lit_since = field::since_boot();
     eventually("both lamps stay lit for longer than any value lasts", || {
-        let writes = take_writes(&device);
+        let writes = take_writes(device);
         lit_since = writes.iter().rfind(|it| it.words.contains(&0)).map_or(lit_since, |it| it.at);
         (writes.last()?.at > lit_since + ms(2_500) && device.get(RED, 2) == [1, 1]).then_some(())
     });
+}
+
+#[test]
+fn a_repeater_that_is_off_blinks_no_lamp_of_a_sound_device() {
+    let (site, (port, _reserved)) = (two_lamps(), reserve_port());
+    let (_run, device, _gateways) = split_leads(&site, "--max-age-ms 2000");
+    let map =
+        write_map(&site, ([127, 0, 0, 1], port).into(), "signal,table,address\nx,coil,8\ny,coil,9");
+    let _panels = ["home", "standby"]
+        .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
+    await_steady(&device);
 }
