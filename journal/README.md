@@ -84,6 +84,9 @@ outdated, with the test that keeps its scenario.
 | [modbus](modbus.md) | What did the gateway guess about its map and its devices, and what does it cost? |
 | [modbus-cycle](modbus-cycle.md) | Why is Modbus a fixed cycle, and which maps can it keep safe? |
 | [modbus-two-gateways](modbus-two-gateways.md) | Who puts out a dead gateway's lamps, and what if the plan changes under a gateway? |
+| [modbus-vouching](modbus-vouching.md) | How does a gateway say that it has lost one unit? |
+| [modbus-kernel-queues](modbus-kernel-queues.md) | How is a write recalled from this host's kernel? |
+| [modbus-one-view](modbus-one-view.md) | Why do a gateway's two channels share their drivers? |
 | [ages](ages.md) | How old is a value, when no two clocks are compared? |
 | [gate](gate.md), [gate-trial](gate-trial.md) | How is a value used as soon as it is committed, and what did a trial of that find? |
 | [gap-at-the-lamp](gap-at-the-lamp.md) | Where does the time go between a host's death and a lamp's next value? |

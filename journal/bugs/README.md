@@ -348,6 +348,29 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Modbus
 
+- [K45: A held output kept another host's Green lit](k45-held-output-feeds-watchdog.md)
+- [K46: A gateway vouched for a unit that it could not reach](k46-unreachable-unit-keeps-green.md)
+- [K47: A change left one unit's lamps on two hosts](k47-change-parts-a-pair.md)
+- [K48: A new leader kept a dead host's Green lit while it waited](k48-new-leader-feeds-watchdog.md)
+- [K49: A cable that was plugged in again lit an old Green](k49-cable-lights-old-green.md)
+- [K50: TCP resent a paused gateway's old Green](k50-paused-gateway-resends.md)
+- [K51: A late answer after a "busy" cleared an occupied track](k51-late-answer-after-busy.md)
+- [K52: A late answer reached the other gateway, and invented a train](k52-late-answer-to-the-other-gateway.md)
+- [K53: A whole repeater hid a split head](k53-repeater-hides-split-head.md)
+- [K54: A gateway that was held up blamed its machine](k54-held-up-gateway-blames-host.md)
+- [K55: A large map of changing values ended the gateway](k55-changing-values-end-gateway.md)
+- [K56: A standby's gateway vetoed its own safe value](k56-standby-vetoes-safe-value.md)
+- [K57: A repeater panel that was off kept sound heads blinking](k57-dead-panel-blinks-heads.md)
+- [K58: An accepted point machine was never written](k58-held-output-never-written.md)
+- [K59: The driver of a point machine counted for nothing](k59-points-driver-not-counted.md)
+- [K61: A change put 17 units on one controller](k61-change-crowds-out-a-unit.md)
+- [K63: `max_requests` counted answers](k63-max-requests-counts-answers.md)
+- [K64: A gateway that outlived its host's data escaped the check of a change](k64-wipe-loses-the-gateways-entry.md)
+- [K65: A 17th device was accepted, and blinked](k65-seventeenth-device-blinks.md)
+- [K66: A gateway that ended put out the other host's lamp](k66-ending-gateway-rescues.md)
+- [K67: Some wrong answers were misnamed](k67-misnamed-answers.md)
+- [K19, open: Units that die together invent a train on a sound unit](k19-units-that-die-together.md)
+
 ### Trains and commands
 
 - [K72: A program that never sleeps got substitutes, and a Green past its time](k72-fast-scans-expire.md)

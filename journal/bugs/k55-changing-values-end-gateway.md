@@ -1,0 +1,15 @@
+# K55: A large map of changing values ended the gateway
+
+Found by model-run outside testing. With no fault, it exited 1 after 3 to 70 s, and blamed its machine.
+
+## Cause
+
+The channels sampled one after the other, and some controller often saved in between.
+
+## Fix
+
+[Both channels now have one view of the cells](../modbus-one-view.md).
+
+## Test
+
+`values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway` in `crates/lockstep/tests/field/modbus`.

@@ -1,0 +1,27 @@
+# Vouching for each unit
+
+## Problem
+
+Four bugs ([K45](bugs/k45-held-output-feeds-watchdog.md) to [K48](bugs/k48-new-leader-feeds-watchdog.md)) left a Green lit because some gateway fed a watchdog with no word of that lamp. The watchdog is a unit's, and the word was a device's.
+
+## Options
+
+All but the last were argued, not built.
+
+| Option | Verdict |
+|---|---|
+| Withhold the whole device's word while one unit is lost | One dead unit would blink the sound ones for good. |
+| A driver for each unit | A controller has 16 seats, and a repeater on a dead unit would still silence its stream everywhere. |
+| A larger status cell | Stored plans have its size. |
+| One bit for each unit number | Unit 1 of every device would share a bit. |
+| Three of 14 bits, by a hash of a controller's rows on the unit | Built. The count of lamps with no driver gave up two bytes, and now ends at 2,097,151. |
+
+Both hosts get the same mark if their wiring is alike, which a heartbeat needs anyway. Marks that overlap can only put a sound lamp out: for one dead unit in 1 case of 364, and more often with several.
+
+## What went wrong on the way
+
+The new moments of vouching made an old simulation fail. Two rescues lay exactly half a wait apart, so neither took the other along, and they called for each other for ever. A rescue now takes along what is a third of the way.
+
+## What is left
+
+A host does not know which host is a controller's other one. So two different pairs on one unit still pass, as does any writer that is in no map of this host.
