@@ -12,7 +12,7 @@ const SLOWEST_ACCEPT: Duration = Duration::from_secs(2);
 pub enum Link {
     Closed { until: Duration },
     Connecting { until: Duration },
-    Open { from: Duration, requests: u32, has_worked: bool },
+    Open { from: Duration, answers: u32 },
 }
 
 impl Cycle {
@@ -49,7 +49,7 @@ impl Cycle {
                 self.restart();
                 self.close(now)
             }
-            Link::Open { requests, .. } if Some(requests) == self.timing.max_requests => {
+            Link::Open { answers, .. } if Some(answers) == self.timing.max_requests => {
                 self.close(now)
             }
             Link::Open { .. } => return None,
@@ -81,7 +81,7 @@ impl Cycle {
     }
 
     pub(super) fn note_closed(&mut self, cause: &str, now: Duration, image: &mut impl Image) {
-        let has_worked = matches!(self.link, Link::Open { has_worked: true, .. });
+        let has_worked = matches!(self.link, Link::Open { answers: 1.., .. });
         if let Link::Connecting { .. } = self.link {
             image.trouble(None, "cannot connect", cause);
             self.restart();

@@ -13,7 +13,7 @@ pub struct Timing {
     /// After this long, a request is neither answered nor carried out any more.
     pub timeout: Duration,
     pub connect_wait: Duration,
-    /// The most requests that the device takes on one connection.
+    /// The most requests that the device answers on one connection.
     pub max_requests: Option<u32>,
     /// The least time from one cycle's start to the next.
     pub period: Duration,
