@@ -19,7 +19,9 @@ Three things had to stay true. An area is restored, and a host replaced, with no
 | How does another area learn of a replacement? | On a host's word | A thief could shut the sound hosts out. |
 | | **By the authority's signed record** | Chosen. Replacements had one, and retirements now do. |
 
-## A wrong guess
+## Wrong guesses
+
+We took a retirement to be for good, and added each to the last. But the manual lets a change be undone by putting all hosts back, and the neighbours then shut a sound host out for ever. Each change now signs a numbered list, which replaces the last.
 
 We meant to put the signed card into the drivers' catalogue. The supervisor makes that file twice and compares the two, against bad memory, and ECDSA signatures differ each time. The host's keys now go to the linker
 by a pipe, and it signs its card itself. The railway's key has left the catalogue with them.

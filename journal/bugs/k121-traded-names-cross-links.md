@@ -14,7 +14,11 @@ A link was a hash of its output's name and type. `change` refused a rename only 
 
 The hash also has the input's name, so a link is up only while both plans have the same row for it. That needs no memory of earlier names, and holds in either order and through any number of changes.
 
-If the two inputs trade names as well, the rows stay the same. `change` then refuses, since the carry's proof shows that a linked output has taken over another's equation. That check misses a trade whose equations are edited in the same change.
+If the two inputs trade names as well, the rows stay the same. Both areas then refuse the edit: each has the whole railway's old and new model, and sees that the output is computed otherwise while the input has lost a reader. It looks through three `pre`s.
+
+Our first guard for that used the carry's proof, to see that a linked output had taken over another's equation. Model-run outside testing broke it at once. It ran only in the output's area, so the reader could cross the links, and the guard then refused the change that would uncross them. Any further edit of the equations also hid the trade.
+
+An edit that inverts a link's meaning at both ends, and keeps all its readers, is still accepted. So is a trade in which the readers are renamed too.
 
 ## Cost
 

@@ -57,7 +57,8 @@ impl Railway<'_> {
             refuse!("{} is of {whose}, and can go on only as that", cluster.dir.display());
         }
 
-        let model = self.model.load_whole(earlier.map(Cluster::model).transpose()?.as_ref())?;
+        let stored = earlier.map(Cluster::model).transpose()?;
+        let model = self.model.load_whole(stored.as_ref())?;
         let graph = self.placement.flatten(&model, &[])?;
         let placement = place(&graph, self.placement).bad_input()?;
         let areas = self.deployment.areas_of(&placement.controllers, placement.links(&graph))?;
@@ -72,6 +73,11 @@ impl Railway<'_> {
                 Some(areas[it as usize].into())
             })?;
         links::check_assumptions(&all, &model, |it| Some(of_variable[it].into()))?;
+        if let Some(mut text) = stored {
+            text.files[0].1 = lustre::area::whole_text(&text.files[0].1).into();
+            let old = flatten::flatten(&text.load()?)?;
+            links::repurposed::check((&old, &earlier_links), (&flatten::flatten(&model)?, &all))?;
+        }
 
         let columns = graph
             .inputs

@@ -5,7 +5,6 @@ use crate::declarations::FieldArgs;
 use crate::exit::refuse;
 use anyhow::Result;
 use carry::Carry;
-use deploy::links::Link;
 use deploy::{Cluster, FieldSettings};
 use flatten::Graph;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -80,26 +79,6 @@ pub fn check(
             for old in dropped.iter().filter(is_alike) {
                 check_safe_value(fields, [old, new], "may take")?;
             }
-        }
-    }
-    // A link whose two ends keep their names stays up while only one of its areas has changed.
-    let stays = |link: &&Link| {
-        link.input.area != link.output.area
-            && field
-                .links
-                .by_input
-                .get(&link.input.signal)
-                .is_some_and(|it| it.output.signal == link.output.signal)
-    };
-    let staying =
-        HashSet::<_>::from_iter(earlier.links.outgoing().filter(stays).map(|it| &it.output.signal));
-    for [now, was] in
-        carry.usurped_streams().iter().map(|it| it.map(|it| &manifest.streams[it].column.name))
-    {
-        if staying.contains(now) {
-            refuse!(
-                "`{now}` takes over the equation of `{was}`, and a link knows it as another output, so that link's input would show it. {IN_TWO_STEPS}"
-            );
         }
     }
     Ok(())

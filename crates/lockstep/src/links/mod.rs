@@ -2,6 +2,7 @@
 
 pub mod closed;
 pub mod report;
+pub mod repurposed;
 pub mod sources;
 pub mod timing;
 

@@ -258,20 +258,6 @@ impl Carry {
             .collect()
     }
 
-    /// The positions of each old stream whose name now stands for what another old stream computed, and of that other,
-    /// which no longer does so. That is a rename which no row declares.
-    pub fn usurped_streams(&self) -> Vec<[usize; 2]> {
-        let (Both { old, new }, proof) = (&self.mapping.sides, &self.mapping.proof);
-        let was = |stream: usize| proof.classes.old[old.outputs[stream]];
-        let mut now = vec![None; old.outputs.len()];
-        for (&leaf, stream) in new.outputs.iter().zip(&proof.streams) {
-            stream.inspect(|&it| now[it] = Some(proof.classes.new[leaf]));
-        }
-        let changed = (0..now.len()).filter(|&it| now[it] != Some(was(it)));
-        let vacated = rustc_hash::FxHashMap::from_iter(changed.clone().map(|it| (was(it), it)));
-        changed.filter_map(|it| Some([it, *vacated.get(&now[it]?)?])).collect()
-    }
-
     /// How each new memory begins, whatever K is.
     pub fn begins(&self) -> Vec<Begins> {
         let Both { old, new } = &self.mapping.sides;

@@ -96,7 +96,7 @@ pub struct HostStatus {
     pub nodes: Vec<NodeStatus>,
     #[serde(default)]
     pub faults: FaultRecord,
-    /// The address of a host that its linker hears, and whose area has a later incarnation.
+    /// The address of a host that its linker hears, and does not believe.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub abandoned: Option<String>,
 }

@@ -8,7 +8,6 @@ use net::{Authority, Key};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::path::Path;
-use std::time::SystemTime;
 
 /// The railway's own keys. Its authority signs nothing but incarnations.
 #[derive(Serialize, Deserialize)]
@@ -62,9 +61,7 @@ pub fn join(railway: &Path, area: &str, deployment: &mut Deployment) -> Result<R
             path.display()
         )));
     };
-    // The date keeps the order where this directory is an old copy, and the count where the clock is wrong.
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    root.last_incarnation = now_ms.max(root.last_incarnation + 1);
+    root.last_incarnation = net::linking::number_after(root.last_incarnation);
     stored::write_json(&path, &root)?;
     let authority = deployment.authority.insert(Authority::new()?);
     authority.link_secret = root.authority.link_secret;

@@ -147,7 +147,8 @@ impl NextPlan {
                 sites.insert(share.host, site(host, true)?);
             }
         }
-        let retirement = net::linking::Retirement::of(&roster.retired, &authority)?;
+        let last = cluster.network.directory.retirement.as_ref();
+        let retirement = Some(net::linking::Retirement::of(&roster.retired, last, &authority)?);
         let directory = Directory { retired: roster.retired, retirement, ..Directory::of(hosts) };
         let mut client = bundles::client_files(&manifest, planned, &settings);
         let of_host = |(dir, share): (&Path, &Share)| {

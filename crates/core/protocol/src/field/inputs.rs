@@ -82,6 +82,7 @@ struct Lead {
     differs: bool,
     /// For a link: the last tick of its output that has been offered, and a time by which that was saved.
     offered: Option<(u64, Duration)>,
+    passage: super::linker::Passage,
 }
 
 impl Inputs {
@@ -284,7 +285,10 @@ impl Inputs {
         };
         let mut verdict = sources.judge(&mut ledger, lives, own, patience);
         if is_link {
-            sources.await_own(&mut verdict, &ledger, own);
+            let is_after = |it: Point| {
+                lead.passage.is_after(&ledger, ledger.tally(own, it.watch), (it.taken, now))
+            };
+            verdict.await_own(point.is_some_and(is_after));
             ledger.drop_broken_marks();
         }
         lead.waited = if verdict.has_failed {

@@ -107,6 +107,12 @@ impl Verdict {
         }
     }
 
+    /// Keeps a train that has been latched, unless the leader's own value `is_after` it.
+    #[inline]
+    pub fn await_own(&mut self, is_after: bool) {
+        self.has_passed &= is_after;
+    }
+
     /// Whether all is well, and some source reads the safe value. A substitute is then no sign of a fault.
     #[inline]
     pub fn shows_train(self) -> bool {
@@ -213,14 +219,6 @@ impl Sources {
         verdict.has_failed =
             verdict.is_stuck && (verdict.has_failed || patience == Patience::Spent);
         verdict
-    }
-
-    /// Narrows a verdict for a link. The other source's linker may be far ahead, and until the leader's `own` has
-    /// counted a train too, its value is from before that train.
-    #[inline]
-    pub fn await_own(&self, verdict: &mut Verdict, ledger: &Ledger, own: usize) {
-        let tally = self.watch(own).and_then(|watch| ledger.tally(own, watch));
-        verdict.has_passed &= tally == Some(ledger.total);
     }
 
     /// Every sound sensor has shown all trains so far, so all are marked with one total. Returns

@@ -14,6 +14,13 @@ pub use notice::{Card, Notice, Retirement};
 pub use railway::{Incarnation, Railway, Trust};
 pub use register::{Register, Standing};
 
+/// For the next incarnation or retirement. The date keeps the order where `last` is from an old copy of the bundles,
+/// and the count where the clock is wrong.
+pub fn number_after(last: u64) -> u64 {
+    let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    now_ms.max(last + 1)
+}
+
 fn statement(what: impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(&what).expect("a vector has room")
 }

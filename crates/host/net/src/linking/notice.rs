@@ -34,6 +34,8 @@ pub struct Card {
 /// An authority's word that changes have left these hosts out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retirement {
+    /// A greater replaces a lesser, since a change may have been undone.
+    pub(super) number: u64,
     pub(super) hosts: BTreeSet<u32>,
     #[serde(with = "hex")]
     signature: Vec<u8>,
@@ -77,18 +79,23 @@ impl Card {
 }
 
 impl Retirement {
-    /// None for no hosts.
-    pub fn of(hosts: &BTreeSet<u32>, authority: &Authority) -> Result<Option<Self>, Error> {
-        let signature =
-            (!hosts.is_empty()).then(|| authority.sign(&Self::statement(hosts))).transpose()?;
-        Ok(signature.map(|signature| Self { hosts: hosts.clone(), signature }))
+    /// Each change makes one, which follows the `last`.
+    pub fn of(
+        hosts: &BTreeSet<u32>,
+        last: Option<&Self>,
+        authority: &Authority,
+    ) -> Result<Self, Error> {
+        let number = super::number_after(last.map_or(0, |it| it.number));
+        let mut new = Self { number, hosts: hosts.clone(), signature: Vec::new() };
+        new.signature = authority.sign(&new.statement())?;
+        Ok(new)
     }
 
-    fn statement(hosts: &BTreeSet<u32>) -> Vec<u8> {
-        statement(("lockstep retired hosts", hosts))
+    fn statement(&self) -> Vec<u8> {
+        statement(("lockstep retired hosts", self.number, &self.hosts))
     }
 
     pub(super) fn is_signed_by(&self, authority: &CertificateDer) -> bool {
-        has_signed(authority, &Self::statement(&self.hosts), &self.signature)
+        has_signed(authority, &self.statement(), &self.signature)
     }
 }

@@ -1,6 +1,6 @@
 //! What one linker has been shown, and whom it therefore believes.
 
-use super::{Incarnation, Notice, Trust};
+use super::{Incarnation, Notice, Retirement, Trust};
 use crate::tls::has_signed;
 use crate::{Credentials, Key, Tenure};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -21,8 +21,11 @@ struct Area {
     incarnation: Incarnation,
     /// The latest machine of each host that has been replaced, and what has shown that.
     successors: BTreeMap<u32, (Tenure, Notice)>,
-    retired: BTreeSet<u32>,
-    retirement: Option<Notice>,
+    retirement: Option<Retirement>,
+    /// Whether neither the plan nor the root vouches for that incarnation.
+    is_hearsay: bool,
+    /// Another of which the same holds. Neither is then believed.
+    rival: Option<Incarnation>,
 }
 
 struct Certified {
@@ -37,10 +40,8 @@ struct Certified {
 pub enum Standing<'a> {
     /// It is a present host of this area.
     Speaks(&'a str),
-    /// It has been replaced or retired.
+    /// It has been replaced or retired, or its area has another incarnation.
     Former,
-    /// Its area has a later incarnation.
-    Abandoned,
     Unknown,
 }
 
@@ -49,7 +50,8 @@ impl Area {
         Self {
             incarnation,
             successors: BTreeMap::new(),
-            retired: BTreeSet::new(),
+            is_hearsay: false,
+            rival: None,
             retirement: None,
         }
     }
@@ -122,11 +124,12 @@ impl Register {
                 );
                 is_true.then_some((number, host.tenure()))?
             }
-            Notice::Retirement(_, it) if !it.hosts.is_subset(&area.retired) => {
-                return it.is_signed_by(&area.incarnation.authority()?).then(|| {
-                    area.retired.extend(&it.hosts);
-                    area.retirement = Some(notice.clone());
-                });
+            Notice::Retirement(_, it)
+                if area.retirement.as_ref().is_none_or(|last| last.number < it.number) =>
+            {
+                return it
+                    .is_signed_by(&area.incarnation.authority()?)
+                    .then(|| area.retirement = Some(it.clone()));
             }
             _ => return None,
         };
@@ -135,21 +138,32 @@ impl Register {
     }
 
     fn take_incarnation(&mut self, area: &str, new: &Incarnation) -> Option<()> {
-        let is_true = area != self.own_area
-            && self.linked.contains(area)
-            && self.areas.get(area).is_none_or(|known| known.incarnation.number < new.number)
-            && (new.number == 0 || new.is_signed_by(self.root.as_ref()?, area));
-        is_true.then(|| _ = self.areas.insert(area.into(), Area::new(new.clone())))
+        (area != self.own_area && self.linked.contains(area)).then_some(())?;
+        let is_hearsay = new.number == 0;
+        match self.areas.get_mut(area) {
+            Some(known) if known.incarnation.number >= new.number => {
+                let is_rival =
+                    known.is_hearsay && known.rival.is_none() && known.incarnation != *new;
+                is_rival.then(|| known.rival = Some(new.clone()))
+            }
+            _ => (is_hearsay || new.is_signed_by(self.root.as_ref()?, area)).then(|| {
+                _ = self.areas.insert(area.into(), Area { is_hearsay, ..Area::new(new.clone()) })
+            }),
+        }
+    }
+
+    /// Whether a notice would be the first word of an area, with no root to vouch for it.
+    pub fn would_take_on_trust(&self, notice: &Notice) -> bool {
+        matches!(notice, Notice::Incarnation(area, it) if it.number == 0 && !self.areas.contains_key(area))
     }
 
     pub fn standing(&self, key: &Key) -> Standing<'_> {
         let Some(host) = self.hosts.get(key) else { return Standing::Unknown };
         let area = &self.areas[&host.area];
-        if host.incarnation != area.incarnation.number {
-            return Standing::Abandoned;
-        }
-        let is_present =
-            host.tenure >= area.tenure(host.number) && !area.retired.contains(&host.number);
+        let is_present = host.incarnation == area.incarnation.number
+            && area.rival.is_none()
+            && host.tenure >= area.tenure(host.number)
+            && area.retirement.as_ref().is_none_or(|it| !it.hosts.contains(&host.number));
         if is_present { Standing::Speaks(&host.area) } else { Standing::Former }
     }
 
@@ -160,9 +174,14 @@ impl Register {
     /// All that shuts a host out, in an order in which another register can take it.
     pub fn notices(&self) -> Vec<Notice> {
         let of_area = |(name, area): (&String, &Area)| {
-            let first = Notice::Incarnation(name.clone(), area.incarnation.clone());
-            let others = area.successors.values().map(|it| &it.1).chain(&area.retirement);
-            Vec::from_iter([first].into_iter().chain(others.cloned()))
+            let incarnations = [&area.incarnation].into_iter().chain(&area.rival);
+            let incarnations = incarnations.map(|it| Notice::Incarnation(name.clone(), it.clone()));
+            let retirement = area.retirement.clone().map(|it| Notice::Retirement(name.clone(), it));
+            Vec::from_iter(
+                incarnations
+                    .chain(area.successors.values().map(|it| it.1.clone()))
+                    .chain(retirement),
+            )
         };
         self.root
             .clone()

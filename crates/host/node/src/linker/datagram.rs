@@ -21,8 +21,8 @@ pub(super) type Address = (String, u16);
 pub(super) enum Message {
     /// It asks for an introduction and all notices.
     Call,
-    /// The sender's own area, the number of its incarnation, and its card.
-    Introduction(String, u64, Card),
+    /// The sender's own area, and its own card.
+    Introduction(String, Card),
     Notice(Notice),
     /// With the sender's public key.
     Cell(Key, Vec<u8>),

@@ -9,13 +9,15 @@ use field::{LinkCell, LinkHosts};
 use net::linking::{Card, Notice, Register, Standing, Trust};
 use net::{Credentials, Key};
 use serde::de::DeserializeOwned;
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// Between two rounds, in which names are looked up, unknown hosts are called, and one host is told all notices.
 const ROUND: Duration = Duration::from_secs(1);
-/// An abandoned host is reported for so long after it was heard.
-const REPORTED: Duration = Duration::from_secs(5);
+/// Hosts that are shut out are reported once they have been heard for so long, with no longer pause. A host that
+/// has just been retired ends before that.
+const PERSISTING: Duration = Duration::from_secs(5);
 
 pub(super) struct Wire {
     credentials: Credentials,
@@ -33,7 +35,8 @@ pub(super) struct Wire {
     link_key: [u8; 32],
     open: Option<Socket>,
     next_round: Instant,
-    abandoned: Option<(Address, Instant)>,
+    /// The last host that was shut out, and when such hosts have been heard.
+    abandoned: Option<(Address, Range<Instant>)>,
 }
 
 struct Peer {
@@ -82,7 +85,10 @@ impl Wire {
     }
 
     pub fn abandoned(&self) -> Option<String> {
-        let ((name, port), _) = self.abandoned.as_ref().filter(|it| it.1.elapsed() < REPORTED)?;
+        let persists = |it: &&(_, Range<Instant>)| {
+            it.1.end.elapsed() < PERSISTING && it.1.end - it.1.start >= PERSISTING
+        };
+        let ((name, port), _) = self.abandoned.as_ref().filter(persists)?;
         Some(format!("{}, port {port}", trace::excerpt(name).escape_debug()))
     }
 
@@ -161,32 +167,46 @@ impl Wire {
         match message {
             Message::Call => {
                 self.tell_notices(socket, &from);
-                let (area, card) = (self.hosts.areas[0].clone(), self.card.clone()?);
-                let incarnation = *self.register.incarnations().get(&area)?;
-                socket.send(&from, &Message::Introduction(area, incarnation, card));
+                socket.send(
+                    &from,
+                    &Message::Introduction(self.hosts.areas[0].clone(), self.card.clone()?),
+                );
             }
-            Message::Introduction(area, incarnation, card) => {
-                if self.register.incarnations().get(&area) > Some(&incarnation) {
-                    self.abandoned = Some((from.clone(), Instant::now()));
-                }
-                let key = card.key;
+            Message::Introduction(area, card) => {
+                let (key, is_linked) = (card.key, self.register.incarnations().contains_key(&area));
                 self.register.hear(&Notice::Card(area, card));
-                self.number(key, &from);
+                if !self.number(key, &from).is_some_and(|it| self.speaks(it)) && is_linked {
+                    self.shut_out(from);
+                }
             }
-            Message::Notice(notice) => self.register.hear(&notice),
+            Message::Notice(notice) => {
+                if !self.register.would_take_on_trust(&notice)
+                    || socket.network.peers.contains(&from)
+                {
+                    self.register.hear(&notice);
+                }
+            }
             Message::Cell(key, mut sealed) => match self.number(key, &from) {
                 Some(host) => {
                     let cell = self.peers[host].incoming.decrypt(&mut sealed)?;
-                    if self.register.standing(&key) == Standing::Abandoned {
-                        self.abandoned = Some((from.clone(), Instant::now()));
+                    if self.speaks(host) {
+                        self.peers[host].address = from;
+                        return Some((host, cell.to_vec()));
                     }
-                    self.peers[host].address = from;
-                    return self.speaks(host).then(|| (host, cell.to_vec()));
+                    // It may have the notice that lets it in again.
+                    socket.call(&from);
+                    self.shut_out(from);
                 }
                 None => socket.call(&from),
             },
         }
         None
+    }
+
+    fn shut_out(&mut self, host: Address) {
+        let (now, last) = (Instant::now(), self.abandoned.take().map(|it| it.1));
+        let since = last.filter(|it| now - it.end < PERSISTING).map_or(now, |it| it.start);
+        self.abandoned = Some((host, since..now));
     }
 
     /// None unless the register has its card.

@@ -51,7 +51,9 @@ fn links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_eit
     write_pair(&site, ["one", "two"], ["first", "second"], "west");
     let _hosts = start(&site, 1_500);
     write_pair(&site, ["two", "one"], ["second", "first"], "west");
-    site.expect(2, "takes over the equation of", &change("west"));
+    for area in ["west", "east"] {
+        site.expect(2, "`wrong_e` no longer reads `first`", &change(area));
+    }
     for (outputs, areas) in [(["two", "one"], ["west", "east"]), (["one", "two"], ["east", "west"])]
     {
         write_pair(&site, outputs, ["first", "second"], "west");

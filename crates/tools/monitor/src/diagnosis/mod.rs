@@ -306,7 +306,7 @@ impl<'a> Diagnosis<'a> {
                 raise(
                     "abandoned_area",
                     format!(
-                        "host {name} hears {address}, whose area has been replaced by a later `bundle`"
+                        "host {name} hears {address}, which is not known as a present host of its area"
                     ),
                 );
             }

@@ -56,7 +56,9 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "redundancy_lost" => {
             "Mend or replace the host before a second fails, or let lockstep repair use a spare."
         }
-        "abandoned_area" => "Stop the old machines of that area, and disable their services.",
+        "abandoned_area" => {
+            "Stop any old machines of that area. Then `change` that area and this one."
+        }
         "low_disk" => "Free space on that disk, or keep less history with --keep.",
         _ => return None,
     })

@@ -10,10 +10,12 @@
 mod cells;
 mod history;
 mod limit;
+mod passage;
 mod peer;
 mod trunk;
 
 pub use limit::LinkLimit;
+pub(super) use passage::Passage;
 
 use super::{Saved, Watch};
 use crate::age::{Dial, Echo, Stamp};

@@ -92,13 +92,33 @@ fn another_area_stops_hearing_a_host_that_has_been_replaced_or_retired() {
     assert!(directory.learn(1, &successor).unwrap());
     assert_settles(all, &[(1, "west"), (3, "west")]);
 
-    let retirement = Retirement::of(&[2].into(), &west).unwrap().unwrap();
-    let Machine { wire, network, .. } = all[1];
-    network
-        .notices
-        .push(serde_json::to_string(&Notice::Retirement("west".into(), retirement)).unwrap());
-    wire.follow(Some(network)).unwrap();
-    assert_settles(all, &[(1, "west")]);
+    // The second change follows a putting back of the first.
+    let mut last = None;
+    for (retired, heard) in [(&[2][..], &[(1, "west")][..]), (&[], &[(1, "west"), (3, "west")])] {
+        let retirement =
+            Retirement::of(&retired.iter().copied().collect(), last.as_ref(), &west).unwrap();
+        let notice = Notice::Retirement("west".into(), last.insert(retirement).clone());
+        let Machine { wire, network, .. } = all[1];
+        network.notices = vec![serde_json::to_string(&notice).unwrap()];
+        wire.follow(Some(network)).unwrap();
+        assert_settles(all, heard);
+    }
+}
+
+#[test]
+fn a_plan_of_the_last_release_believes_an_area_at_its_listed_hosts_until_it_hears_a_rival() {
+    let mut keys = Keys::new();
+    let [east, west, other] = ["east", "west", "west"].map(|it| keys.bundle(it, 1));
+    keys.railway = Railway::default();
+    let mut listed = keys.start("west", admit(&west, 0), &[]);
+    let mut reader = keys.start("east", admit(&east, 0), &[&listed]);
+    let mut rival = keys.start("west", admit(&other, 0), &[&reader]);
+    assert!((0..100).all(|_| exchange(&mut [&mut reader, &mut rival]).is_empty()));
+    exchange(&mut [&mut reader]);
+    listed.network.peers.clone_from(&rival.network.peers);
+    listed.wire.follow(Some(&listed.network)).unwrap();
+    assert_settles(&mut [&mut reader, &mut listed], &[(1, "west")]);
+    assert_settles(&mut [&mut reader, &mut listed, &mut rival], &[]);
 }
 
 #[test]

@@ -1,0 +1,114 @@
+//! A link between two areas is up while both have the same row for it. If an edit keeps that row and gives it another
+//! meaning at both ends, each area would read the other wrongly until both had changed. So neither may take that edit.
+
+use crate::exit::refuse;
+use anyhow::Result;
+use deploy::links::{Link, Links};
+use flatten::{Def, Graph, SignalId};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+/// Through how many `pre`s it follows an output's sources and an input's readers.
+const DELAYS: u32 = 3;
+
+/// One model of the whole railway.
+struct Wiring<'a> {
+    graph: &'a Graph,
+    inputs: HashMap<&'a str, SignalId>,
+    /// A digest of how each output is computed from named inputs.
+    recipes: HashMap<&'a str, u64>,
+    /// By signal.
+    readers: Vec<Vec<SignalId>>,
+    outputs: Vec<Vec<&'a str>>,
+}
+
+/// `next` has the links of the `new` model.
+pub fn check(
+    (old, earlier): (&Graph, &Links),
+    (new, next): (&Graph, &BTreeMap<String, Link>),
+) -> Result<()> {
+    let (old, new) = (Wiring::of(old), Wiring::of(new));
+    for Link { output, input, place, .. } in
+        next.values().filter(|it| it.input.area != it.output.area)
+    {
+        let is_same =
+            |it: &Link| (&it.output.signal, &it.output.area) == (&output.signal, &output.area);
+        let stays = earlier.by_input.get(&input.signal).is_some_and(is_same);
+        let (output, input) = (&*output.signal, &*input.signal);
+        if !stays || old.recipes.get(output) == new.recipes.get(output) {
+            continue;
+        }
+        let now = new.served_by(input);
+        let has_left = |(name, delays): &(&str, u32)| {
+            new.recipes.contains_key(name) && now.get(name).is_none_or(|it| it > delays)
+        };
+        if let Some((reader, _)) = old.served_by(input).into_iter().find(has_left) {
+            refuse!(
+                "{place}: `{output}` is computed otherwise, and `{reader}` no longer reads `{input}` as it did, so the two areas \
+                 could mean different things by this link until both have changed. Give `{output}` a name that is not in use, or \
+                 change both areas with one of the two edits first"
+            );
+        }
+    }
+    Ok(())
+}
+
+impl<'a> Wiring<'a> {
+    fn of(graph: &'a Graph) -> Self {
+        let count = graph.signals.len();
+        let (mut readers, mut outputs) = (vec![Vec::new(); count], vec![Vec::new(); count]);
+        for (signal, id) in graph.signals.iter().zip(0..) {
+            signal.def.operands().iter().for_each(|&it| readers[it as usize].push(id));
+        }
+        graph.outputs.iter().for_each(|it| outputs[it.signal as usize].push(&*it.column.name));
+        let digests = (0..=DELAYS).fold(vec![0; count], |before, _| digests(graph, &before));
+        let recipes =
+            graph.outputs.iter().map(|it| (&*it.column.name, digests[it.signal as usize]));
+        let inputs = graph.inputs.iter().map(|it| (&*it.column.name, it.signal)).collect();
+        Self { graph, inputs, recipes: recipes.collect(), readers, outputs }
+    }
+
+    /// The outputs that read an input, each with the fewest `pre`s on the way.
+    fn served_by(&self, input: &str) -> BTreeMap<&'a str, u32> {
+        let (mut open, mut reached) =
+            (VecDeque::from_iter(self.inputs.get(input).map(|&it| (it, 0))), HashMap::new());
+        while let Some((signal, delays)) = open.pop_front().filter(|it| it.1 <= DELAYS) {
+            if reached.contains_key(&signal) {
+                continue;
+            }
+            reached.insert(signal, delays);
+            for &reader in &self.readers[signal as usize] {
+                match self.graph.signals[reader as usize].def {
+                    Def::Pre { .. } => open.push_back((reader, delays + 1)),
+                    _ => open.push_front((reader, delays)),
+                }
+            }
+        }
+        reached
+            .iter()
+            .flat_map(|(&it, &delays)| {
+                self.outputs[it as usize].iter().map(move |&name| (name, delays))
+            })
+            .collect()
+    }
+}
+
+/// Of each signal's definition, given those of the tick `before`.
+fn digests(graph: &Graph, before: &[u64]) -> Vec<u64> {
+    let mut all = Vec::<u64>::new();
+    for signal in &graph.signals {
+        let mut hasher = DefaultHasher::new();
+        match signal.def {
+            Def::Copy(of) => {
+                all.push(all[of as usize]);
+                continue;
+            }
+            Def::Const(_) | Def::First => signal.def.hash(&mut hasher),
+            Def::Input(at) => graph.inputs[at as usize].column.name.hash(&mut hasher),
+            Def::Pre { of, .. } => before[of as usize].hash(&mut hasher),
+            Def::Apply { op, args, .. } => (op, args.map(|it| all[it as usize])).hash(&mut hasher),
+        }
+        all.push(hasher.finish());
+    }
+    all
+}
