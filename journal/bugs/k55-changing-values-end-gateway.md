@@ -13,3 +13,5 @@ The channels sampled one after the other, and some controller often saved in bet
 ## Test
 
 `values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway` in `crates/lockstep/tests/field/modbus`.
+
+That test also passes on 0.5.0, so only the outside script, with its 48 controllers, shows this bug.
