@@ -371,6 +371,14 @@ impl<'a> Evidence<'a> {
                 Some(&Some(it)) if is_alike(&it) => {
                     (Answer::State(it), Reason::Rewritten(name(it)))
                 }
+                // Unlike `compute`, the old variable does not rest on the rows of other state.
+                _ if let Some(kept) = self.mapping.old_variable_of(new.state_of[memory])
+                    && new.remembered(memory).is_some_and(|it| {
+                        !it.is_input && (basis != Basis::Named || !self.is_redefined(it.leaf))
+                    }) =>
+                {
+                    (kept, Reason::New)
+                }
                 _ if basis == Basis::Named => (Answer::Compute, Reason::New),
                 _ => (Answer::Afresh, Reason::New),
             },
