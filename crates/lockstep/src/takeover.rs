@@ -94,6 +94,12 @@ fn last_state(resumption: &Resumption) -> Result<BTreeMap<String, Option<u64>>> 
 pub fn blame(error: service::Error) -> anyhow::Error {
     match error {
         Client(error) => crate::exit::blame(error),
+        // An input lacks a reading, which is no fault of the user's files.
+        service::Error::Carry(carry::Refusal::Obstacles(ref all))
+            if all.iter().all(|it| it.1 == carry::Obstacle::Unknown) =>
+        {
+            error.into()
+        }
         service::Error::Carry(refusal) => crate::exit::Refusal(refusal.into()).into(),
         service::Error::BreaksProperties(_)
         | service::Error::NameInUse { .. }
