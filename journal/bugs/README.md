@@ -486,4 +486,5 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 ### Recovery
 
 - [A recorder that had missed an era left a standby unheard](p-stale-recorder-gives-standby-an-old-era.md)
+- [A recorder with flipped bits falls silent for good](p-flipped-recorder-falls-silent.md)
 

@@ -129,3 +129,16 @@ fn the_railways_secret_of_the_last_release_gains_a_root_and_still_links_its_area
     site.await_more(EAST, 100);
     await_value(&site, EAST, "aspect_e", "Green");
 }
+
+#[test]
+#[ignore = "expected to fail: an edit that keeps a link's names and readers is taken to keep its meaning"]
+fn a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way() {
+    let site = sandbox();
+    write_pair(&site, ["one", "two"], ["first", "second"], "west");
+    let _hosts = start(&site, 1_500);
+    let model = std::fs::read_to_string(site.path("model.lus")).unwrap();
+    site.write("model.lus", &model.replace("not key_w", "key_w").replace("not first", "first"));
+    if site.output(&change("west")).status.code() != Some(2) {
+        await_pair(&site, "fallen");
+    }
+}
