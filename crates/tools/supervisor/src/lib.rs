@@ -19,7 +19,8 @@ mod greetings;
 mod instruments;
 mod linker;
 pub mod memory;
-pub mod node_files;
+pub mod mute_recorders;
+mod node_files;
 mod prestart;
 mod processes;
 mod quota;
@@ -325,6 +326,7 @@ impl Supervisor {
         tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
         tasks.spawn(faults::keep_judging(host.clone(), faults));
+        tasks.spawn(mute_recorders::keep_watching(host.clone()));
         tasks.spawn(watchdog::keep_watching(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;
         host.release(|node| node.role != Role::Recorder);
