@@ -25,7 +25,7 @@ Its endorsements say below which tick they were right.
 ## Costs
 
 A second host replays every tick and reads every input, at the lowest priority. The checker waits for it once a minute. No checkpoint is stored while no other host of the first zone answers.
-After an upgrade, a change or a backup replays the whole present plan until the checker has done so.
+After an upgrade, `replay`, a change or a backup replays the whole present plan until the checker has done so.
 
 ## What is still taken on one machine's word
 

@@ -21,6 +21,7 @@ fn assert_lone_ticks_last(orders: &[(Action, &str)]) {
     let counts = || {
         let stdout = |command: &str| {
             let output = site.output(&format!("{command} --dir run"));
+            assert!(matches!(output.status.code(), Some(0 | 1)), "{command}: {output:?}");
             output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
         };
         let rows = |command| Some(stdout(command)?.lines().count() as u64 - 1);
