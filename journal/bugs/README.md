@@ -430,6 +430,9 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K117: a salvage failed without the base of `--keep`](k117-salvage-without-the-base.md)
 - [K119: a host forgot its failed self-checks](k119-host-forgets-its-faults.md)
 - [New: a window of times was empty if the first stream was stalled then](p-window-by-a-stalled-stream.md)
+- [Regression: a time in an outage went by a stream that had stayed down](p-window-by-a-dead-stream.md)
+- [Regression: a salvage of sound disks dropped saved ticks](p-salvage-of-sound-disks.md)
+- [Regression: a salvage parted one driver's inputs](p-salvage-parts-a-drivers-inputs.md)
 - [New: disks that were renewed one at a time lost when ticks were stored](p-new-disks-lose-the-times.md)
 - [K12: a bad bit in code that a driver's channels share gives a wrong value (narrowed, and open)](k12-code-that-channels-share.md)
 

@@ -33,6 +33,15 @@ impl Railway {
     }
 
     fn begin_with(options: &str) -> Self {
+        let mut railway = Self::of(MODEL, PLACEMENT, options);
+        if options.contains("--field") {
+            railway.start_driver(false);
+        }
+        railway.await_more(10);
+        railway
+    }
+
+    fn of(model: &str, placement: &str, options: &str) -> Self {
         let site = Sandbox::new();
         let subnet = site.subnet();
         let homes = ["'s'", "'m'", "", "'b'", "", ""];
@@ -42,18 +51,14 @@ impl Railway {
             )
         };
         site.write("hosts.toml", &String::from_iter((11..).zip(ALL.iter().zip(homes)).map(host)));
-        site.write("model.lus", MODEL);
-        site.write("placement.csv", PLACEMENT);
+        site.write("model.lus", model);
+        site.write("placement.csv", placement);
         site.ok(&format!("bundle model.lus --placement placement.csv --hosts hosts.toml --out bundles --no-shadows {options}"));
         copy(&site.path("bundles/client"), &site.path("client"));
         ALL.iter().for_each(|name| copy(&site.path("bundles/hosts").join(name), &site.path(name)));
         let mut railway = Self { machines: BTreeMap::new(), site };
         railway.boot(&ALL);
         railway.site.ok("begin --bundles bundles");
-        if options.contains("--field") {
-            railway.start_driver(false);
-        }
-        railway.await_more(10);
         railway
     }
 
@@ -73,13 +78,17 @@ impl Railway {
 
     /// It reports the track until the power of "driver" is cut.
     fn start_driver(&mut self, is_occupied: bool) {
+        self.repeat_scan(format!(r#"{{"occupied": {is_occupied}}}"#));
+    }
+
+    fn repeat_scan(&mut self, scan: String) {
         eventually("its host runs", || self.site.pid("client", "s"));
         let mut command = self.site.command("field --dir a1/data");
         command.stdin(std::process::Stdio::piped());
         let mut driver = Background::spawn(command);
         let mut scans = driver.child.stdin.take().unwrap();
         std::thread::spawn(move || {
-            while writeln!(scans, r#"{{"occupied": {is_occupied}}}"#).is_ok() {
+            while writeln!(scans, "{scan}").is_ok() {
                 std::thread::sleep(Duration::from_millis(10));
             }
         });
@@ -509,4 +518,47 @@ fn a_salvage_leaves_no_backlog_of_old_readings_and_parts_no_pulse_from_its_end()
     assert!(!site.ok("export --dir restored --inputs").contains("true"));
     assert!(site.ok("export --dir restored count").ends_with(",1\n"));
     site.ok("verify --dir restored");
+}
+
+#[test]
+fn a_salvage_of_sound_disks_leaves_nothing_out_however_far_a_sensor_leads() {
+    let mut railway = Railway::begin_with("--ride 64");
+    railway.site.order("client", Action::Pause, "b");
+    let rows = |site: &Sandbox, what| {
+        site.output(&format!("export --dir {what}")).stdout.split(|&it| it == b'\n').count()
+    };
+    eventually("the sensor leads", || {
+        let [inputs, green] = ["client --inputs", "client green"].map(|it| rows(&railway.site, it));
+        (green > 10 && inputs > green + 50).then_some(())
+    });
+    railway.site.ok("stop --dir client");
+    railway.cut_power(&ALL);
+    let site = &railway.site;
+    for name in ALL {
+        copy(&site.path(name).join("data"), &site.path("bundles/hosts").join(name).join("data"));
+    }
+    site.ok("backup --salvage --dir bundles --out salvaged");
+    assert!(rows(site, "salvaged --inputs") > rows(site, "salvaged green") + 25);
+    for side in ["--inputs", "green"] {
+        let all = site.ok(&format!("export --salvage --dir bundles {side}"));
+        assert_eq!(site.ok(&format!("export --dir salvaged {side}")), all);
+    }
+}
+
+#[test]
+fn a_salvage_cuts_one_drivers_inputs_together_and_spares_what_is_not_tied() {
+    let model = "node main(occupied, siding, lever: bool) returns (green, shunt, points: bool);
+        let green = not occupied; shunt = not siding; points = lever; tel";
+    let placement =
+        "signal,controller\noccupied,s\nsiding,s\nshunt,s\nlever,m\npoints,m\ngreen,b\n";
+    let mut railway = Railway::of(model, placement, "--field occupied --field siding");
+    railway.repeat_scan(r#"{"occupied": false, "siding": false}"#.into());
+    railway.await_more(80);
+    railway.cut_power(&["driver"]);
+    salvage_without_the_far_zone(&mut railway);
+    let export = |what: &str| railway.site.ok(&format!("export --dir {what}"));
+    let ticks = |input| export(&format!("restored --inputs {input}")).lines().count();
+    assert_eq!(ticks("siding"), ticks("occupied"));
+    assert!(ticks("lever") > ticks("siding") + 25);
+    assert_eq!(export("restored points"), export("bundles --salvage points"));
 }

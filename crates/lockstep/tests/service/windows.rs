@@ -133,3 +133,30 @@ fn a_time_does_not_count_by_a_stream_that_was_stalled_then() {
     }
     assert_eq!(site.ok("export --dir run --from 2099-01-01T00:00:00Z"), "tick,west,east\n");
 }
+
+#[test]
+fn a_time_in_an_outage_does_not_count_by_a_stream_that_has_stayed_down() {
+    let site = site();
+    site.write("m.lus", "node m(w, e: int) returns (west, east: int); let west = w; east = e; tel");
+    site.write("m.csv", "signal,controller\nw,W\nwest,W\ne,E\neast,E\n");
+    let _run = site.start("m.lus --placement m.csv");
+    ["west", "east"].iter().for_each(|it| _ = await_more(&site, "run", it, 5));
+    ["W", "E"].iter().for_each(|it| site.signal(it, rustix::process::Signal::STOP));
+    std::thread::sleep(std::time::Duration::from_millis(2 * deploy::events::STALL_MS));
+    let [west, east] = ["west", "east"].map(|name| {
+        let trace = site.ok(&format!("export --dir run {name} --times"));
+        let times = column(&trace, &format!("{name}@ms"));
+        Vec::from_iter(times.iter().map(|it| it.parse::<i64>().unwrap()))
+    });
+    let last = west.iter().chain(&east).max().unwrap();
+    let time = jiff::Timestamp::from_millisecond(last + 1).unwrap();
+    site.signal("E", rustix::process::Signal::CONT);
+    await_more(&site, "run", "east", 20);
+    for command in ["export", "export west east", "export east west", "replay"] {
+        let [since, until] =
+            ["from", "to"].map(|end| site.ok(&format!("{command} --dir run --{end} {time}")));
+        let first = column(&since, "tick").first().map(|it| it.parse().unwrap());
+        assert_eq!(first, Some(east.len()), "{command}");
+        assert_eq!(column(&until, "tick").len(), east.len(), "{command}");
+    }
+}

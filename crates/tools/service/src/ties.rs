@@ -1,4 +1,4 @@
-//! The [ties](Ties) that a plan adds to those of the plan before it.
+//! The [ties](Ties) that hold in a plan, and those that it adds to the plan before it.
 
 use crate::Error;
 use crate::draft::sensors;
@@ -46,6 +46,21 @@ fn check(sets: Vec<Vec<String>>, ends: HashMap<&String, u64>) -> Result<(), Erro
         }
     }
     Ok(())
+}
+
+/// Pairs of positions in [`Ends::all`] that join all tied columns which are at about one tick. Any others have several drivers.
+pub fn in_step(cluster: &Cluster, ends: &Ends) -> Vec<[usize; 2]> {
+    let moving = ends.all().enumerate().filter(|it| it.1.stop().is_none());
+    let ends =
+        HashMap::<_, _>::from_iter(moving.map(|(at, it)| (&*it.column.name, (it.end(), at))));
+    let mut pairs = Vec::new();
+    for set in of(cluster, &cluster.settings.field).sets() {
+        let mut set = Vec::from_iter(set.iter().filter_map(|it| ends.get(it)));
+        set.sort();
+        let near = set.windows(2).filter(|it| it[1].0 - it[0].0 <= SHORT_WAIT);
+        pairs.extend(near.map(|it| [it[0].1, it[1].1]));
+    }
+    pairs
 }
 
 fn of<'a>(cluster: &'a Cluster, field: &'a FieldSettings) -> Ties<'a> {

@@ -2,9 +2,9 @@
 //!
 //! It gives up the promise that no saved tick is left out. All that it does show was saved.
 
-use super::{Stopped, Zone, in_stand_ins};
+use super::{Stopped, Zone, in_stand_ins, linked};
 use crate::Config;
-use crate::api::{Batch, History, Progress, Read, Span, Status};
+use crate::api::{Batch, Column, History, Progress, Read, Span, Status};
 use crate::error::Error;
 use crate::store::{Remains, Stamp};
 use quorum::SEATS;
@@ -58,6 +58,13 @@ impl Stopped {
         stopped.sure.iter_mut().for_each(|sure| sure.is_in_doubt = false);
         let salvaged = Salvaged { zone: zone(), before_loss: Mutex::default() };
         (Self { salvaged: Some(salvaged), ..stopped }, source)
+    }
+
+    /// Where each column ends, in those linked zones that pass their audit and so need no salvage.
+    pub fn audited_ends(zones: &[[Config; SEATS]]) -> BTreeMap<Column, u64> {
+        let sound = linked(zones).into_iter().filter_map(|it| in_stand_ins(it).ok()).flatten();
+        let columns = sound.filter_map(|it| it.status().ok()).flat_map(|it| it.columns);
+        columns.filter_map(|it| Some((it.column, it.next?))).collect()
     }
 
     /// Whether it has more values than the other, and none that differs from those which the other has yet to seal.

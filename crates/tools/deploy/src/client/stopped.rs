@@ -7,7 +7,7 @@ use recorder::{Config, Salvage, Stopped};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-use volumes::Shelf;
+use volumes::{Column, Shelf};
 
 /// How long a client, or a recorder that is still dying, may keep a zone's disks from us.
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
@@ -61,6 +61,12 @@ impl Cluster {
         let zones = if self.has_logs() { self.recorders()? } else { Vec::new() };
         let sources = zones.iter().map(|zone| Stopped::salvage(zone, &Salvage::default()).1);
         Ok((Self { salvage: Some(Salvage::default()), ..self.clone() }, sources.collect()))
+    }
+
+    /// See [`Stopped::audited_ends`]. It changes no disk.
+    pub fn audited_ends(&self) -> Result<BTreeMap<Column, u64>, Error> {
+        let zones = if self.has_logs() { self.recorders()? } else { Vec::new() };
+        Ok(Stopped::audited_ends(&zones))
     }
 
     /// Waits for disks that are in use, unless a run has started on them.

@@ -36,6 +36,10 @@ impl<'a> Ties<'a> {
         Self(ties)
     }
 
+    pub fn sets(&self) -> impl Iterator<Item = &BTreeSet<&'a str>> {
+        self.0.values()
+    }
+
     /// The sets that were not all within one set of the plan `before`, in which a column had its `former` name. Any
     /// other set is at one tick already, or else has several drivers and needs no common tick.
     pub fn since(self, before: &Ties, former: impl Fn(&'a str) -> &'a str) -> Vec<Vec<String>> {

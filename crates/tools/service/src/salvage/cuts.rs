@@ -7,29 +7,24 @@ use super::{end_at, last_chapter};
 use crate::ends::{Ends, LAG};
 use crate::{Error, Resumption, Tell, WrongValue};
 use client::Libraries;
-use client::timeline::Timeline;
+use client::timeline::{Timeline, Track};
 use deploy::Cluster;
 use deploy::past::Kept;
 use flatten::Def;
 use petgraph::unionfind::UnionFind;
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use volumes::Column;
 
 /// By region, the tick before which it ends.
 type Cuts = BTreeMap<usize, u64>;
 
-/// It says what it gives up.
-pub(super) fn fit(whole: Cluster, tell: Tell) -> Result<Resumption, Error> {
+/// `whole` has all that is left on the disks of `stopped`. It says what it gives up.
+pub(super) fn fit(stopped: &Cluster, whole: Cluster, tell: Tell) -> Result<Resumption, Error> {
     let ends = Ends::ask(&mut Timeline::new(&whole))?;
-    let (regions, mut cuts) = (regions(&whole, &ends)?, Cuts::new());
+    let (wired, mut cuts) = (wired(&whole, &ends)?, Cuts::new());
+    let regions = tied(&whole, &ends, &wired);
     let columns = || ends.all().zip(regions.iter().copied());
-    let chapter = whole.past.chapters.last().expect("it has ended");
-    let zones = || chapter.inputs.iter().chain(&chapter.streams).map(|it| it.zone);
-    let mut shortest = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for ((track, region), zone) in columns().zip(zones()).filter(|it| it.0.0.stop().is_none()) {
-        let known = shortest.entry(region).or_default().entry(zone).or_insert(track);
-        *known = std::cmp::min_by_key(*known, track, |it| it.end());
-    }
     let give_up = |cause: String, region: usize, tick: u64| {
         let own = columns().filter(|it| it.1 == region && it.0.end() > tick);
         let Some((last, _)) = own.max_by_key(|it| it.0.end()) else { return };
@@ -41,14 +36,11 @@ pub(super) fn fit(whole: Cluster, tell: Tell) -> Result<Resumption, Error> {
             0,
         );
     };
-    for ((input, region), zone) in columns().zip(zones()).take(ends.inputs.len()) {
-        // One zone's columns are of one moment, so only the plan's buffers lie between those.
-        let others = shortest[&region].iter().filter(|it| *it.0 != zone);
-        let Some((tick, name)) = others.map(|(_, it)| (it.end(), &it.column.name)).min() else {
-            continue;
-        };
-        if input.end() > tick + LAG && cuts.insert(region, tick).is_none() {
-            give_up(format!("nothing is left of {name} from tick {tick} on"), region, tick);
+    for (at, track) in left_behind(stopped, &whole, &ends, &wired)? {
+        let (name, tick) = (&track.column.name, track.end());
+        if let Entry::Vacant(cut) = cuts.entry(regions[at]) {
+            cut.insert(tick);
+            give_up(format!("nothing is left of {name} from tick {tick} on"), regions[at], tick);
         }
     }
     loop {
@@ -69,8 +61,52 @@ pub(super) fn fit(whole: Cluster, tell: Tell) -> Result<Resumption, Error> {
     }
 }
 
+/// The columns that may have lost so many ticks that a restore would play old readings, each with its position in
+/// [`Ends::all`]. The shortest comes first.
+fn left_behind<'a>(
+    stopped: &Cluster,
+    whole: &Cluster,
+    ends: &'a Ends,
+    wired: &[usize],
+) -> Result<Vec<(usize, &'a Track)>, Error> {
+    let chapter = whole.past.chapters.last().expect("it has ended");
+    let zones = Vec::from_iter(chapter.inputs.iter().chain(&chapter.streams).map(|it| it.zone));
+    let mut shortest = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (at, track) in ends.all().enumerate().filter(|it| it.1.stop().is_none()) {
+        let known = shortest.entry(wired[at]).or_default().entry(zones[at]).or_insert((at, track));
+        *known = std::cmp::min_by_key(*known, (at, track), |it| it.1.end());
+    }
+    let mut behind = Vec::from_iter(ends.inputs.iter().enumerate().filter_map(|(at, input)| {
+        // One zone's columns are of one moment, so only the plan's buffers lie between those.
+        let others = shortest[&wired[at]].iter().filter(|it| *it.0 != zones[at]);
+        let last = others.map(|it| *it.1).min_by_key(|it| it.1.end())?;
+        (input.end() > last.1.end() + LAG).then_some(last)
+    }));
+    if !behind.is_empty() {
+        // So are those of zones that pass their audit together, unless the salvage has more of them or less.
+        let audited = stopped.audited_ends()?;
+        let inputs = (0..).map(Column::Input).take(ends.inputs.len());
+        let columns = wired.iter().zip(inputs.chain((0..).map(Column::Output)));
+        let is_whole =
+            |it| audited.get(&it).is_some_and(|end| end.abs_diff(ends.of(it).end()) <= LAG);
+        let in_doubt = BTreeSet::from_iter(columns.filter(|it| !is_whole(it.1)).map(|it| *it.0));
+        behind.retain(|it| in_doubt.contains(&wired[it.0]));
+    }
+    behind.sort_by_key(|it| it.1.end());
+    Ok(behind)
+}
+
+/// Joins what is `wired` by its ties too. The columns that a cut spared would wait for those that are tied to them.
+fn tied(ended: &Cluster, ends: &Ends, wired: &[usize]) -> Vec<usize> {
+    let mut regions = UnionFind::new(wired.iter().max().map_or(0, |it| it + 1));
+    for [one, other] in crate::ties::in_step(ended, ends) {
+        regions.union(wired[one], wired[other]);
+    }
+    wired.iter().map(|&it| regions.find(it)).collect()
+}
+
 /// For each input and then each stream, a number that it shares with all that any plan must join it to.
-fn regions(ended: &Cluster, ends: &Ends) -> Result<Vec<usize>, client::Error> {
+fn wired(ended: &Cluster, ends: &Ends) -> Result<Vec<usize>, client::Error> {
     let model = ended.past.editions.last().expect("it has ended").model.load()?;
     let graph = flatten::flatten_from(&model, &ends.begins(ended, &model))?;
     let inputs = graph.inputs.iter().map(|it| &it.signal);

@@ -42,7 +42,7 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
             tell(&format!("{lost}, so the backup begins at tick {floor}"), 0, 0);
         }
         begin_at_floor(&mut ended, tell)?;
-        return cuts::fit(ended, tell);
+        return cuts::fit(&cluster, ended, tell);
     }
 }
 
