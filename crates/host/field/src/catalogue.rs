@@ -29,9 +29,6 @@ pub struct Catalogue {
     pub run: u64,
     /// The plan from which that one has taken over.
     pub follows: Option<u64>,
-    /// Tells the data directory from its copies and replacements, whose drivers may count the same trains.
-    #[serde(default)]
-    pub site: u64,
     /// In a [`Prospect`], the plan that is staged.
     pub staged: Option<u64>,
     /// The controllers' [`clock_offsets`].

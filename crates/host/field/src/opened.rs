@@ -59,6 +59,7 @@ type Inodes = (u64, Option<u64>);
 struct Parsed {
     catalogue: Catalogue,
     inodes: Inodes,
+    site: u64,
     /// It keeps its inode from being used again.
     _prospect: Option<Arc<File>>,
     /// How many of the ports are not a prospect's.
@@ -134,6 +135,11 @@ impl Opened {
 
     pub fn catalogue(&self) -> &Catalogue {
         &self.parsed().catalogue
+    }
+
+    /// Tells the directory from its copies and replacements, whose drivers may count the same trains.
+    pub fn site(&self) -> u64 {
+        self.parsed().site
     }
 
     /// Whether a port is a prospect's.
@@ -224,8 +230,16 @@ impl Parsed {
                 carriers.entry(signal.column.name.clone()).or_default().push(position);
             }
         }
-        Ok(Self { catalogue, inodes, _prospect: prospect, own_ports, carriers })
+        let site = site(dir).map_err(&failed)?;
+        Ok(Self { catalogue, inodes, site, _prospect: prospect, own_ports, carriers })
     }
+}
+
+/// It outlasts a reboot, which a device's number need not.
+fn site(dir: &Path) -> io::Result<u64> {
+    let found = fs::metadata(dir)?;
+    let born = found.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+    Ok(found.ino().wrapping_add(born.unwrap_or_default().as_micros() as u64))
 }
 
 fn contents(mut file: &File) -> io::Result<Vec<u8>> {

@@ -66,8 +66,7 @@ impl Link {
         for seat in 0..shape(port).seats() {
             if SIDE.attempt(|| host.try_lock(byte(host.position(number), seat)))? {
                 let safe = port.inputs.iter().map(|&input| host.catalogue().inputs[input].safe);
-                let boot =
-                    Watch::draw_boot(host.catalogue().site, SIDE.value(rand::random).unwrap_or(0));
+                let boot = Watch::draw_boot(host.site(), SIDE.value(rand::random).unwrap_or(0));
                 let scanner = Scanner::new(shape(port), (seat, boot), port.is_paired, safe);
                 self.seat = Some((scanner, byte(host.position(number), seat)));
                 return Ok(true);

@@ -8,7 +8,7 @@ mod signals;
 mod taped;
 mod ties;
 
-use super::protocol::field::{Shape, Watch, Written};
+use super::protocol::field::{LONGEST_SILENCE, Shape, Watch, Written};
 use super::{SIDE, port, protocol};
 use crate::catalogue::{Catalogue, Port, Signal};
 use crate::clock::time_running;
@@ -257,8 +257,11 @@ impl Channel {
         let Catalogue { run, follows, staged, .. } = *self.host.catalogue();
         (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let is_same_run = last.is_some_and(|it| it.catalogue().run == run);
-        // A plan that this driver has missed may have begun an input's count anew.
-        let counts_on = is_same_run || last.is_some_and(|it| Some(it.catalogue().run) == follows);
+        // A plan that it has slept through may have begun an input's count anew. If its host has missed that plan
+        // too, `change` has allowed for that.
+        let is_awake = SIDE.now() <= self.written.at + LONGEST_SILENCE;
+        let is_next = last.is_some_and(|it| Some(it.catalogue().run) == follows);
+        let counts_on = is_same_run || is_next || is_awake && follows.is_some();
         let last_staged = last.and_then(|it| it.catalogue().staged);
         let mut owned = Vec::new();
         for (number, Entry { state, places, signal, .. }) in self.inputs.entries.iter().enumerate()

@@ -187,6 +187,19 @@ mod tests {
     }
 
     #[test]
+    fn any_backlog_in_a_socket_may_have_held_up_the_next_line() {
+        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        let mut inbox = Inbox::new(reader.as_fd());
+        let paused = since_boot();
+        std::thread::sleep(LEASE + SETTLING);
+        for _ in 0..2 {
+            writer.write_all(b"a\n").unwrap();
+            inbox.receive().unwrap();
+            assert!(inbox.next_line()[0].unwrap().since < paused + SETTLING);
+        }
+    }
+
+    #[test]
     fn a_line_that_was_waiting_before_this_process_began_has_expired() {
         let (reader, mut writer) = io::pipe().unwrap();
         writer.write_all(b"a\n").unwrap();

@@ -18,10 +18,7 @@ const NARROW: usize = 32 << 10;
 const READ_BYTES: usize = 2 * WIDE;
 /// A pipe is widened once its writer has not pressed for this long.
 const CALM: Duration = Duration::from_secs(1);
-/// What a terminal holds, and the least that a socket does by default.
-const TERMINAL_BYTES: usize = 4 << 10;
-const SOCKET_BYTES: usize = 128 << 10;
-/// A socket, or a pipe that is spliced into, holds about twice as many writes, however short they are.
+/// A pipe that is spliced into holds about twice as many writes, however short they are.
 const MANY_LINES: usize = 128;
 
 pub struct Pipe<'a> {
@@ -70,9 +67,8 @@ impl<'a> Pipe<'a> {
                 return Ok(None);
             }
         }
-        let other = if self.is_stream { SOCKET_BYTES } else { TERMINAL_BYTES };
-        // Writes may leave up to half of each page unused.
-        let lacks_room = length >= self.size.unwrap_or(other) / 2;
+        // Writes may leave up to half of each page unused. Only a pipe's size is known.
+        let lacks_room = length >= self.size.map_or(1, |it| it / 2);
         let has_more_lines_than =
             |count| self.chunk[..length].iter().filter(|&&it| it == b'\n').nth(count).is_some();
         let (looked, lacked_room) = std::mem::replace(&mut self.last, (now, lacks_room));

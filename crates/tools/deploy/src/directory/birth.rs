@@ -19,12 +19,6 @@ impl Birth {
         Self(time.map(|it| it.as_nanos() as u64).filter(|&it| it > 0).unwrap_or(file.ino()))
     }
 
-    /// A hash of that of a directory.
-    pub(crate) fn digest_of(dir: &Path) -> Result<u64, Error> {
-        let found = dir.metadata().at(dir)?;
-        Ok(xxhash_rust::xxh3::xxh3_64_with_seed(&Self::of(&found).0.to_le_bytes(), found.ino()))
-    }
-
     pub fn is_of(self, path: &Path) -> bool {
         path.metadata().is_ok_and(|file| Self::of(&file) == self)
     }

@@ -353,7 +353,6 @@ impl HostBundle {
             links: self.catalogue_links(&inputs.signals, &streams.signals),
             run: self.share.run,
             follows: self.opening.earlier_plans.last().copied().or(self.staged_on),
-            site: crate::Birth::digest_of(&self.data)?,
             staged: None,
             clock_offsets: catalogue::clock_offsets(),
             max_age_ms: field.max_age_ms,

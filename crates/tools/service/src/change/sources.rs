@@ -49,8 +49,8 @@ pub struct Sources {
     /// The hosts that have answered. Any other may have missed changes, and have a count from before them.
     answered: BTreeSet<u32>,
     inputs: Vec<Counted>,
-    /// The first ledgers of the inputs whose trains only the next plan counts, by position.
-    added: Vec<(usize, Ledger)>,
+    /// The first ledgers of the inputs whose trains only the next plan counts.
+    added: Vec<(Place, Ledger)>,
 }
 
 /// An input that has the same safe value and is a field input in both plans.
@@ -120,7 +120,7 @@ impl Sources {
             let renamed = || before.get(&old.manifest.inputs[carried[new.position]?].column.name);
             match before.get(&new.name).or_else(renamed).filter(|it| it.safe.1 == new.safe.1) {
                 Some(old) => inputs.push(Counted::new(old.clone(), new)),
-                None => added.push((new.position, Ledger::new(new.safe.0))),
+                None => added.push((new.clone(), Ledger::new(new.safe.0))),
             }
         }
         Self {
@@ -194,6 +194,12 @@ impl Sources {
 
     /// Before the plan is first staged. Each new source counts from its own first scan on.
     pub fn begin(&mut self, hosts: &Hosts) {
+        // An absent host's driver may have a count from before an earlier change.
+        let up = hosts.listener().up;
+        for (place, ledger) in &mut self.added {
+            let marks = ledger.marks.iter_mut().zip(&place.hosts);
+            marks.filter(|it| !up.contains(it.1)).for_each(|(mark, _)| *mark = None);
+        }
         if self.inputs.iter().any(|it| it.moves() && it.heard.is_none()) {
             _ = self.hear(hosts);
             sleep(SKEW);
@@ -234,7 +240,8 @@ impl Sources {
             input.ledgers = old.map(|&old| [old, carry(old)]);
             Some((input.new.position, Ledger { safe: Some(input.new.safe.0), ..input.ledgers?[1] }))
         });
-        let ledgers = BTreeMap::from_iter(carried.chain(self.added.iter().copied()));
+        let ledgers =
+            BTreeMap::from_iter(carried.chain(self.added.iter().map(|it| (it.0.position, it.1))));
         for (&controller, start) in &mut opening.controllers {
             let inputs = crate::draft::sensors(&planned.plan.programs[controller as usize]);
             for ((_, input), sensor) in inputs.zip(&mut std::sync::Arc::make_mut(start).sensors) {
