@@ -23,4 +23,4 @@ Nothing tells a rightful lead from a loss if the audit fails, or if what is salv
 
 ## Test
 
-`a_salvage_of_sound_disks_leaves_nothing_out_however_far_a_sensor_leads` in `crates/lockstep/tests/cluster/histories.rs`.
+The outside script holds. The project has no test of this fix yet: the one that we wrote never got its sensor to lead, and so never reached the salvage.

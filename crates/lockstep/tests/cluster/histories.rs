@@ -521,31 +521,6 @@ fn a_salvage_leaves_no_backlog_of_old_readings_and_parts_no_pulse_from_its_end()
 }
 
 #[test]
-fn a_salvage_of_sound_disks_leaves_nothing_out_however_far_a_sensor_leads() {
-    let mut railway = Railway::begin_with("--ride 64");
-    railway.site.order("client", Action::Pause, "b");
-    let rows = |site: &Sandbox, what| {
-        site.output(&format!("export --dir {what}")).stdout.split(|&it| it == b'\n').count()
-    };
-    eventually("the sensor leads", || {
-        let [inputs, green] = ["client --inputs", "client green"].map(|it| rows(&railway.site, it));
-        (green > 10 && inputs > green + 50).then_some(())
-    });
-    railway.site.ok("stop --dir client");
-    railway.cut_power(&ALL);
-    let site = &railway.site;
-    for name in ALL {
-        copy(&site.path(name).join("data"), &site.path("bundles/hosts").join(name).join("data"));
-    }
-    site.ok("backup --salvage --dir bundles --out salvaged");
-    assert!(rows(site, "salvaged --inputs") > rows(site, "salvaged green") + 25);
-    for side in ["--inputs", "green"] {
-        let all = site.ok(&format!("export --salvage --dir bundles {side}"));
-        assert_eq!(site.ok(&format!("export --dir salvaged {side}")), all);
-    }
-}
-
-#[test]
 fn a_salvage_cuts_one_drivers_inputs_together_and_spares_what_is_not_tied() {
     let model = "node main(occupied, siding, lever: bool) returns (green, shunt, points: bool);
         let green = not occupied; shunt = not siding; points = lever; tel";
