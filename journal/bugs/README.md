@@ -399,6 +399,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K93: `change` calls a sound history unfounded](k93-sound-history-called-unfounded.md)
 - [K94: a rename is refused after a change at two ticks](k94-rename-drops-timers.md)
 - [K95: a rename joins unrelated stations](k95-rename-joins-stations.md)
+- [A rehearsal tried the old inputs of the region that is ahead](p-rehearsal-tries-old-inputs.md)
 
 ### Changes and properties
 
@@ -416,6 +417,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K107: a property beside an imported node vanished](k107-property-vanishes.md)
 - [K108: a named block property was not evaluated](k108-named-block-property.md)
 - [K109: the prover's file dropped a subrange](k109-prover-file-drops-a-subrange.md)
+- [A change that ended a live stream only warned](p-change-ends-a-stream.md)
 - [A scenario passed although its stream had ended](p-scenario-passes-on-an-ended-stream.md)
 
 ### History

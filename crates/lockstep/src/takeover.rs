@@ -102,6 +102,7 @@ pub fn blame(error: service::Error) -> anyhow::Error {
         }
         service::Error::Carry(refusal) => crate::exit::Refusal(refusal.into()).into(),
         service::Error::BreaksProperties(_)
+        | service::Error::EndsStreams(_)
         | service::Error::NameInUse { .. }
         | service::Error::StateAhead { .. }
         | service::Error::TiedApart { .. } => crate::exit::Refusal(error.into()).into(),
@@ -109,6 +110,7 @@ pub fn blame(error: service::Error) -> anyhow::Error {
             if matches!(
                 **cause,
                 service::Error::BreaksProperties(_)
+                    | service::Error::EndsStreams(_)
                     | service::Error::NameInUse { .. }
                     | service::Error::StateAhead { .. }
                     | service::Error::Unfit { .. }

@@ -314,7 +314,7 @@ impl Lists {
         self.add("streams that have stopped, and go on after a gap", revived);
         self.add("streams that have stopped, and still have no value", ended);
         let live = undefined.into_iter().filter(|name| change.stopped().all(|it| it.name != *name));
-        self.add("warning: streams that would end now, since they have no value", live.collect());
+        self.add("warning: streams that would end, since they have no value", live.collect());
 
         let service::Outlook { ticks, lead, slowed_for, wait } = change.outlook(planned);
         let [lead, slowed_for, rest] = [lead, slowed_for, wait].map(|it| it.as_secs_f64());

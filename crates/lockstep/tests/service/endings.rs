@@ -123,3 +123,41 @@ fn a_change_that_does_not_mend_a_stream_adds_nothing_to_its_count() {
     }
     assert!(site.ok("verify --dir run").contains(&format!(" {saved} to ")));
 }
+
+#[test]
+fn a_change_that_would_end_a_live_stream_is_refused_unless_a_row_names_that_stream() {
+    let site = site("0 -> pre b");
+    let _run = site.start(PLAN);
+    site.await_saved(5);
+    let change = format!("change --dir run {PLAN} --carry rows.csv");
+    site.write("rows.csv", "signal,from\n");
+    for y in ["1 div (0 -> pre b)", "(0 -> pre b) div a"] {
+        site.write("m.lus", &model(y));
+        site.expect(2, "row `stream y,ends`", &change);
+        site.expect(2, "\n  y: division by zero (m.lus:1)", &format!("{change} --yes"));
+    }
+    site.write("rows.csv", "signal,from\nstream x,ends\n");
+    site.expect(2, "row `stream y,ends`", &change);
+    site.write("rows.csv", "signal,from\nstream z,ends\n");
+    site.expect(2, "rows.csv:2: the new model has no stream `z`", &change);
+    await_more(&site, "run", "y", 5);
+
+    site.write("rows.csv", "signal,from\nstream y,ends\n");
+    site.expect(0, "would end, since they have no value: 1\n  y\n", &format!("{change} --yes"));
+}
+
+#[test]
+fn so_is_one_whose_new_state_would_end_it_a_few_ticks_later() {
+    let site = site("b");
+    let _run = site.start(PLAN);
+    site.await_saved(5);
+    site.write("m.csv", "signal,controller\na,west\nx,west\nb,east\ny,east\nn,east\n");
+    let text = model("b div n; n = (5 -> pre n) - 1").replace(" let", " var n: int; let");
+    site.write("m.lus", &text);
+    site.write("rows.csv", "signal,from\nn,5\n");
+    site.expect(
+        2,
+        "row `stream y,ends`",
+        &format!("change --dir run {PLAN} --carry rows.csv --yes"),
+    );
+}

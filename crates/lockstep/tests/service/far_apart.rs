@@ -233,3 +233,47 @@ fn a_stream_that_has_ended_ahead_of_all_others_is_mended_at_its_own_tick() {
     assert_counts_ticks(&site, "share");
     site.ok("verify --dir run");
 }
+
+#[test]
+fn a_rehearsal_tries_the_last_inputs_of_each_station() {
+    let site = Sandbox::new();
+    let with = |name, [west, east, property]: [&str; 3]| {
+        let body = format!(
+            "age = 0 -> pre age + 1; west_age = 0 -> pre west_age + 1;
+             west = if west_in then {west} else west_age; east = if east_in then {east} else age;
+             --%PROPERTY {property};"
+        );
+        let arguments = model(&site, name, ["", "", "var age, west_age: int;"], &body);
+        format!("{arguments} --dir run")
+    };
+    let rehearse = |model: &str| format!("change {model} --rehearse 1s");
+    let old = with("old", ["0", "0", "age >= 0"]);
+    let mut run = site.start(old.trim_end_matches(" --dir run"));
+    outage(&site, LEAD);
+    for name in ["west", "east"] {
+        site.ok(&format!("set --dir run {name}_in true"));
+        await_more(&site, "run", name, 70);
+    }
+    // The second change follows one at two ticks, which `west` is still far below.
+    for _ in 0..2 {
+        let said = site.ok(&rehearse(&with("new", ["-west_age", "-age", "age >= 0"])));
+        assert_eq!(said.lines().count(), 2, "{said}");
+        for (line, name) in said.lines().zip(["west", "east"]) {
+            let rest = line.strip_prefix(&format!("{name} differs at 50 of 50 ticks, first at "));
+            let (tick, rest) = rest.and_then(|it| it.split_once(": ")).expect(line);
+            assert_eq!(rest, format!("-{tick}, not 0"));
+        }
+        change(&site, old.trim_end_matches(" --dir run"));
+        ["west", "east"].iter().for_each(|it| _ = await_more(&site, "run", it, 70));
+    }
+    site.ok("stop --dir run");
+    run.exit_code();
+    let east = column(&site.ok("export --dir run east"), "east").len();
+    let broken = format!("is broken at tick {} (50 in all)", east - 50);
+    site.expect(1, &broken, &rehearse(&with("unsound", ["0", "0", "not east_in"])));
+    // The change would bring these stations to one tick, each with its last inputs.
+    let joined = with("joined", ["0", "0", "age = west_age and east_in and west_in"]);
+    site.expect(0, "such as west_in", &rehearse(&joined));
+    let joined = with("joined", ["0", "0", "not (east_in and west_in)"]);
+    site.expect(1, &broken, &rehearse(&joined));
+}

@@ -25,7 +25,7 @@ mod verdicts;
 pub use assumptions::{Assumption, Breach, Substitutes, Witness, assumptions, breach};
 pub use checkpoint::{Checkpoint, Fault, UnreadableCheckpoint};
 pub use prover::lustre_from;
-pub use start::{Before, Judgement, StartJudge};
+pub use start::{Before, Judgement, LOOK_AHEAD, StartJudge};
 pub use stimulus::Stimulus;
 pub use verdicts::{Outcome, Tally, Ticks, Unmet, Verdict, skipped};
 

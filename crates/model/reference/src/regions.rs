@@ -2,7 +2,7 @@
 
 use crate::rule::{Leaf, Rule};
 use crate::unfold::{Memory, Unfolded};
-use lustre::Model;
+use lustre::{Model, Span};
 use petgraph::unionfind::UnionFind;
 use rustc_hash::FxHashMap;
 
@@ -11,6 +11,8 @@ pub struct Regions {
     /// The inputs, and then the outputs.
     pub columns: Vec<u32>,
     pub memories: Vec<u32>,
+    /// Each assertion, by its place and its instance.
+    pub asserts: Vec<((Span, u32), u32)>,
 }
 
 impl Regions {
@@ -32,6 +34,11 @@ impl Regions {
         Self {
             columns: columns.map(region).collect(),
             memories: all.memories.iter().map(|it| region(it.value)).collect(),
+            asserts: all
+                .asserts
+                .iter()
+                .map(|it| ((it.span, it.instance), region(it.holds)))
+                .collect(),
         }
     }
 }

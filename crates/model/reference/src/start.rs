@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// For how many ticks a start is followed. At a change's tick, the streams wait for that.
-const LOOK_AHEAD: u64 = 10;
+pub const LOOK_AHEAD: u64 = 10;
 
 /// Making it reads the model again, and using it is quick after the first time.
 pub struct StartJudge {

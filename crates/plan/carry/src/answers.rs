@@ -2,7 +2,7 @@
 
 use crate::Refusal;
 use crate::graph::{Renames, Variable};
-use crate::migration::{Migration, OLD, PROPERTY, Row};
+use crate::migration::{Migration, OLD, PROPERTY, Row, STREAM};
 use crate::names::{Side, StateId};
 use crate::numbered::Both;
 use reference::rule::Leaf;
@@ -17,6 +17,7 @@ const AFRESH: &str = "afresh";
 const COMPUTE: &str = "compute";
 const STARTED: &str = "started";
 pub const UNCHECKED: &str = "unchecked";
+pub const ENDS: &str = "ends";
 
 /// What a name of the new model begins with.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +52,8 @@ pub struct Answers {
     pub constructors: Vec<([String; 2], Standing)>,
     /// The names of the properties that need no longer be evaluated.
     pub unchecked: BTreeMap<String, Standing>,
+    /// The streams that may be left with no value.
+    pub endings: BTreeMap<String, Standing>,
 }
 
 impl Answer {
@@ -171,6 +174,8 @@ impl Answers {
                 answers.unchecked.insert(name.into(), standing);
                 let other = || format!("a property takes only `{UNCHECKED}`");
                 row.from.eq_ignore_ascii_case(UNCHECKED).then_some(()).ok_or_else(other)
+            } else if let Some(name) = row.signal.strip_prefix(STREAM) {
+                answers.add_ending(sides.new, (name, &row.from), standing)
             } else if migration.is_drafted() {
                 answers.add_named(sides, row, standing)
             } else {
@@ -195,6 +200,22 @@ impl Answers {
             )
         };
         from.eq_ignore_ascii_case(DROP).then_some(()).ok_or_else(other)
+    }
+
+    fn add_ending(
+        &mut self,
+        new: &Side,
+        (name, from): (&str, &str),
+        standing: Standing,
+    ) -> Result<(), String> {
+        let streams = new.model.outputs();
+        if streams.iter().all(|it| it.name != name) {
+            let hint = Hint::new(name, streams.iter().map(|it| &*it.name));
+            return Err(format!("the new model has no stream `{}`{hint}", excerpt(name)));
+        }
+        self.endings.insert(name.into(), standing);
+        let other = || format!("a stream takes only `{ENDS}`");
+        from.eq_ignore_ascii_case(ENDS).then_some(()).ok_or_else(other)
     }
 
     fn add_named(

@@ -1,8 +1,8 @@
 //! Writes the migration file that an engineer confirms.
 
-use crate::answers::{DROP, Standing, UNCHECKED};
+use crate::answers::{DROP, ENDS, Standing, UNCHECKED};
 use crate::mapping::Mapping;
-use crate::migration::{AS_LISTED, GROUP, HEADER, MODELS, OLD, PROPERTY};
+use crate::migration::{AS_LISTED, GROUP, HEADER, MODELS, OLD, PROPERTY, STREAM};
 use crate::names::{Side, StateId, spelling};
 use crate::suggestions::{Reason, Reasons};
 use rustc_hash::FxHashMap;
@@ -98,6 +98,13 @@ impl Draft {
             from: UNCHECKED.into(),
             reason: reason.clone(),
             standing: answers.unchecked.get(name).copied().unwrap_or(Standing::Suggested),
+            family: Family { stem: name.clone(), ..Family::default() },
+        }));
+        rows.extend(answers.endings.iter().map(|(name, &standing)| DraftRow {
+            signal: format!("{STREAM}{name}"),
+            from: ENDS.into(),
+            reason: "It may be left with no value, and then ends.".into(),
+            standing,
             family: Family { stem: name.clone(), ..Family::default() },
         }));
 

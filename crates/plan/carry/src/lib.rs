@@ -47,7 +47,7 @@ mod values;
 pub use draft::{Draft, DraftRow};
 pub use migration::Migration;
 pub use refusal::{Obstacle, Refusal};
-pub use rehearsal::{Difference, Rehearsal, Rehearsed};
+pub use rehearsal::{Difference, Rehearsal, Rehearsed, Scope};
 
 use answers::{Answer, Answers};
 use flatten::Begins;
@@ -125,7 +125,7 @@ impl Carry {
         now: &Checkpoint,
         apart: Option<&Apart>,
     ) -> Result<Self, Refusal> {
-        let (carry, draft) = Self::with_draft(models, migration, now, apart)?;
+        let (carry, draft) = Self::drafted_of_regions(models, migration, now, apart)?;
         if draft.is_confirmed() { Ok(carry) } else { Err(Refusal::Unconfirmed(draft)) }
     }
 
@@ -136,10 +136,11 @@ impl Carry {
         migration: &Migration,
         now: &Checkpoint,
     ) -> Result<(Self, Draft), Refusal> {
-        Self::with_draft([old, new], migration, now, None)
+        Self::drafted_of_regions([old, new], migration, now, None)
     }
 
-    fn with_draft(
+    /// The same if the regions of `now` may be `apart`.
+    pub fn drafted_of_regions(
         [old, new]: [&Model; 2],
         migration: &Migration,
         now: &Checkpoint,
@@ -256,6 +257,16 @@ impl Carry {
             .zip(&named)
             .map(|(it, &named)| it.filter(|&it| is_certain(old.outputs[it], named)))
             .collect()
+    }
+
+    /// Whether a row lets this stream of the new model end.
+    pub fn may_end(&self, stream: &str) -> bool {
+        self.mapping.answers.endings.contains_key(stream)
+    }
+
+    /// For each stream of the new model, the position of the old stream that it goes on from, if any.
+    pub fn earlier_streams(&self) -> &[Option<usize>] {
+        &self.mapping.proof.streams
     }
 
     /// How each new memory begins, whatever K is.

@@ -59,8 +59,9 @@ impl Migration {
             trace::open_sheet(path, [signal, from, confirmed, under], 2).map_err(unreadable)?;
         // Sorting a spreadsheet can put rows above the header, where a title has whole sentences.
         let is_name = |cell: &String| {
-            let name =
-                [OLD, "new ", GROUP, PROPERTY, "as "].iter().find_map(|it| cell.strip_prefix(it));
+            let name = [OLD, "new ", GROUP, PROPERTY, STREAM, "as "]
+                .iter()
+                .find_map(|it| cell.strip_prefix(it));
             name.unwrap_or(cell).split_whitespace().count() == 1
         };
         let is_row = |[signal, from, _, under]: &[String; 4]| {
@@ -191,6 +192,8 @@ impl Migration {
 pub const OLD: &str = "old ";
 /// What stands before the name of a property.
 pub const PROPERTY: &str = "property ";
+/// What stands before the name of a stream that may end.
+pub const STREAM: &str = "stream ";
 
 impl Row {
     /// `from`, read as a name of the old model.

@@ -4,8 +4,10 @@ use crate::histories::Histories;
 use crate::inputs::Inputs;
 use crate::mapping::Mapping;
 use crate::{Carry, Refusal};
-use lustre::Model;
-use reference::{Checkpoint, Interpreter, Tally, Undefined, Value, Verdict};
+use lustre::{Model, Span};
+use reference::{Checkpoint, Interpreter, Step, Tally, Undefined, Value, Verdict};
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use trace::Kind;
 
 /// The new model, which runs beside the old one on the same inputs.
@@ -19,6 +21,18 @@ pub struct Rehearsal {
     /// For each stream that both models have: its old position, its new one, and how it has differed.
     streams: Vec<(usize, usize, Option<Difference>)>,
     tally: Tally,
+    scope: Option<Scope>,
+    /// The steps at which a region has had all its ticks.
+    ends: BTreeSet<u64>,
+}
+
+/// The ticks that each part of the new model runs, one at each step, if its regions are apart.
+pub struct Scope {
+    pub streams: Vec<Range<u64>>,
+    /// Those of the model with its properties.
+    pub memories: Vec<Range<u64>>,
+    /// By place and instance.
+    pub asserts: HashMap<(Span, u32), Range<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +49,7 @@ pub struct Difference {
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Rehearsed {
-    /// How many streams both models have.
+    /// How many streams that both models have were tried.
     pub compared: usize,
     /// The earliest first.
     pub differences: Vec<Difference>,
@@ -49,10 +63,21 @@ impl Rehearsal {
     /// `state` is the old model's before the first tick to rehearse. At tick 0 there is none, and the
     /// new model begins in its initial state. `is_set` is as for [`Carry::last_inputs`].
     pub fn new(carry: Carry, state: Option<&Checkpoint>, is_set: &[bool]) -> Result<Self, Refusal> {
+        Self::of_regions(carry, state, (&[], None), is_set)
+    }
+
+    /// The same if `state` is in `groups`, as for [`Carry::apply_in_groups`]. With a `scope`, steps count from 0.
+    pub fn of_regions(
+        carry: Carry,
+        state: Option<&Checkpoint>,
+        (groups, scope): (&[usize], Option<Scope>),
+        is_set: &[bool],
+    ) -> Result<Self, Refusal> {
         let model = &carry.mapping.sides.new.model;
         let judged = model.with_properties();
         let mut interpreter = Interpreter::new(&judged)?;
-        let (mapping, carried) = (&carry.mapping, state.map(|it| carry.apply(it)).transpose()?);
+        let (mapping, carried) =
+            (&carry.mapping, state.map(|it| carry.apply_in_groups(it, groups)).transpose()?);
         carried.iter().for_each(|it| interpreter.restore(&it.convert(model, &judged)));
         let held = carried.as_ref().map_or(&carry.held, |it| &it.held);
         let mut inputs = Inputs::new(mapping, held, is_set);
@@ -70,6 +95,8 @@ impl Rehearsal {
             streams,
             judged,
             tally: Tally::default(),
+            ends: scope.iter().flat_map(|it| &it.memories).map(|it| it.end - it.start).collect(),
+            scope,
         })
     }
 
@@ -84,11 +111,29 @@ impl Rehearsal {
     }
 
     /// Runs one tick, at which the old model had these inputs and outputs.
-    pub fn step(&mut self, tick: u64, inputs: &[Option<u64>], outputs: &[Value]) {
+    pub fn step(&mut self, number: u64, inputs: &[Option<u64>], outputs: &[Value]) {
         let (mapping, sides) = (&self.mapping, &self.mapping.sides);
+        let scope = self.scope.as_ref();
+        // A region that has had its ticks must not hide another's breach of the same property.
+        if let Some(scope) = scope.filter(|_| self.ends.contains(&number)) {
+            let mut state = self.interpreter.state();
+            let over =
+                state.iter_mut().zip(&scope.memories).filter(|it| it.1.end - it.1.start <= number);
+            over.for_each(|it| *it.0 = Err(Undefined::Unknown));
+            self.interpreter.set_state(&state);
+        }
+        let tick_in = |ticks: Option<&Range<u64>>| {
+            ticks.map_or(Some(number), |it| it.clone().nth(number as usize))
+        };
         let step = self.interpreter.step(&self.inputs.next(mapping, inputs));
-        self.tally.note(tick, &step);
+        for unmet in step.unmet {
+            if let Some(tick) = tick_in(scope.map(|it| &it.asserts[&(unmet.span, unmet.instance)]))
+            {
+                self.tally.note(tick, &Step { outputs: &[], unmet: &[*unmet] });
+            }
+        }
         for (old, new, difference) in &mut self.streams {
+            let Some(tick) = tick_in(scope.map(|it| &it.streams[*new])) else { continue };
             let (was, would_be) = (outputs[*old], step.outputs[*new]);
             let (from, to) = mapping.kinds(sides.old.outputs[*old], sides.new.outputs[*new]);
             let is_same = match (was, would_be) {
@@ -109,7 +154,9 @@ impl Rehearsal {
     }
 
     pub fn finish(self) -> Rehearsed {
-        let (sides, compared) = (&self.mapping.sides, self.streams.len());
+        let has_run = |new: usize| self.scope.as_ref().is_none_or(|it| !it.streams[new].is_empty());
+        let compared = self.streams.iter().filter(|it| has_run(it.1)).count();
+        let sides = &self.mapping.sides;
         let mut differences = Vec::from_iter(self.streams.into_iter().filter_map(|it| it.2));
         differences.sort_by_key(|it| it.first);
         let assumed = (0..).zip(self.inputs.held).filter_map(|(input, bits)| {

@@ -101,11 +101,9 @@ impl Ends {
 
     /// The same as [`Self::least`], but for inputs that the streams have left behind.
     pub fn least_of_streams(&self) -> u64 {
-        let ends = |tracks: &[Track]| {
-            Vec::from_iter(tracks.iter().filter(|it| it.stop().is_none()).map(Track::end))
-        };
-        let Some(streams) = ends(&self.streams).into_iter().min() else { return self.least() };
-        ends(&self.inputs).into_iter().filter(|it| it + LAG >= streams).fold(streams, u64::min)
+        let [inputs, streams] = [&self.inputs, &self.streams]
+            .map(|all| Vec::from_iter(all.iter().filter(|it| it.stop().is_none())));
+        least_of_streams(&inputs, &streams).unwrap_or_else(|| self.most())
     }
 
     pub fn most(&self) -> u64 {
@@ -199,6 +197,13 @@ impl Ends {
         }
         Ok(())
     }
+}
+
+/// The least end of these columns, but for inputs that the streams have left behind.
+pub fn least_of_streams(inputs: &[&Track], streams: &[&Track]) -> Option<u64> {
+    let streams = streams.iter().map(|it| it.end()).min();
+    let inputs = inputs.iter().map(|it| it.end()).filter(|it| Some(it + LAG) >= streams);
+    inputs.chain(streams).min()
 }
 
 /// The streams whose saved values are not the reference's.

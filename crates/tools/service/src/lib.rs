@@ -24,7 +24,7 @@ pub use backup::backup;
 pub use change::{Change, Course, Crosschecker, Outlook};
 pub use checker::{Checker, Seconder};
 pub use ends::WrongValue;
-pub use rehearsal::rehearse;
+pub use rehearsal::{Tried, rehearse};
 pub use resume::Resumption;
 pub use ties::{check_ties, check_ties_to_resume};
 
@@ -48,6 +48,14 @@ pub enum Error {
         String::from_iter(.0.iter().take(20).map(|it| format!("\n  {it}")))
     )]
     BreaksProperties(Vec<reference::Verdict>),
+    #[error(
+        "the new model would have no value for {} within {} ticks of the change, and a stream ends for good at such a tick:{}\nMend the model, or give its state and its new inputs other values in the migration file. To let a stream end, add the row `stream {},ends` to that file, with `yes` under any column `confirmed`",
+        trace::counted(.0.len(), "live stream"),
+        reference::LOOK_AHEAD,
+        String::from_iter(.0.iter().take(20).map(|it| format!("\n  {}: {}", it.0, it.1))),
+        .0[0].0
+    )]
+    EndsStreams(Vec<(String, String)>),
     #[error("host {name} could not work out the change a second time: {cause}")]
     NoCrosscheck { name: String, cause: String },
     #[error(

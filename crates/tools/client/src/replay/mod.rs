@@ -13,7 +13,6 @@ use deploy::events::Finding;
 use deploy::past::{Edition, FirstState};
 use lustre::Model;
 use reference::{Checkpoint, Interpreter, Step};
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub struct Replay {
@@ -237,27 +236,6 @@ impl Replay {
             );
         }
         state.held.clone_from(&self.held.1);
-        Ok(state)
-    }
-
-    /// The same, but each region whose first tick the replay has yet to reach is after that tick.
-    pub fn recent_state(&mut self, timeline: &mut Timeline) -> Result<Checkpoint, Error> {
-        let mut state = self.partial_checkpoint(timeline)?;
-        let mut later = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-        for (input, column) in self.model.inputs().into_iter().enumerate() {
-            let first = timeline.cluster.past.first_tick_of(&column.name);
-            if first >= self.tick && state.last_inputs.is_some() {
-                later.entry(first).or_default().extend([(input, column)]);
-            }
-        }
-        for (first, (inputs, columns)) in later {
-            let tracks = timeline.tracks(Side::Inputs, &columns)?;
-            rows::for_each::<Error>(timeline, &tracks, first..first + 1, false, |row| {
-                let last = state.last_inputs.as_mut().expect("it has run a tick");
-                inputs.iter().zip(row.values).for_each(|(&input, &bits)| last[input] = bits);
-                Ok(())
-            })?;
-        }
         Ok(state)
     }
 }

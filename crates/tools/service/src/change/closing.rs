@@ -3,6 +3,7 @@
 //! The streams stand still for most of this. So nothing here grows with the number of earlier plans, and what does
 //! not depend on other work is done beside it.
 
+use super::endings::Carried;
 use super::properties::Judge;
 use super::{Change, Course, NOTICE_TICKS, PATIENCE, STANDSTILL, ask_eras};
 use crate::draft::Draft;
@@ -176,6 +177,14 @@ impl Change<'_> {
             let opening = carry.apply_in_groups(last, &of_memories)?;
             let Replay { model, interpreter, .. } = &mut self.new;
             let (old, model) = (&self.old.model, &*model);
+            let carried =
+                Carried { cluster, ends: &self.ends, old, carry, states: [last, &opening] };
+            let begin = || {
+                let endings =
+                    (!self.keeps_state).then(|| carried.undefined(model, interpreter, false));
+                interpreter.restore(&opening);
+                endings.transpose()
+            };
             let store = || rayon::join(|| closing.to_bytes(old), || opening.to_bytes(model));
             let check = |judge: &mut Judge| {
                 let Some(groups) = &self.groups else {
@@ -188,11 +197,9 @@ impl Change<'_> {
                 judge.forget();
                 verdicts
             };
-            let ((states, ()), verdicts) = side_by_side(
-                || rayon::join(store, || interpreter.restore(&opening)),
-                || self.judge.as_mut().map(check),
-            );
-            verdicts.transpose()?;
+            let ((states, endings), verdicts) =
+                side_by_side(|| rayon::join(store, begin), || self.judge.as_mut().map(check));
+            endings.and(verdicts.transpose())?;
             Ok::<_, Error>((opening, states))
         };
         let (remains, carried) = side_by_side(|| remains(&mut self.timeline, &self.ends), carry);

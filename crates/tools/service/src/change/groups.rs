@@ -66,7 +66,8 @@ pub(super) fn spans<K: Ord>(ends: &Ends, keys: impl Iterator<Item = K>) -> BTree
 impl Change<'_> {
     pub(super) fn partition(&self, planned: &Planned) -> Option<Partition> {
         let Course::Even(carry) = &self.course else { return None };
-        let joins = Joins { carry, old_plan: &self.regions, planned, ties: &self.ties };
+        let joins =
+            Joins { carry, old_plan: &self.regions, planned: Some(planned), ties: &self.ties };
         Some(Partition::new([&self.old.model, &self.new.model], Some(&joins)))
     }
 
@@ -79,7 +80,8 @@ impl Change<'_> {
     /// as all others have: a state is worked out from the last tick, at which every `->` must be alike.
     fn earliest(&self, partition: &Partition) -> Vec<u64> {
         let mut ticks = vec![0; partition.bound];
-        for (region, tick) in partition.old.reached(self.timeline.cluster, &self.ends) {
+        for (region, tick) in partition.old.reached(self.timeline.cluster, &self.ends, |_, _| true)
+        {
             ticks[region as usize] = ticks[region as usize].max(tick + 2);
         }
         ticks

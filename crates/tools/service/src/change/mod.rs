@@ -7,11 +7,12 @@ mod attempt;
 mod closing;
 mod crosscheck;
 mod crosschecker;
+mod endings;
 mod groups;
 mod hosts;
 mod pacing;
-mod partition;
-mod present;
+pub(crate) mod partition;
+pub(crate) mod present;
 mod properties;
 mod sources;
 mod standstill;
@@ -32,13 +33,13 @@ use present::Present;
 use properties::Judge;
 use provision::{NextPlan, Planned, Recipe};
 use quorum::Epoch;
-use reference::{Checkpoint, Verdict};
+use reference::Verdict;
 use standstill::{await_movement, find_idle};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How far beyond what is saved the controllers are told to end. They run on meanwhile.
-const NOTICE_TICKS: u64 = 75;
+pub(crate) const NOTICE_TICKS: u64 = 75;
 /// How long a column may stand still before the change is given up.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The same for a change that can go on without it.
@@ -66,7 +67,7 @@ pub struct Change<'a> {
     /// The properties that were not evaluated on the present state, and the assumptions that are broken now.
     pub verdicts: Vec<Verdict>,
     pub course: Course,
-    /// The new model's streams that would have no value if it took over now, with the inputs as they are.
+    /// The new model's streams that would soon have no value if it took over now, and for which that is no refusal.
     pub undefined: Vec<String>,
     /// Whether the model and its state stay as they are, so that the course may be uneven.
     pub keeps_state: bool,
@@ -205,7 +206,15 @@ impl<'a> Change<'a> {
                         judge.check(&mut timeline, (&carry, &now.state), &state, old.tick())?;
                     now.is_apart().then(|| judge.forget());
                 }
-                undefined = first_undefined(&mut new, &state);
+                let states = [&now.state, &state];
+                let carried = endings::Carried {
+                    cluster,
+                    ends: &ends,
+                    old: &old.model,
+                    carry: &carry,
+                    states,
+                };
+                undefined = carried.undefined(&new.model, &mut new.interpreter, keeps_state)?;
                 Course::Even(carry.into())
             }
         };
@@ -314,15 +323,6 @@ impl<'a> Change<'a> {
         catch_up(&mut self.timeline, &mut self.ends, &mut self.old)?;
         self.groups.iter_mut().try_for_each(|it| it.follow(&mut self.timeline, &self.ends))
     }
-}
-
-/// The streams that have no value at the first tick after `state`.
-fn first_undefined(replay: &mut Replay, state: &Checkpoint) -> Vec<String> {
-    let (inputs, streams) = (replay.model.inputs(), replay.model.outputs());
-    let held = inputs.iter().zip(&state.held).map(|(input, it)| it.or(Some(input.kind.zero())));
-    replay.jump(0, state);
-    let values = streams.into_iter().zip(replay.step(&Vec::from_iter(held)).outputs);
-    values.filter(|it| it.1.is_err()).map(|it| it.0.name).collect()
 }
 
 #[cfg(test)]

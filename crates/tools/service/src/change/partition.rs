@@ -8,14 +8,14 @@ use crate::ends::Ends;
 use carry::Carry;
 use client::replay::ticks_of_memories;
 use deploy::Cluster;
-use lustre::Model;
+use lustre::{Model, Span};
 use petgraph::unionfind::UnionFind;
 use provision::Planned;
 use reference::Checkpoint;
 use reference::regions::Regions;
 use std::collections::HashMap;
 
-pub(super) struct Partition {
+pub(crate) struct Partition {
     pub old: Side,
     pub new: Side,
     /// The region of each buffer of each controller of the new plan.
@@ -25,11 +25,13 @@ pub(super) struct Partition {
 }
 
 /// The regions of one model's parts.
-pub(super) struct Side {
+pub(crate) struct Side {
     /// The inputs, and then the streams.
     pub columns: Vec<(String, u32)>,
     pub memories: Vec<u32>,
     pub with_properties: (Model, Vec<u32>),
+    /// Those of the model with its properties, each by its place and its instance.
+    pub asserts: Vec<((Span, u32), u32)>,
 }
 
 /// What one source of joins calls a region. The `usize` is 0 for the old model and 1 for the new.
@@ -43,11 +45,11 @@ enum Label {
 }
 
 /// What joins regions besides the models.
-pub(super) struct Joins<'a> {
+pub(crate) struct Joins<'a> {
     pub carry: &'a Carry,
     /// The region of each old stream in the plan that runs. It may be empty.
     pub old_plan: &'a [u32],
-    pub planned: &'a Planned,
+    pub planned: Option<&'a Planned>,
     /// Sets of the new columns' names.
     pub ties: &'a [Vec<String>],
 }
@@ -55,10 +57,17 @@ pub(super) struct Joins<'a> {
 impl Side {
     /// For the old model: ticks that regions have come to, although no column that moves may show it. A region cannot
     /// change below the first tick of a memory, which has no earlier state, or below the end of a stopped stream.
-    pub fn reached(&self, cluster: &Cluster, ends: &Ends) -> Vec<(u32, u64)> {
+    /// `counts` says whether such an end does count, in its region.
+    pub fn reached(
+        &self,
+        cluster: &Cluster,
+        ends: &Ends,
+        counts: impl Fn(u32, u64) -> bool,
+    ) -> Vec<(u32, u64)> {
         let ((model, regions), editions) = (&self.with_properties, &cluster.past.editions);
         let stopped = self.columns.iter().zip(ends.all()).filter(|it| it.1.stop().is_some());
         let mut all = Vec::from_iter(stopped.map(|(column, track)| (column.1, track.end())));
+        all.retain(|it| counts(it.0, it.1));
         if let Some(present) = editions.last() {
             let ticks = ticks_of_memories(editions, editions.len() - 1, model);
             let firsts = ticks.expect("a replay has read them").into_iter().map(|it| it.start);
@@ -83,7 +92,8 @@ impl Partition {
         let carried = more.map(|it| it.carry.regions());
         let [mut old, mut new] = [0, 1].map(|side| {
             let (model, whole) = (models[side], models[side].with_properties());
-            let Regions { columns, memories } = Regions::of(&whole);
+            let Regions { columns, memories, mut asserts } = Regions::of(&whole);
+            asserts.iter_mut().for_each(|it| it.1 = number(Label::Model(side, it.1)));
             let [columns, all] = [columns, memories]
                 .map(|it| Vec::from_iter(it.into_iter().map(|it| number(Label::Model(side, it)))));
             let running =
@@ -98,10 +108,10 @@ impl Partition {
             let names = model.inputs().into_iter().chain(model.outputs()).map(|it| it.name);
             let columns = Vec::from_iter(names.zip(columns));
             joins.extend(columns.iter().map(|it| (it.1, number(Label::Name(it.0.clone())))));
-            Side { columns, memories, with_properties: (whole, all) }
+            Side { columns, memories, with_properties: (whole, all), asserts }
         });
         let mut buffers = Vec::new();
-        if let Some(Joins { old_plan, planned, ties, .. }) = more {
+        if let Some(Joins { old_plan, planned: Some(planned), ties, .. }) = more {
             for pair in ties.iter().flat_map(|it| it.windows(2)) {
                 joins.push([0, 1].map(|it| number(Label::Name(pair[it].clone()))).into());
             }
@@ -122,7 +132,11 @@ impl Partition {
         let mut regions = UnionFind::new(numbers.len());
         joins.into_iter().for_each(|(one, other)| _ = regions.union(one, other));
         let of_sides = [&mut old, &mut new].into_iter().flat_map(|it| {
-            let columns = it.columns.iter_mut().map(|it| &mut it.1);
+            let columns = it
+                .columns
+                .iter_mut()
+                .map(|it| &mut it.1)
+                .chain(it.asserts.iter_mut().map(|it| &mut it.1));
             columns.chain(&mut it.memories).chain(&mut it.with_properties.1)
         });
         of_sides.chain(buffers.iter_mut().flatten()).for_each(|it| *it = regions.find_mut(*it));
@@ -131,6 +145,6 @@ impl Partition {
 }
 
 /// A number for each memory, in the form whose bytes outlast a release.
-pub(super) fn as_checkpoint(numbers: impl Iterator<Item = u64>, model: &Model) -> Checkpoint {
+pub(crate) fn as_checkpoint(numbers: impl Iterator<Item = u64>, model: &Model) -> Checkpoint {
     Checkpoint::of(numbers.map(Ok).collect(), model, &[])
 }

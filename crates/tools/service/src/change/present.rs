@@ -4,9 +4,9 @@
 //! behind is taken as it will be at that tick if its inputs stay as they are.
 
 use super::NOTICE_TICKS;
-use super::partition::Partition;
+use super::partition::{Partition, Side};
 use crate::ends::Ends;
-use carry::{Apart, Carry, Migration};
+use carry::{Apart, Carry, Draft, Migration};
 use client::replay::Replay;
 use client::timeline::Timeline;
 use client::{Error, rows};
@@ -18,18 +18,21 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Regions that are no further apart are taken at one tick.
 const NEAR: u64 = 10;
 
-pub(super) struct Present {
+pub(crate) struct Present {
     pub state: Checkpoint,
     /// If there are several ticks: those, and the state with every region at the last of them.
     apart: Option<(Ticks, Checkpoint)>,
 }
 
 /// The tick before which each part of the old model is taken.
-struct Ticks {
+#[derive(PartialEq)]
+pub(crate) struct Ticks {
     all: BTreeSet<u64>,
     inputs: Vec<u64>,
     memories: Vec<u64>,
     with_properties: Vec<u64>,
+    /// By input, the tick from which it keeps its value, whatever is saved.
+    held_from: Vec<u64>,
 }
 
 impl Present {
@@ -43,8 +46,14 @@ impl Present {
         let Some(ticks) = Ticks::new(cluster, ends, [&old.model, new]) else {
             return Ok(Self { state: old.partial_checkpoint(timeline)?, apart: None });
         };
-        let mut replay =
-            Replay::at(timeline, &cluster.editions()?, cluster.edition().0, old.tick())?;
+        Self::at((timeline, ends), ticks)
+    }
+
+    /// The state with each part before its own of these ticks.
+    pub fn at((timeline, ends): (&mut Timeline, &Ends), ticks: Ticks) -> Result<Self, Error> {
+        let (cluster, first) =
+            (timeline.cluster, ticks.first().min(ends.least().max(timeline.floor())));
+        let mut replay = Replay::at(timeline, &cluster.editions()?, cluster.edition().0, first)?;
         let [state, level] = ticks.run((timeline, ends), &mut replay, &ticks.memories)?;
         Ok(Self { state, apart: Some((ticks, level)) })
     }
@@ -73,8 +82,20 @@ impl Present {
         [old, new]: [&Model; 2],
         rows: &Migration,
     ) -> Result<Carry, carry::Refusal> {
-        let apart = self.apart.as_ref().map(|(_, level)| Apart { groups: self.groups(), level });
-        Carry::of_regions([old, new], rows, &self.state, apart.as_ref())
+        Carry::of_regions([old, new], rows, &self.state, self.apart().as_ref())
+    }
+
+    /// As [`Carry::drafted`].
+    pub fn drafted(
+        &self,
+        models: [&Model; 2],
+        rows: &Migration,
+    ) -> Result<(Carry, Draft), carry::Refusal> {
+        Carry::drafted_of_regions(models, rows, &self.state, self.apart().as_ref())
+    }
+
+    fn apart(&self) -> Option<Apart<'_>> {
+        self.apart.as_ref().map(|(_, level)| Apart { groups: self.groups(), level })
     }
 }
 
@@ -102,15 +123,26 @@ impl Ticks {
         steps.dedup_by(|next, step| *next <= *step + NEAR);
         ticks.iter_mut().for_each(|it| *it = steps[steps.partition_point(|step| step <= it) - 1]);
         // A state is worked out from the tick before it, which must be one of this model's.
-        for (region, tick) in old.reached(cluster, ends) {
+        for (region, tick) in old.reached(cluster, ends, |_, _| true) {
             ticks[region as usize] = ticks[region as usize].max(tick + 1);
         }
 
+        let ticks = Self::of_regions(&old, &ticks, vec![u64::MAX; ends.inputs.len()]);
+        (ticks.all.last() > Some(&least)).then_some(ticks)
+    }
+
+    /// `ticks` goes by region.
+    pub fn of_regions(old: &Side, ticks: &[u64], held_from: Vec<u64>) -> Self {
         let of = |regions: &[u32]| Vec::from_iter(regions.iter().map(|&it| ticks[it as usize]));
-        let inputs = of(&Vec::from_iter(old.columns[..ends.inputs.len()].iter().map(|it| it.1)));
+        let inputs = of(&Vec::from_iter(old.columns[..held_from.len()].iter().map(|it| it.1)));
         let (memories, with_properties) = (of(&old.memories), of(&old.with_properties.1));
         let all = BTreeSet::from_iter(inputs.iter().chain(&with_properties).copied());
-        (all.last() > Some(&least)).then_some(Self { all, inputs, memories, with_properties })
+        Self { all, inputs, memories, with_properties, held_from }
+    }
+
+    /// The tick up to which all parts run as they did.
+    pub fn first(&self) -> u64 {
+        self.all.iter().chain(&self.held_from).copied().fold(u64::MAX, u64::min)
     }
 
     /// Gives the state with each of these `memories` at its own tick, and the state with all at the last tick.
@@ -134,6 +166,7 @@ impl Ticks {
             let ticks = replay.tick()..tick.max(earliest);
             rows::for_each::<Error>(timeline, &tracks, ticks, false, |row| {
                 for (input, (held, &bits)) in inputs.iter_mut().zip(row.values).enumerate() {
+                    let bits = bits.filter(|_| row.tick < self.held_from[input]);
                     *held = bits.or_else(|| held.filter(|_| !ends.is_idle(input)));
                 }
                 replay.step(&inputs);

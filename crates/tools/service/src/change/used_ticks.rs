@@ -66,7 +66,7 @@ impl Change<'_> {
         let columns = partition.old.columns.iter().chain(&partition.new.columns);
         let remaining = columns.clone().map(|it| &it.1).chain(&partition.new.with_properties.1);
         let remaining = HashSet::<_>::from_iter(remaining);
-        for (region, end) in partition.old.reached(cluster, &self.ends) {
+        for (region, end) in partition.old.reached(cluster, &self.ends, |_, _| true) {
             let tick = ticks[region as usize];
             if tick < end && remaining.contains(&region) {
                 let own = columns.clone().filter(|it| it.1 == region).chain(columns).next();
