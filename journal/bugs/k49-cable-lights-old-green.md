@@ -8,8 +8,9 @@ The write waited for ARP in the host's kernel, and the reset only queued up behi
 
 ## Fix
 
-The kernel now sends live values from a page in which the gateway spoils them at the reset. That takes one more file for each connection, and one more system call for each write. [The decision](../modbus-kernel-queues.md) has the options, and what is left.
+The kernel gets a live value's function code only as a reference to a byte that it wipes by itself, at the write's time-out or at the gateway's death. The first fix had the gateway do that, which a paused or killed one could not.
+[The decision](../modbus-kernel-queues.md) has the options and the costs.
 
 ## Test
 
-Those in `crates/host/modbus/src/connection.rs` and `crates/host/cells/src/punctual.rs`. They use loopback, since a real link needs root.
+`a_green_that_waits_in_this_hosts_kernel_is_spoilt_although_its_gateway_is_paused_or_killed` in `crates/lockstep/tests/field/modbus`, and those in `crates/host/cells/src/punctual.rs`. They use loopback, since a real link needs root.

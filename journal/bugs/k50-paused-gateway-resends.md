@@ -8,8 +8,8 @@ Only the gateway's own process ever gave a connection up.
 
 ## Fix
 
-The socket has `TCP_USER_TIMEOUT` and a short `TCP_RTO_MIN_US`. A device that delays its acknowledgements may get a segment twice. [The decision](../modbus-kernel-queues.md) has the options, and what is left.
+The socket has `TCP_USER_TIMEOUT` and a short `TCP_RTO_MIN_US`. On older kernels that left a gap of 400 ms, so [the kernel now spoils](k49-cable-lights-old-green.md) whatever it resends after the time-out. A device that delays its acknowledgements may get a segment twice. [The decision](../modbus-kernel-queues.md) has the options.
 
 ## Test
 
-That in `crates/host/modbus/src/connection.rs` checks the option. Losing packets needs root.
+That in `crates/host/modbus/src/connection.rs` checks the option, and K49's the spoiling. Losing packets needs root.

@@ -103,3 +103,10 @@ The new check misses a needless repeat that meets both conditions. This replacem
 
 A second reader agrees that the old check was wrong: it failed a repeat that the rule "a lamp counts as lit until its device has acknowledged the safe value" requires. The new check is as strict
 while the device keeps its declared times. It is weaker for 3 s after the device has missed one, for two writes on each new connection.
+
+## Bugs of 0.5.0
+
+| Test | Why it changed | Its scenario now |
+|---|---|---|
+| `a_gateway_that_ends_beside_a_dead_unit_leaves_the_other_hosts_lamp_lit` | It made the ending gateway deaf, as the real one then was. | The same, with a gateway that hears. A new process test checks that the real one does. |
+| `messages_that_this_hosts_kernel_still_has_can_be_spoilt`, and the second half of the test in `connection.rs` | No call spoils a message any more. | The kernel must spoil it with no call, also for a paused and a killed gateway. |

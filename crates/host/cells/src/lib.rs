@@ -11,6 +11,7 @@ mod claim;
 pub mod code;
 mod driver;
 mod file;
+mod fuse;
 pub mod lock;
 pub mod priority;
 pub mod punctual;

@@ -4,93 +4,113 @@
 //! at the deadline, and the handler empties what the call is to send. A thread that wakes handles its
 //! signals before it does anything else.
 //!
-//! Closing a socket leaves its packets in the queue for ARP and in those of the network card. So the kernel
-//! gets no copy of the bytes, only a file's page, in which they can still be spoilt.
+//! Closing a socket leaves its packets in the queue for ARP and in those of the network card, and TCP sends them
+//! again. So the kernel gets no copy of one byte of each message, its *key*, but only a reference to a [`Fuse`].
 //!
 //! It takes `SIGRTMIN` for good: another thread's timer may be set at any time.
 #![allow(unsafe_code)]
 
+use crate::fuse::{Bytes, Fuse};
+use nix::errno::Errno;
+use nix::fcntl::OFlag;
 use nix::libc;
-use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::time::{ClockId, clock_gettime};
 use std::cell::OnceCell;
-use std::fs::File;
-use std::os::fd::{AsRawFd, BorrowedFd};
-use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::time::Duration;
 use std::{io, mem, ptr};
 
 /// The kernel has no timer on the raw clock of leases and ages, so a deadline comes as the time that is left.
 const CLOCK: ClockId = ClockId::Boottime;
 
-/// The most bytes of one message. No slot crosses a page.
-const SLOT: usize = 512;
-/// Past the end of any outbox.
-const NOWHERE: i64 = 1 << 30;
+/// The most bytes of one message.
+const LONGEST: usize = 512;
 
 thread_local! {
-    /// Where in its file the send that is under way finds its bytes.
-    static OFFSET: AtomicI64 = const { AtomicI64::new(NOWHERE) };
-    static TIMER: OnceCell<Timer> = const { OnceCell::new() };
+    /// The end of this thread's pipe from which a send takes its message.
+    static SOURCE: AtomicI32 = const { AtomicI32::new(-1) };
+    static SENDER: OnceCell<Sender> = const { OnceCell::new() };
 }
 
-/// The last few messages of one socket.
+/// Sends messages of one form, one at a time.
 pub struct Outbox {
-    file: File,
-    slots: u16,
-    next: u16,
+    fuse: Fuse,
+    /// Where each message has its key, and the values that a key can have.
+    index: usize,
+    keys: Bytes,
 }
 
 impl Outbox {
-    /// Fewer than `slots` messages may be undelivered when another is sent.
-    pub fn new(slots: u16) -> io::Result<Self> {
-        Ok(Self { file: memfd_create("outbox", MemfdFlags::CLOEXEC)?.into(), slots, next: 0 })
+    /// The byte at this `index` of each message is one of up to eight `keys`. At most `lost` messages in a row may be undelivered.
+    pub fn new(index: usize, keys: &[u8], lost: u32) -> io::Result<Self> {
+        let keys = std::array::from_fn(|at| keys.get(at).copied().unwrap_or(0));
+        let mut outbox = Self { fuse: Fuse::new(lost)?, index, keys };
+        // A machine that lacks any of these calls is found out now.
+        let (key, pipe) = (outbox.fuse.light(keys, Duration::ZERO)?, Pipe::new()?);
+        pipe.fill(&[0], key, &[0]).map(|()| outbox)
     }
 
-    /// Sends without blocking, unless `left`, the time until the deadline, has run out. Gives the number
-    /// of bytes sent, which is then 0. The socket must be one that does not block.
+    /// Sends without blocking, unless `left`, the time until the deadline, has run out. Gives the number of bytes sent, which
+    /// is then 0. Whatever this host's kernel still has of the message after its `life`, it sends with a key of 0.
+    /// The socket must be one that does not block.
     pub fn send(
         &mut self,
         socket: BorrowedFd,
         bytes: &[u8],
+        life: Duration,
         left: impl Fn() -> Duration,
     ) -> io::Result<usize> {
-        assert!(bytes.len() <= SLOT, "a message fits its slot");
-        let (timer, start) = (own_timer()?, start_of(self.next));
-        self.file.write_all_at(bytes, start.into())?;
-        let sent = OFFSET.with(|offset| {
-            offset.store(start.into(), SeqCst);
-            // In this order, a pause can only bring the timer forward.
-            set(
-                timer,
-                Duration::try_from(clock_gettime(CLOCK)).map_err(io::Error::other)? + left(),
-            )?;
-            // A timer that is set to the past takes a moment to go off.
+        assert!(bytes.len() <= LONGEST, "one read empties the pipe");
+        let key = self.keys.iter().position(|&it| it == bytes[self.index]);
+        let key = key.ok_or(io::ErrorKind::InvalidInput)?;
+        with_sender(|Sender { timer, pipe }| {
+            let key = self.fuse.light(self.keys, life)?.wrapping_add(key);
             let sent =
-                if left().is_zero() { Ok(0) } else { self.send_from(socket, offset, bytes.len()) };
-            set(timer, Duration::ZERO).and(sent)
-        })?;
-        self.next = (self.next + u16::from(sent > 0)) % self.slots;
-        Ok(sent)
-    }
-
-    fn send_from(&self, socket: BorrowedFd, offset: &AtomicI64, count: usize) -> io::Result<usize> {
-        let [to, from] = [socket.as_raw_fd(), self.file.as_raw_fd()];
-        // SAFETY: the kernel touches only the offset, which is borrowed, and no handler runs while it does.
-        let sent = unsafe { libc::sendfile64(to, from, offset.as_ptr(), count) };
-        usize::try_from(sent).map_err(|_| io::Error::last_os_error())
-    }
-
-    /// Sets the byte at this `index` in every message that has not left this host. One byte cannot be torn.
-    pub fn spoil(&self, index: u8, byte: u8) -> io::Result<()> {
-        let mut places = (0..self.slots).map(|slot| start_of(slot) + u32::from(index));
-        places.try_for_each(|at| self.file.write_all_at(&[byte], at.into()))
+                pipe.fill(&bytes[..self.index], key, &bytes[self.index + 1..]).and_then(|()| {
+                    // In this order, a pause can only bring the timer forward.
+                    let now = Duration::try_from(clock_gettime(CLOCK)).map_err(io::Error::other)?;
+                    set(timer.0, now + left())?;
+                    // A timer that is set to the past takes a moment to go off.
+                    if left().is_zero() { Ok(0) } else { pipe.pour(socket, bytes.len()) }
+                });
+            let (stopped, was_empty) = (set(timer.0, Duration::ZERO), !empty_pipe());
+            stopped.and(match sent {
+                Err(cause) if cause.kind() == io::ErrorKind::WouldBlock && was_empty => Ok(0),
+                sent => sent,
+            })
+        })
     }
 }
 
-fn start_of(slot: u16) -> u32 {
-    u32::from(slot) * SLOT as u32
+/// It joins a message's parts without copying its key.
+struct Pipe {
+    source: OwnedFd,
+    sink: OwnedFd,
+}
+
+impl Pipe {
+    fn new() -> io::Result<Self> {
+        let (source, sink) = nix::unistd::pipe2(OFlag::O_CLOEXEC | OFlag::O_NONBLOCK)?;
+        Ok(Self { source, sink })
+    }
+
+    fn fill(&self, before: &[u8], key: *const u8, after: &[u8]) -> io::Result<()> {
+        rustix::io::write(&self.sink, before)?;
+        let part = libc::iovec { iov_base: key.cast_mut().cast(), iov_len: 1 };
+        // SAFETY: on a pipe's sink, the call only takes a reference to the key's page.
+        Errno::result(unsafe {
+            libc::vmsplice(self.sink.as_raw_fd(), &part, 1, libc::SPLICE_F_NONBLOCK)
+        })?;
+        Ok(rustix::io::write(&self.sink, after).map(drop)?)
+    }
+
+    fn pour(&self, socket: BorrowedFd, count: usize) -> io::Result<usize> {
+        let ([from, to], none) = ([self.source.as_raw_fd(), socket.as_raw_fd()], ptr::null_mut());
+        // SAFETY: the call touches none of this process's memory.
+        let sent = unsafe { libc::splice(from, none, to, none, count, libc::SPLICE_F_NONBLOCK) };
+        Ok(Errno::result(sent)? as usize)
+    }
 }
 
 /// Has a TCP socket that is yet to connect wait about this long, and not 200 ms, before it sends a segment again. Its
@@ -112,18 +132,39 @@ pub fn resend_after(socket: BorrowedFd, wait: Duration) -> bool {
 
 /// Makes this thread's timer if it has none, so that a failure to can be told from the socket's.
 pub fn prepare() -> io::Result<()> {
-    own_timer().map(drop)
+    with_sender(|_| Ok(()))
 }
 
-fn own_timer() -> io::Result<libc::timer_t> {
-    TIMER.with(|own| match own.get() {
-        Some(timer) => Ok(timer.0),
-        None => Timer::new().map(|new| own.get_or_init(|| new).0),
+/// What each thread that sends has of its own.
+struct Sender {
+    timer: Timer,
+    pipe: Pipe,
+}
+
+fn with_sender<T>(act: impl FnOnce(&Sender) -> io::Result<T>) -> io::Result<T> {
+    SENDER.with(|own| {
+        if let Some(sender) = own.get() {
+            return act(sender);
+        }
+        let new = Sender { timer: Timer::new()?, pipe: Pipe::new()? };
+        SOURCE.with(|source| source.store(new.pipe.source.as_raw_fd(), SeqCst));
+        act(own.get_or_init(|| new))
     })
 }
 
+/// Returns whether there was anything in it. A signal's handler may call it.
+fn empty_pipe() -> bool {
+    let (mut bytes, errno) = ([0_u8; LONGEST], Errno::last_raw());
+    // SAFETY: the kernel writes only to that local.
+    let count = unsafe {
+        libc::read(SOURCE.with(|it| it.load(SeqCst)), bytes.as_mut_ptr().cast(), LONGEST)
+    };
+    Errno::set_raw(errno);
+    count > 0
+}
+
 extern "C" fn empty(_: libc::c_int) {
-    OFFSET.with(|offset| offset.store(NOWHERE, SeqCst));
+    empty_pipe();
 }
 
 struct Timer(libc::timer_t);
@@ -132,7 +173,7 @@ impl Timer {
     fn new() -> io::Result<Self> {
         let (signal, mut timer) = (libc::SIGRTMIN(), ptr::null_mut());
         // SAFETY: all zeros is valid for these structures, and each pointer is to a local. The handler
-        // only stores to an atomic that needs no setting up.
+        // only reads an atomic that needs no setting up, and a pipe.
         unsafe {
             let (mut action, mut event): (libc::sigaction, libc::sigevent) = mem::zeroed();
             action.sa_sigaction = empty as extern "C" fn(_) as usize;
@@ -177,10 +218,12 @@ mod tests {
     use std::os::fd::AsFd;
     use std::os::unix::net::UnixStream;
 
+    const LONG: Duration = Duration::from_secs(600);
+
     #[test]
     fn nothing_is_sent_after_a_pause_that_follows_the_last_look_at_the_clock() {
         let (socket, mut peer) = UnixStream::pair().unwrap();
-        let mut outbox = Outbox::new(1).unwrap();
+        let mut outbox = Outbox::new(1, b"avn", 1).unwrap();
         let looks = std::cell::Cell::new(0);
         let paused = || {
             if looks.replace(looks.get() + 1) > 0 {
@@ -188,12 +231,9 @@ mod tests {
             }
             Duration::from_millis(100)
         };
-        assert_eq!(outbox.send(socket.as_fd(), b"late", paused).unwrap(), 0);
-        assert_eq!(outbox.send(socket.as_fd(), b"over", || Duration::ZERO).unwrap(), 0);
-        assert_eq!(
-            outbox.send(socket.as_fd(), b"in time", || Duration::from_secs(600)).unwrap(),
-            7
-        );
+        assert_eq!(outbox.send(socket.as_fd(), b"late", LONG, paused).unwrap(), 0);
+        assert_eq!(outbox.send(socket.as_fd(), b"over", LONG, || Duration::ZERO).unwrap(), 0);
+        assert_eq!(outbox.send(socket.as_fd(), b"in time", LONG, || LONG).unwrap(), 7);
         drop(socket);
         let mut text = String::new();
         peer.read_to_string(&mut text).unwrap();
@@ -201,18 +241,22 @@ mod tests {
     }
 
     #[test]
-    fn messages_that_this_hosts_kernel_still_has_can_be_spoilt() {
+    fn the_kernel_spoils_each_message_that_it_still_has_after_its_life_with_no_call_of_ours() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let mut outbox = Outbox::new(2).unwrap();
-        for message in [b"one", b"two"] {
-            assert_eq!(
-                outbox.send(socket.as_fd(), message, || Duration::from_secs(600)).unwrap(),
-                3
-            );
+        socket.set_nodelay(true).unwrap();
+        let (mut peer, mut outbox) =
+            (listener.accept().unwrap().0, Outbox::new(1, b"nw", 1).unwrap());
+        let mut bytes = [0; 6];
+        for _ in 0..1_000 {
+            outbox.send(socket.as_fd(), b"one", Duration::from_micros(50), || LONG).unwrap();
+            let began = std::time::Instant::now();
+            while peer.peek(&mut bytes).unwrap() < 3 || bytes[1] != 0 {
+                assert!(began.elapsed() < LONG / 10, "it is never spoilt");
+            }
+            outbox.send(socket.as_fd(), b"two", LONG, || LONG).unwrap();
+            peer.read_exact(&mut bytes).unwrap();
+            assert_eq!(&bytes, b"o\0etwo");
         }
-        outbox.spoil(1, b'-').unwrap();
-        drop((socket, outbox));
-        assert_eq!(io::read_to_string(listener.accept().unwrap().0).unwrap(), "o-et-o");
     }
 }

@@ -154,6 +154,11 @@ impl Driver {
         each!(self.vouch(time, doubts));
     }
 
+    /// Renews [`Self::other_vouched`] alone, for a driver that has [ended](Self::put_out) and takes no more samples.
+    pub fn hear_other(&mut self) {
+        each!(self.hear_other());
+    }
+
     /// When the other host's driver of the same lamps last [vouched](Self::vouch), as far as the stream's controller
     /// has heard. None if it then doubted the lamps with this `mark`.
     pub fn other_vouched(&self, stream: Stream, mark: u16) -> Option<Duration> {

@@ -10,13 +10,15 @@ use std::time::Duration;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinSet;
 
-/// No request has this function code, so no device carries one out that has it.
-const NO_FUNCTION: u8 = 0;
+/// For one device's writes that have a deadline. It spoils their function code, which no device carries out then.
+pub fn outbox(timing: Timing) -> io::Result<Outbox> {
+    // A connection is given up once as many requests are unanswered as there are units.
+    Outbox::new(HEADER + 1, &[5, 6, 15, 16], timing.units + 1)
+}
 
 pub struct Connection {
     socket: TcpStream,
-    /// The writes that have a deadline.
-    outbox: Outbox,
+    timeout: Duration,
     /// Each channel has its own copy from the kernel.
     inboxes: [Vec<u8>; 2],
 }
@@ -37,9 +39,7 @@ impl Connection {
         socket.set_nodelay(true)?;
         // Nor while this process is paused, and so cannot reset the connection.
         set_tcp_user_timeout(&socket, timing.timeout.as_millis() as u32)?;
-        // A connection is given up once as many requests are unanswered as there are units.
-        let outbox = Outbox::new(timing.units as u16 + 1)?;
-        Ok(Self { socket, outbox, inboxes: Default::default() })
+        Ok(Self { socket, timeout: timing.timeout, inboxes: Default::default() })
     }
 
     pub fn address(&self) -> Option<SocketAddr> {
@@ -47,11 +47,15 @@ impl Connection {
     }
 
     /// Returns false if it has sent nothing, since the `deadline` has passed.
-    pub fn send(&mut self, frame: &[u8], deadline: Option<Duration>) -> io::Result<bool> {
+    pub fn send(
+        &mut self,
+        frame: &[u8],
+        deadline: Option<(Duration, &mut Outbox)>,
+    ) -> io::Result<bool> {
         let sent = match deadline {
-            Some(deadline) => {
+            Some((deadline, outbox)) => {
                 let left = || deadline.saturating_sub(field::since_boot());
-                self.outbox.send(self.socket.as_fd(), frame, left)?
+                outbox.send(self.socket.as_fd(), frame, self.timeout, left)?
             }
             None => self.socket.try_write(frame)?,
         };
@@ -87,14 +91,6 @@ impl Connection {
     }
 }
 
-impl Drop for Connection {
-    /// The reset would only queue up behind a write that waits for a cable to be plugged in again.
-    fn drop(&mut self) {
-        // It can fail only for a slot that has never been used, and those come last.
-        let _ = self.outbox.spoil(HEADER as u8 + 1, NO_FUNCTION);
-    }
-}
-
 async fn connect(address: SocketAddr, timing: Timing) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     resend_after(socket.as_fd(), timing.answer);
@@ -118,24 +114,13 @@ async fn connect_to_any(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::io::Read;
 
     #[tokio::test]
-    async fn the_kernel_gives_a_write_up_after_the_time_out_and_one_that_it_still_has_is_spoilt_at_the_reset()
-     {
+    async fn the_kernel_gives_a_connection_up_after_the_time_out() {
         let device = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let timing = Timing { timeout: Duration::from_secs(9), units: 1, ..Timing::default() };
-        let mut connection =
+        let connection =
             Connection::open(String::new(), device.local_addr().ok(), timing).await.unwrap();
         assert_eq!(rustix::net::sockopt::tcp_user_timeout(&connection.socket), Ok(9_000));
-        let (mut peer, mut frame) =
-            (device.accept().unwrap().0, [0, 1, 0, 0, 0, 6, 1, 5, 0, 0, 0xff, 0]);
-        assert!(
-            connection.send(&frame, Some(field::since_boot() + Duration::from_secs(600))).unwrap()
-        );
-        peer.peek(&mut [0]).unwrap();
-        drop(connection);
-        peer.read_exact(&mut frame).unwrap();
-        assert_eq!(frame[HEADER + 1], NO_FUNCTION);
     }
 }

@@ -1,9 +1,10 @@
 //! Runs one device's cycle on the machine's clock and a socket.
 
 use crate::Error;
-use crate::connection::Connection;
+use crate::connection::{self, Connection};
 use crate::cycle::{Action, Cycle, Event};
 use crate::image::Cells;
+use cells::punctual::Outbox;
 use field::since_boot;
 use std::future::pending;
 use std::io;
@@ -22,6 +23,8 @@ pub struct Device {
     cycle: Cycle,
     cells: Cells,
     socket: Socket,
+    /// None for a device with no outputs.
+    outbox: Option<Outbox>,
     /// The address of the last connection, so that a new one needs no look-up.
     address: Option<SocketAddr>,
     /// Whether the last request was vetoed, and is being made once more from new samples.
@@ -35,8 +38,12 @@ enum Socket {
 }
 
 impl Device {
-    pub fn new(cycle: Cycle, cells: Cells) -> Self {
-        Self { cycle, cells, socket: Socket::Closed, address: None, is_second_try: false }
+    pub fn new(cycle: Cycle, cells: Cells) -> Result<Self, Error> {
+        let has_outputs = !cells.channel.outputs.heads.is_empty();
+        let outbox = has_outputs.then(|| connection::outbox(cycle.timing()));
+        let outbox = outbox.transpose().map_err(Error::NoRecall)?;
+        let (socket, address) = (Socket::Closed, None);
+        Ok(Self { cycle, cells, socket, outbox, address, is_second_try: false })
     }
 
     pub async fn serve(mut self, stop: Arc<AtomicBool>) -> Result<(), Error> {
@@ -73,7 +80,10 @@ impl Device {
                     let Cells { monitor, channel, .. } = &mut self.cells;
                     let outcome = match monitor.check_request(frame, &channel.outputs.driver) {
                         Ok(other) => connection
-                            .send(frame, by.into_iter().chain(other).min())
+                            .send(
+                                frame,
+                                by.into_iter().chain(other).min().zip(self.outbox.as_mut()),
+                            )
                             .map(|is_sent| if is_sent { Event::Sent } else { Event::Late }),
                         // Its value may have run out while this process stood still.
                         Err(_) if by.is_some_and(|by| by <= since_boot()) => Ok(Event::Late),

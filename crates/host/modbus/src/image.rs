@@ -24,7 +24,7 @@ pub struct Cells {
     pub troubles: Troubles,
     /// What ends the gateway.
     pub error: Option<Error>,
-    /// From then on the cells are left alone.
+    /// From then on it takes no value and gives no scan.
     pub is_ending: bool,
     /// Each channel's.
     pub needs: [Needs; 2],
@@ -154,10 +154,11 @@ impl Cells {
 
 impl Image for Cells {
     fn sample(&mut self) {
-        if !self.is_ending {
-            let outcome = self.channel.outputs.sample();
-            self.keep(outcome);
+        if self.is_ending {
+            return self.channel.outputs.hear_other();
         }
+        let outcome = self.channel.outputs.sample();
+        self.keep(outcome);
     }
 
     fn order(&mut self, head: usize, margin: Duration) -> Order {

@@ -64,6 +64,11 @@ pub enum Error {
         "the gateway's two channels differ about {0}, so this machine's memory or processor may be faulty"
     )]
     ChannelsDiffer(String),
+    #[error(
+        "this machine cannot recall a write that waits in its kernel: {0}. Allow the system calls io_setup, \
+         io_submit, io_getevents and vmsplice, or raise fs.aio-max-nr"
+    )]
+    NoRecall(std::io::Error),
     #[error(transparent)]
     Driver(#[from] field::Error),
 }
@@ -109,7 +114,7 @@ impl Gateway {
         let registration = registry::Registration::new(dir, &entry)?;
         notes.into_iter().for_each(|note| tell(refuse(note).to_string()));
         let start = |(plan, cells)| Device::new(Cycle::new(plan, rand::random()), cells);
-        Ok(Self { devices: loaded.into_iter().map(start).collect(), registration })
+        Ok(Self { devices: loaded.into_iter().map(start).collect::<Result<_, _>>()?, registration })
     }
 
     pub fn devices(&self) -> usize {

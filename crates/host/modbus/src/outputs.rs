@@ -182,6 +182,12 @@ impl Outputs {
         self.driver.sample().map(|()| self.vouching.listen(&self.driver))
     }
 
+    /// Takes in the other gateway's heartbeat, and nothing else.
+    pub fn hear_other(&mut self) {
+        self.driver.hear_other();
+        self.vouching.listen(&self.driver);
+    }
+
     pub fn vouch(&mut self, now: Duration, doubted: &BTreeSet<u8>) {
         self.vouching.vouch(&mut self.driver, now, doubted);
     }

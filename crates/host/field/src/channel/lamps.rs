@@ -199,6 +199,10 @@ impl Channel {
         }
     }
 
+    pub fn hear_other(&mut self) {
+        self.followed.ports.iter().for_each(|&port| self.links[port].sample_role());
+    }
+
     pub fn other_vouched(&self, stream: Stream, mark: u16) -> Option<Duration> {
         self.links[self.port_of(stream)?].other_vouched(mark)
     }

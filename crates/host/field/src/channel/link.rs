@@ -128,7 +128,11 @@ impl Link {
             pulse.set_vouched(vouched);
             pulse.show(cells, now, max_age);
         }
-        self.role = sample_role(cells).unwrap_or(self.role);
+        self.sample_role();
+    }
+
+    pub fn sample_role(&mut self) {
+        self.role = self.port.as_mut().and_then(sample_role).unwrap_or(self.role);
     }
 
     pub fn other_vouched(&self, mark: u16) -> Option<Duration> {

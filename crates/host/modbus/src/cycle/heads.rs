@@ -326,6 +326,13 @@ pub(super) struct Watchdog {
     rescued: Duration,
 }
 
+impl Watchdog {
+    /// Whether this gateway's writes may have kept the lamp lit for a gateway that had died by then.
+    pub(super) fn may_have_prolonged(&self, head: &Head, timing: &Timing) -> bool {
+        head.neglect(timing).is_some_and(|(known, _)| self.fed > known)
+    }
+}
+
 /// A gateway that has fed a unit's watchdog does that watchdog's job for the lamps that it does not lead: it
 /// puts them out unless the other gateway keeps vouching for them. Returns whether that is a trouble.
 ///

@@ -93,7 +93,7 @@ pub enum Action<'a> {
     Send { frame: &'a [u8], by: Option<Duration> },
     /// Until then, or until an event.
     Wait(Duration),
-    /// The gateway has been told to end, and all its lamps are safe for good.
+    /// The gateway has been told to end, all its lamps are safe for good, and it has prolonged no other.
     End,
 }
 

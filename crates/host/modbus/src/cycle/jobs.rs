@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// After so many cycles in a row, it is the device that is slow, and not this machine.
 const SLOW_CYCLES: u32 = 3;
+/// The longest that a gateway that ends waits for the other's heartbeat.
+const LAST_WAIT: Duration = Duration::from_secs(1);
 
 impl Cycle {
     pub(super) fn begin_cycle(&mut self, now: Duration, image: &mut impl Image) {
@@ -100,14 +102,15 @@ impl Cycle {
         image: &mut impl Image,
     ) -> &mut [Head] {
         let (numbers, is_too_slow) = (self.plan.blocks[block].heads.clone(), self.is_too_slow());
-        // A gateway that ends hears no more heartbeats, and is soon done with any unit that answers.
-        let may_rescue = !self.is_ending || self.units.is_silent(self.unit_of(block));
         let (heads, margin) = (&mut self.plan.heads[numbers.clone()], self.timing.margin());
         for (number, head) in numbers.zip(&mut *heads) {
             let mut order = image.order(number, margin);
             order.live.take_if(|_| self.is_ending || is_too_slow && !head.holds);
             if self.is_ending && order.duty == Duty::Lead {
                 order.duty = Duty::Answer { is_due: true };
+            }
+            if let Some(sharing) = order.sharing.as_mut().filter(|_| self.is_ending) {
+                sharing.life = sharing.life.map(|it| it.min(self.timing.rescue() + LAST_WAIT));
             }
             let is_due = order.duty == Duty::Answer { is_due: true };
             head.plan(order, &self.timing, now);
@@ -117,7 +120,7 @@ impl Cycle {
         }
         heads::fill(heads);
         let unit = heads[0].span.first.unit;
-        if may_rescue && heads::rescue(heads, self.units.watchdog(unit), &self.timing, now) {
+        if heads::rescue(heads, self.units.watchdog(unit), &self.timing, now) {
             let detail = "this gateway puts out the lamps that it does not lead; if that one runs, \
                           check that both hosts have the same drivers, with the same maps";
             image.trouble(Some(unit), "no word from the other host's gateway", detail);

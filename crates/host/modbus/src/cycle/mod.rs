@@ -213,7 +213,14 @@ impl Cycle {
         let is_needed = (0..self.plan.blocks.len())
             .any(|block| self.plan_block(block, now, image).iter().any(Head::needs_writes));
         self.vouch(now, image);
-        is_needed
+        is_needed || self.is_ending && self.may_owe_a_rescue()
+    }
+
+    /// That ends with a heartbeat from after its last write, or else with the rescue.
+    fn may_owe_a_rescue(&mut self) -> bool {
+        self.plan.heads.iter().any(|head| {
+            self.units.watchdog(head.span.first.unit).may_have_prolonged(head, &self.timing)
+        })
     }
 
     fn unit_of(&self, block: usize) -> u8 {

@@ -227,8 +227,8 @@ impl Side {
                     cycle.handle(event, ms(now), host);
                 }
             }
-            let Some(cycle) = cycle else { return writes };
-            match cycle.poll(ms(now), host) {
+            let Some(running) = cycle else { return writes };
+            match running.poll(ms(now), host) {
                 Action::Connect => {
                     *connection += 1;
                     port.connect(*connection, now);
@@ -236,9 +236,10 @@ impl Side {
                 Action::Close => *connection += 1,
                 Action::Send { frame, .. } => {
                     port.receive(Request::parse(frame, now, *connection));
-                    cycle.handle(Event::Sent, ms(now), host);
+                    running.handle(Event::Sent, ms(now), host);
                 }
-                Action::Wait(_) | Action::End => return writes,
+                Action::Wait(_) => return writes,
+                Action::End => *cycle = None,
             }
         }
     }

@@ -82,10 +82,58 @@ fn a_gateway_that_ends_beside_a_dead_unit_leaves_the_other_hosts_lamp_lit() {
     let mut pair = Pair::new(Map { units: 2, ..GATEWAY }, &[0, 1, 0, 1]);
     pair.sides.iter_mut().for_each(|side| side.port.dead.extend([1]));
     pair.run(pair.life);
-    pair.sides[1].host.is_deaf = true;
     pair.sides[1].cycle.as_mut().unwrap().end();
     pair.run(3_000);
     assert!(pair.lamps[0].changes.is_empty() && pair.lamps[1].shown == RED);
+}
+
+#[test]
+fn a_gateway_that_ends_just_after_the_other_has_died_first_puts_that_ones_lamps_out() {
+    for wait in [0, 30, 100, 180] {
+        for_each_split(|pair, _| {
+            pair.sides[1].cycle = None;
+            occupy_side_1(pair);
+            pair.run(wait);
+            pair.sides[0].cycle.as_mut().unwrap().end();
+            pair.run(3 * pair.life);
+            assert!(pair.lamps.iter().all(|lamp| lamp.late == 0), "{wait} ms");
+            assert!(pair.sides[0].cycle.is_none());
+        });
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/p-ending-gateway-keeps-a-dead-ones-green.md"]
+fn two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long() {
+    let mut pair = Pair::new(QUICK, &[0, 1]);
+    pair.sides[1].cycle = None;
+    occupy_side_1(&mut pair);
+    pair.run(100);
+    pair.sides[0].cycle = None;
+    pair.run(3 * pair.life);
+    assert_eq!(pair.lamps[1].late, 0);
+}
+
+#[test]
+fn a_gateway_that_ends_is_soon_gone_and_leaves_a_living_ones_lamps_alone() {
+    for_each_split(|pair, leaders| {
+        pair.sides[0].cycle.as_mut().unwrap().end();
+        pair.run(pair.life);
+        assert!(pair.sides[0].cycle.is_none());
+        for (lamp, &leader) in pair.lamps.iter().zip(leaders) {
+            assert_eq!((lamp.shown, lamp.changes.len()), [(RED, 1), (GREEN, 0)][leader]);
+        }
+    });
+}
+
+#[test]
+fn two_gateways_that_end_together_both_end() {
+    for_each_split(|pair, _| {
+        pair.sides.iter_mut().for_each(|side| side.cycle.as_mut().unwrap().end());
+        pair.run(2 * pair.life);
+        assert!(pair.sides.iter().all(|side| side.cycle.is_none()));
+        assert!(pair.lamps.iter().all(|lamp| lamp.shown == RED));
+    });
 }
 
 #[test]

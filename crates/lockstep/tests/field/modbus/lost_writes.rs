@@ -184,3 +184,30 @@ fn hold_a_write_over_a_switch(after: Duration, then: fn(&Device, [Background; 2]
     then(&device, gateways);
     is_under_way
 }
+
+/// Loopback has no queue for ARP, but a write that the device has not read yet is in this host's kernel too.
+#[test]
+fn a_green_that_waits_in_this_hosts_kernel_is_spoilt_although_its_gateway_is_paused_or_killed() {
+    use std::io::{Read, Write};
+    let model = "node main() returns (x: bool); let x = true; tel";
+    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 5000");
+    for fault in [Signal::STOP, Signal::KILL] {
+        crate::support::until_met("the gateway is struck before its write times out", || {
+            let device = TcpListener::bind("127.0.0.1:0").unwrap();
+            let map = "signal,table,address,answer_ms,timeout_ms,watchdog_ms,writes\nx,coil,0,1,700,500,single";
+            let gateway = gateway(&site, device.local_addr().unwrap(), map);
+            let (mut socket, mut write) = (device.accept().unwrap().0, [0; 12]);
+            while socket.peek(&mut write).is_ok_and(|it| it == 12) && write[10] == 0 {
+                let _ = socket.read_exact(&mut write).and_then(|()| socket.write_all(&write));
+            }
+            signal(gateway.pid(), fault);
+            if write[7..] != [5, 0, 0, 0xff, 0] {
+                return false;
+            }
+            eventually("it has no function", || {
+                (socket.peek(&mut write).unwrap() == 12 && write[7] == 0).then_some(())
+            });
+            true
+        });
+    }
+}

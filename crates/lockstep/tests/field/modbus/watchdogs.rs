@@ -130,6 +130,23 @@ fn a_dead_gateways_lamp_is_put_out_or_its_watchdog_unfed_although_the_other_host
     assert!(take_writes(&device).is_empty() || device.get(GREEN, 1) == [0], "it stays lit");
 }
 
+/// The device has no watchdog, so only a write can put a lamp out. Both leads stay where they are.
+#[test]
+fn a_gateway_that_ends_puts_out_the_other_hosts_lamp_only_if_that_ones_gateway_is_dead() {
+    for is_dead in [false, true] {
+        let site = two_lamps();
+        let (_run, device, [first, second]) = split_leads(&site, "--max-age-ms 8000");
+        site.signal("post+standby", Signal::STOP);
+        site.await_more("run", 25);
+        let _first = Some(first).filter(|_| !is_dead);
+        site.await_more("run", 10);
+        device.take_record();
+        signal(second.pid(), Signal::TERM);
+        second.expect(0, "");
+        assert_eq!(take_writes(&device).iter().any(|it| it.word(GREEN) == Some(0)), is_dead);
+    }
+}
+
 #[test]
 fn a_gateway_whose_standby_is_paused_hears_of_the_other_gateway_through_the_controller_that_it_leads()
  {

@@ -1,0 +1,21 @@
+# A gateway that ended left a dead gateway's Green lit
+
+Found by model-run outside testing. With split leads on one unit, one gateway was killed and the other got SIGTERM 200 ms later. The dead one's Green lasted 600 ms against a limit of 500. Release 0.5.0 does the same.
+
+## Cause
+
+The second gateway had fed the watchdog since the last heartbeat, but waited only for its own lamps. [The fix of K66](k66-ending-gateway-rescues.md) even forbade its rescue, since an ending gateway heard no heartbeats.
+
+## Fix
+
+An ending gateway goes on hearing heartbeats, and K66's exception is gone. It ends only once a heartbeat is later than its last write to the unit, or the rescue is acknowledged. It waits for a second at most before that rescue.
+So its end takes about one heartbeat longer, and the rescue's wait longer if both gateways end together.
+
+## Tests
+
+`a_gateway_that_ends_just_after_the_other_has_died_first_puts_that_ones_lamps_out` in `crates/host/modbus/tests/simulation`, and `a_gateway_that_ends_puts_out_the_other_hosts_lamp_only_if_that_ones_gateway_is_dead` in `crates/lockstep/tests/field/modbus`.
+
+## What is left
+
+If the second gateway is killed or paused, and not ended, nobody is left to write. Only the watchdog can then keep the limit, so no write could feed it later than `--max-age-ms` less the planned age and `watchdog_ms` after a heartbeat.
+For a device of 20 ms with a watchdog of 300 that is 100 ms at best, less the rescue time of 120. So every such map would blink or be refused, and we did not build it. `two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long` is expected to fail.
