@@ -370,7 +370,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K66: A gateway that ended put out the other host's lamp](k66-ending-gateway-rescues.md)
 - [K67: Some wrong answers were misnamed](k67-misnamed-answers.md)
 - [A gateway that ended left a dead gateway's Green lit](p-ending-gateway-keeps-a-dead-ones-green.md)
-- [K19, open: Units that die together invent a train on a sound unit](k19-units-that-die-together.md)
+- [K19: Units that die together invented a train on a sound unit](k19-units-that-die-together.md)
 
 ### Trains and commands
 

@@ -2,12 +2,17 @@
 
 Found by CI. [The earlier entry](n-slow-answer-lengthens-waits.md) has how it showed, and the attempt with shorter waits, which kept a Green lit.
 
-## Not fixed
+## Cause
 
-We made no new attempt, for this reason. A serial line carries one request at a time, and a dead unit holds it for a time-out. Until a unit is asked, nothing tells it from a sound one. So for any order of
-asking, the units that are asked first may be the dead ones, and the sound one waits a time-out for each. With 15 dead units and 30 ms that is 450 ms, which no lease covers. To go on without a substitute would
-claim a watch that nobody kept. Refusing all maps on which it can happen would refuse a gateway with four units that time out in 30 ms.
+A serial line carries one request at a time, and a dead unit holds it for a time-out. Until a unit is asked, nothing tells it from a sound one. So in any order of asking, the sound one may wait a time-out for each other unit.
 
-## Test
+## Fix
 
-`units_that_die_together_cost_a_sound_unit_no_lease` in `crates/host/modbus/tests/simulation` is expected to fail.
+A map is refused if that wait could bring a substitute on an input that has a safe value. We had first argued that this would refuse a gateway with four units that time out in 30 ms. That compared the wait with the lease of 100 ms,
+but a substitute comes only after 180, or 320 with a standby. That gateway waits 130 ms at most. The rule that withheld scans while units died is gone, since it only kept one substitute from becoming two.
+
+It costs long lines: with answers of 5 ms and time-outs of 30, a device may have five units with a write and a read each, or six with only a read. A gateway on each host allows more.
+
+## Tests
+
+A case of `a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused` in `crates/lockstep/tests/field/modbus`. In the simulation, `however_the_others_die_a_sound_units_reading_is_no_older_than_its_map_was_accepted_for` checks the bound.

@@ -8,13 +8,14 @@ Only the gateway whose request had timed out knew that a late answer might come.
 
 ## Fix
 
-With a gateway on each host, a read that has a twin of the same unit, table and length is made again when its answer has changed. Such reads count twice in the deadlines.
+With a gateway on each host, a map in which two reads have the same unit, table and length is refused, unless it says that the device has no late answers. If a change drops inputs so that the remaining reads would be alike, the whole requests are read.
+A map that no longer fits, as on a host that missed a change, leaves that unit unread.
 
-We argued three other ways. Refusing twins is exact, but would refuse any plain device with two input modules apart, and leave no remedy. Reading more addresses would touch what is not mapped. Watching for a slow
-answer fails where `answer_ms` includes the serial gateway's time-out, as the manual advises. Waiting for two equal answers would starve a noisy register, so of two that differ the gateway takes the more likely.
+The first fix asked again whenever such an answer had changed. Two late answers in a row, or one just as the inputs changed, were still believed. No number of repeats is exact, since each can be a late answer too.
+Reading more addresses would touch what is not mapped, and watching for a slow answer fails where `answer_ms` includes the serial gateway's time-out. So we took the repeats out.
 
-What is left: two late answers in a row, or one just as the inputs change, can still be believed. The known issues say so.
+It costs a plain device with two input modules apart one more cell in its map, since nothing on the wire tells it from a serial gateway with one unit.
 
 ## Test
 
-`a_late_answer_to_the_other_gateway_is_not_believed_and_costs_no_lease` in `crates/host/modbus/tests/simulation`, and `with_a_gateway_on_each_host_a_changed_answer_that_could_be_another_reads_is_asked_for_again` in `crates/lockstep/tests/field/modbus`.
+`with_a_gateway_on_each_host_no_read_is_made_whose_answer_could_be_another_reads` in `crates/lockstep/tests/field/modbus`.

@@ -113,7 +113,12 @@ impl Channel {
         let mut inputs = self.units.values().flat_map(|Inputs { driver, requests }| {
             requests.iter().flatten().map(|point| {
                 let controller = driver.controller(point.state)?.into();
-                Some(Latched { controller, is_sole: driver.is_sole_source(point.state) })
+                let has_safe_value = driver.input_signal(point.state).safe.is_some();
+                Some(Latched {
+                    controller,
+                    is_sole: driver.is_sole_source(point.state),
+                    has_safe_value,
+                })
             })
         });
         let place = |_: &str| streams.next().unwrap_or(Whereabouts::Dropped);

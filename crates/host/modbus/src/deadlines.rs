@@ -4,7 +4,7 @@ use crate::cycle::{HYSTERESIS, Timing};
 use crate::feeders;
 use crate::layout::Fault;
 use crate::needs::{Fit, Output, Placed, ms};
-use field::LEASE;
+use field::{LEASE, longest_gap};
 use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::time::Duration;
@@ -18,6 +18,8 @@ const USUAL_TAKEOVER: Duration = Duration::from_millis(120);
 /// Gives what the user should know of a map that keeps its deadlines.
 pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
     check_lease(fit)?;
+    check_substitutes(fit)?;
+    check_twins(fit)?;
     let note = check_lamps(fit)?;
     check_held(fit)?;
     check_watchdog(fit)?;
@@ -33,21 +35,15 @@ pub fn unguarded(fit: &Fit) -> HashSet<usize> {
 }
 
 fn check_lease(Fit { needs, timing, .. }: &Fit) -> Result<(), Fault> {
-    let longest = needs.scans(timing.shares_reads).min_by_key(|it| Reverse(it.1));
-    let Some((point, reads)) = longest else { return Ok(()) };
+    let longest = needs.scans.iter().min_by_key(|it| Reverse(it.1));
+    let Some(&(ref point, reads)) = longest else { return Ok(()) };
     let age = |timing: &Timing| timing.reading_age(reads);
     if age(timing) <= LEASE {
         return Ok(());
     }
-    let has_twins = needs.scans(false).map(|it| it.1).sum::<u32>() < timing.reads;
-    let twins = if has_twins {
-        ". With a gateway on each host, reads of one unit, table and length count twice"
-    } else {
-        ""
-    };
     let cause = format!(
         "`{}` misses the inputs' lease of {} ms: a reading can be {} ms old before the next replaces \
-         it, since a cycle has {}{}{twins}. Put addresses next to each other, or spread them over more devices{}",
+         it, since a cycle has {}{}. Put addresses next to each other, or spread them over more devices{}",
         point.name,
         LEASE.as_millis(),
         age(timing).as_millis(),
@@ -56,6 +52,44 @@ fn check_lease(Fit { needs, timing, .. }: &Fit) -> Result<(), Fault> {
         quicker(timing, |it| age(it) <= LEASE)
     );
     Err((point.line, cause))
+}
+
+/// Nothing tells a dead unit from a sound one until it has timed out, and a line carries one request at a time.
+fn check_substitutes(Fit { needs, timing, inputs, .. }: &Fit) -> Result<(), Fault> {
+    let exposed = inputs.iter().filter(|it| it.1.has_safe_value).min_by_key(|it| !it.1.is_sole);
+    let Some(((point, _), latched)) = exposed else { return Ok(()) };
+    let reads = needs.scans.iter().map(|it| it.1).max().unwrap_or(0);
+    let (age, limit) = (|it: &Timing| it.worst_reading_age(reads), longest_gap(!latched.is_sole));
+    if age(timing) <= limit {
+        return Ok(());
+    }
+    let cause = format!(
+        "`{}` would be substituted on a sound unit if the other {} units died together: with a time-out \
+         of {} ms for each, a reading can be {} ms old before the next replaces it, and a substitute may \
+         come after {}. Spread the units over more devices{}",
+        point.name,
+        timing.units - 1,
+        timing.timeout.as_millis(),
+        age(timing).as_millis(),
+        limit.as_millis(),
+        quicker(timing, |it| age(it) <= limit)
+    );
+    Err((point.line, cause))
+}
+
+/// A gateway cannot know that the other's request has timed out.
+fn check_twins(fit: &Fit) -> Result<(), Fault> {
+    let Some([one, other]) = fit.needs.twins.as_ref().filter(|_| fit.may_get_strays) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "`{}` could be given the value of `{}` on line {}: their reads have the same unit, table and \
+         length, so a serial gateway could pass a late answer to the other host off as this one's. Make \
+         the addresses neighbours, or the reads' lengths in bytes different. If {} is no serial gateway, \
+         or waits longer than any unit can take, write never under `late_answers`",
+        other.name, one.name, one.line, fit.needs.server
+    );
+    Err((other.line, cause))
 }
 
 fn check_lamps(fit: &Fit) -> Result<Option<Fault>, Fault> {

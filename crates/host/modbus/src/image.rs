@@ -32,6 +32,7 @@ pub struct Cells {
     starts: Option<u64>,
     /// Why the map would be refused under the present plan.
     misfit: Option<String>,
+    may_get_strays: bool,
     reading: Option<Reading>,
     /// When each unit's last scan began, unless one has failed since.
     scanned: HashMap<u8, Duration>,
@@ -57,6 +58,7 @@ impl Cells {
             needs,
             starts: None,
             misfit: None,
+            may_get_strays: true,
             reading,
             scanned,
             last_began,
@@ -93,6 +95,7 @@ impl Cells {
         self.misfit = deadlines::check(&first).err().map(|(line, cause)| {
             format!("the map no longer fits the controllers' plan{effect}: line {line}: {cause}")
         });
+        self.may_get_strays = first.may_get_strays || second.may_get_strays;
         (self.starts, self.monitor.timing) = (starts, second.timing);
         Some((first.timing, first.blocks))
     }
@@ -187,7 +190,7 @@ impl Image for Cells {
     }
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
-        let (reading, spans) = self.channel.units[&unit].begin();
+        let (reading, spans) = self.channel.units[&unit].begin(self.may_get_strays);
         (self.reading, self.last_began) = (Some(reading), self.scanned.remove(&unit));
         self.monitor.begin_scan();
         spans

@@ -46,11 +46,18 @@ impl Inputs {
         Ok(Point::new(row, coding, input))
     }
 
-    pub fn begin(&self) -> (Reading, Vec<Span>) {
+    /// A gateway that `may_get_strays` makes no reads that are [twins](requests::twins). If leaving out dropped inputs
+    /// would give some, it reads those inputs too. If the whole requests have some, it reads nothing.
+    pub fn begin(&self, may_get_strays: bool) -> (Reading, Vec<Span>) {
+        let span = |(it, run): &(usize, Range<usize>)| Span::of(&self.requests[*it][run.clone()]);
         let runs = |request| self.runs(request).into_iter().map(move |run| (request, run));
-        let rest = VecDeque::from_iter((0..self.requests.len()).flat_map(runs));
-        let spans = rest.iter().map(|(it, run)| Span::of(&self.requests[*it][run.clone()]));
-        let spans = spans.collect();
+        let cut = VecDeque::from_iter((0..self.requests.len()).flat_map(runs));
+        let whole = self.requests.iter().map(|it| 0..it.len()).enumerate().collect();
+        let is_sure = |reads: &VecDeque<_>| {
+            !may_get_strays || requests::twins(reads.iter().map(span)).is_none()
+        };
+        let rest = [cut, whole].into_iter().find(is_sure).unwrap_or_default();
+        let spans = rest.iter().map(span).collect();
         (Reading { scan: Scan::begin(), began: since_boot(), values: Vec::new(), rest }, spans)
     }
 

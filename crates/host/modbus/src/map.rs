@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use trace::{Hint, Kind, excerpt};
 
-const HEADER: [&str; 18] = [
+const HEADER: [&str; 19] = [
     "signal",
     "device",
     "table",
@@ -28,6 +28,7 @@ const HEADER: [&str; 18] = [
     "answer_ms",
     "timeout_ms",
     "watchdog_ms",
+    "late_answers",
 ];
 const REQUIRED: usize = 4;
 /// Columns that are not read, besides those whose names begin with `#`.
@@ -59,6 +60,8 @@ pub struct Limits {
     pub answer_ms: Option<usize>,
     pub timeout_ms: Option<usize>,
     pub watchdog_ms: Option<usize>,
+    /// Whether it may pass a late answer off as that to another request.
+    pub has_late_answers: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -184,7 +187,7 @@ fn unknown_column(column: &str) -> String {
 }
 
 /// A row with only a device and its limits has no signal.
-fn parse(row: trace::Row<18>) -> Result<(String, Limits, Option<Row>), String> {
+fn parse(row: trace::Row<19>) -> Result<(String, Limits, Option<Row>), String> {
     let [signal, device, table, address, unit, format, order, on, codes, fallback, limits @ ..] =
         row.cells;
     let (server, limits) = (server(&device)?, Limits::parse(limits)?);
@@ -289,8 +292,8 @@ pub fn check_names(map: &Path, devices: &[Mapped]) -> Result<(), Error> {
 }
 
 impl Limits {
-    fn parse(cells: [String; 8]) -> Result<Self, String> {
-        let [writes, registers, bits, requests, wait, answer, timeout, watchdog] = cells;
+    fn parse(cells: [String; 9]) -> Result<Self, String> {
+        let [writes, registers, bits, requests, wait, answer, timeout, watchdog, late] = cells;
         Ok(Self {
             has_single_writes: match writes.to_ascii_lowercase().as_str() {
                 "" => None,
@@ -305,6 +308,12 @@ impl Limits {
             answer_ms: optional("answer_ms", &answer, 1..=10_000)?,
             timeout_ms: optional("timeout_ms", &timeout, 1..=10_000)?,
             watchdog_ms: optional("watchdog_ms", &watchdog, 1..=60_000)?,
+            has_late_answers: match late.to_ascii_lowercase().as_str() {
+                "" => None,
+                "possible" => Some(true),
+                "never" => Some(false),
+                _ => return Err("column `late_answers`: write possible or never".into()),
+            },
         })
     }
 
@@ -328,6 +337,7 @@ impl Limits {
         add("connect_wait_ms", &mut self.connect_wait_ms, row.connect_wait_ms)?;
         add("answer_ms", &mut self.answer_ms, row.answer_ms)?;
         add("timeout_ms", &mut self.timeout_ms, row.timeout_ms)?;
+        add("late_answers", &mut self.has_late_answers, row.has_late_answers)?;
         add("watchdog_ms", &mut self.watchdog_ms, row.watchdog_ms)
     }
 

@@ -2,11 +2,11 @@
 //! plan under a running gateway, so the two are kept apart.
 
 use crate::channel::Channel;
-use crate::cycle::{Block, Timing, twins};
+use crate::cycle::{Block, Timing};
 use crate::inputs::Inputs;
 use crate::layout::Fault;
 use crate::map::Mapped;
-use crate::requests::{Point, Span};
+use crate::requests::{Point, Span, twins};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
@@ -14,11 +14,14 @@ use std::time::Duration;
 #[derive(Serialize, Deserialize)]
 pub struct Needs {
     pub server: String,
-    /// With no requests, since their number depends on the plan.
+    /// With no writes, since their number depends on the plan.
     timing: Timing,
     pub watchdog_ms: Option<usize>,
-    /// For each unit with inputs: the first, the number of reads, and how many of those have twins.
-    scans: Vec<(Mention, u32, u32)>,
+    /// For each unit with inputs: the first, and the number of reads.
+    pub scans: Vec<(Mention, u32)>,
+    has_late_answers: bool,
+    /// The first inputs of two reads that are [twins].
+    pub twins: Option<[Mention; 2]>,
     /// With their units, in the order of their places, as are the outputs.
     inputs: Vec<(Mention, u8)>,
     outputs: Vec<Output>,
@@ -53,6 +56,7 @@ pub struct Latched {
     pub controller: String,
     /// Whether no other gateway reads it.
     pub is_sole: bool,
+    pub has_safe_value: bool,
 }
 
 /// Where a plan has a mapped stream.
@@ -82,6 +86,8 @@ pub struct Fit<'a> {
     /// Without those that a change has dropped.
     pub outputs: Vec<(&'a Output, Placed)>,
     pub inputs: Vec<(&'a (Mention, u8), Latched)>,
+    /// Whether a late answer to the other host's gateway could come to this one.
+    pub may_get_strays: bool,
     /// The outputs that a change may have given to another host.
     pub elsewhere: Vec<&'a Output>,
     /// The units that both hosts may write at once, since they have outputs of several controllers with standbys.
@@ -100,17 +106,15 @@ impl Needs {
                 holds: channel.outputs.holds(number),
             })
         }));
+        let mention = |point: &Point<_>| Mention { name: point.name.clone(), line: point.line };
         let (mut scans, mut inputs) = (Vec::new(), Vec::new());
         for (&unit, Inputs { requests, .. }) in &channel.units {
-            let mention = |point: &Point<_>| Mention { name: point.name.clone(), line: point.line };
-            let reads = Vec::from_iter(requests.iter().map(|it| Span::of(it)));
-            scans.push((
-                mention(&requests[0][0]),
-                reads.len() as u32,
-                twins(&reads).count() as u32,
-            ));
+            scans.push((mention(&requests[0][0]), requests.len() as u32));
             inputs.extend(requests.iter().flatten().map(|it| (mention(it), unit)));
         }
+        let reads = Vec::from_iter(channel.units.values().flat_map(|it| &it.requests));
+        let twins = twins(reads.iter().map(|it| Span::of(it)));
+        let twins = twins.map(|both| both.map(|at| mention(&reads[at][0])));
         let Mapped { server, limits, rows, .. } = device;
         let [answer, timeout] = declared_times(device, outputs.iter().any(|it| !it.holds))?;
         let timing = Timing {
@@ -123,11 +127,11 @@ impl Needs {
             scans: channel.units.len() as u32,
             slots: 0,
             writes: 0,
-            reads: 0,
-            shares_reads: false,
+            reads: reads.len() as u32,
         };
         let (server, watchdog_ms) = (server.clone(), limits.watchdog_ms);
-        Ok(Self { server, timing, watchdog_ms, scans, inputs, outputs })
+        let has_late_answers = limits.has_late_answers != Some(false);
+        Ok(Self { server, timing, watchdog_ms, scans, has_late_answers, twins, inputs, outputs })
     }
 
     /// `place` is asked about each row's stream, and `latch` about each input, in the order of their places.
@@ -150,15 +154,9 @@ impl Needs {
         let slots = blocks.iter().map(|block| block.slots);
         let inputs =
             Vec::from_iter(self.inputs.iter().filter_map(|it| Some((it, latch(&it.0.name)?))));
-        let shares_reads = inputs.iter().any(|it| !it.1.is_sole);
-        let reads = self.scans(shares_reads).map(|it| it.1).sum();
-        let timing = Timing {
-            reads,
-            shares_reads,
-            slots: slots.clone().max().unwrap_or(0),
-            writes: slots.sum(),
-            ..self.timing
-        };
+        let may_get_strays = self.has_late_answers && inputs.iter().any(|it| !it.1.is_sole);
+        let timing =
+            Timing { slots: slots.clone().max().unwrap_or(0), writes: slots.sum(), ..self.timing };
         let outputs = Vec::from_iter(outputs.into_iter().filter_map(|it| Some((it.0, it.1?))));
         let (mut first, mut split_units) = (HashMap::new(), BTreeSet::new());
         for (output, Placed { controller, .. }) in outputs.iter().filter(|it| !it.1.is_sole) {
@@ -166,14 +164,17 @@ impl Needs {
                 split_units.insert(output.unit);
             }
         }
-        Fit { needs: self, max_age, timing, blocks, outputs, inputs, elsewhere, split_units }
-    }
-
-    /// Each unit's first input, and the most reads that its scan takes.
-    pub fn scans(&self, shares_reads: bool) -> impl Iterator<Item = (&Mention, u32)> {
-        self.scans
-            .iter()
-            .map(move |(first, reads, twins)| (first, reads + twins * u32::from(shares_reads)))
+        Fit {
+            needs: self,
+            max_age,
+            timing,
+            blocks,
+            outputs,
+            inputs,
+            may_get_strays,
+            elsewhere,
+            split_units,
+        }
     }
 }
 

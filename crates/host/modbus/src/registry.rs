@@ -92,7 +92,8 @@ pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
                 streams.entry(&*next.streams[stream].column.name).or_default().push((port, age));
             }
             for &input in &port.inputs {
-                inputs.entry(&*next.inputs[input].column.name).or_default().push(port);
+                let signal = &next.inputs[input];
+                inputs.entry(&*signal.column.name).or_default().push((port, signal));
             }
         }
         let place = |name: &str| {
@@ -104,10 +105,11 @@ pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
         let place =
             |name: &str| Whereabouts::new(place(name), || next.may_be_elsewhere(name, instance));
         let latch = |name: &str| {
-            let (port, others) = inputs.get(name)?.split_first()?;
+            let ((port, signal), others) = inputs.get(name)?.split_first()?;
             Some(Latched {
                 controller: port.controller.clone(),
                 is_sole: !port.is_paired || !others.is_empty(),
+                has_safe_value: signal.safe.is_some(),
             })
         };
         let max_age = Duration::from_millis(next.max_age_ms);

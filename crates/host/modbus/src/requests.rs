@@ -4,6 +4,7 @@
 
 use crate::coding::Coding;
 use crate::map::{Place, Row};
+use std::collections::HashMap;
 use std::fmt;
 use trace::record_of;
 
@@ -59,6 +60,15 @@ impl fmt::Display for Span {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{} {} to {}", self.first.table, self.first.address, self.end() - 1)
     }
+}
+
+/// Two reads whose answers look alike. A serial line has no transaction numbers, and an answer has no address. So a
+/// late answer to one master may be passed off as the answer to another's read of the same unit, table and length.
+pub fn twins(reads: impl IntoIterator<Item = Span>) -> Option<[usize; 2]> {
+    let mut seen = HashMap::new();
+    reads.into_iter().enumerate().find_map(|(at, span)| {
+        Some([seen.insert((span.first.unit, span.first.table, span.bytes()), at)?, at])
+    })
 }
 
 /// How closely two signals belong together: not at all, in one array, in one record, or as one.

@@ -21,8 +21,8 @@ pub struct Args {
     host: HostArgs,
     /// A CSV file with the header `signal,device,table,address`, and each device's `answer_ms`,
     /// `timeout_ms` and `watchdog_ms`. If need be it has `unit`, `on`, `type`, `order`, `codes` and
-    /// `fallback`, and a device's `writes`, `max_registers`, `max_bits`, `max_requests` and
-    /// `connect_wait_ms`.
+    /// `fallback`, and a device's `writes`, `max_registers`, `max_bits`, `max_requests`,
+    /// `connect_wait_ms` and `late_answers`.
     #[arg(long, value_name = "CSV")]
     map: PathBuf,
     /// The least time from one cycle of a device to the next.

@@ -174,6 +174,11 @@ pub(crate) fn patience(lease_triggers: u32, is_paired: bool) -> u32 {
     if is_paired { lease_triggers * 5 / 2 } else { lease_triggers }
 }
 
+/// The longest time from the start of a scan to the end of the next in which nothing is substituted.
+pub fn longest_gap(is_paired: bool) -> Duration {
+    LEASE + TICK * (patience((LEASE.as_millis() / TICK.as_millis()) as u32, is_paired) - 1)
+}
+
 /// [`LEASE`], and what a medium or clocks that are set slower than the standard ones add to the
 /// time between a challenge and the last use of its answer.
 pub fn feeder_lease(one_way_ms: f64, jitter_ms: f64, drift_ppm: f64) -> Duration {

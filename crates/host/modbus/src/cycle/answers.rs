@@ -2,7 +2,6 @@
 
 use super::frames::{Answer, Request, is_put_off};
 use super::heads::{self, Failure};
-use super::twins::Verdict;
 use super::{Asked, Cycle, Head, Image, Job, Link};
 use std::time::Duration;
 
@@ -62,11 +61,8 @@ impl Cycle {
                 }
                 None
             }
-            Answer::Done(words) if is_believed && !is_spare && !self.is_scan_withheld => {
-                match self.twins.settle(span, words) {
-                    Verdict::Take(words) => image.take(span, &words),
-                    Verdict::AskAgain => self.jobs.insert(1, Job::Read(span)),
-                }
+            Answer::Done(words) if is_believed && !is_spare => {
+                image.take(span, &words);
                 None
             }
             Answer::Refused { is_busy, cause } => {
@@ -113,7 +109,6 @@ impl Cycle {
         }
         self.pass(asked, Some(Failure::Lost));
         self.tally.has_missed = true;
-        self.tally.deaths[0] += u32::from(!self.units.is_silent(unit));
         self.units.note_miss(unit, asked.request.is_write, self.number);
         let mut jobs = std::mem::take(&mut self.jobs);
         jobs.retain(|job| match *job {

@@ -14,7 +14,6 @@ const LAST_WAIT: Duration = Duration::from_secs(1);
 impl Cycle {
     pub(super) fn begin_cycle(&mut self, now: Duration, image: &mut impl Image) {
         let last = std::mem::take(&mut self.tally);
-        self.tally.deaths[1] = last.deaths[0];
         self.timing.writes = last.writes.max(self.plan.timing.writes);
         self.timing.reads = last.reads.max(self.plan.timing.reads);
         self.judge_speed(&last, image);
@@ -54,17 +53,7 @@ impl Cycle {
         let mut reads = Vec::new();
         match job {
             Job::Write { block, has_spare, .. } => self.ask_write(block, has_spare, now, image),
-            Job::Scan(unit) if self.units.may_read(unit, now) => {
-                reads = image.begin_scan(unit);
-                self.twins.begin_scan(unit, if self.timing.shares_reads { &reads } else { &[] });
-                // While units die together, a lease that has run out would only run out again.
-                let end = now + reads.len() as u32 * self.timing.answer;
-                self.is_scan_withheld =
-                    self.tally.deaths.iter().sum::<u32>() > 1 && end > self.units.lease_end(unit);
-                if !self.is_scan_withheld {
-                    self.units.note_scan(unit, now);
-                }
-            }
+            Job::Scan(unit) if self.units.may_read(unit, now) => reads = image.begin_scan(unit),
             Job::Scan(_) => {}
             Job::Read(span) => self.ask(Request::read(self.transaction, span), 0..0),
             // The slot's time has gone on that miss.

@@ -12,14 +12,12 @@ mod interface;
 mod jobs;
 mod link;
 mod timing;
-mod twins;
 mod units;
 
 pub use frames::HEADER;
 pub use heads::{HYSTERESIS, Head};
 pub use interface::{Action, Block, Duty, Event, Image, Live, Order, Plan, Sharing};
 pub use timing::Timing;
-pub use twins::twins;
 
 use crate::requests::Span;
 use frames::Request;
@@ -28,7 +26,6 @@ use link::Link;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
-use twins::Twins;
 use units::Units;
 
 #[derive(Clone, Copy)]
@@ -65,8 +62,6 @@ struct Tally {
     /// The time that those answers took.
     answering: Duration,
     has_missed: bool,
-    /// How many sound units have fallen silent in it, and in the cycle before.
-    deaths: [u32; 2],
 }
 
 pub struct Cycle {
@@ -76,7 +71,6 @@ pub struct Cycle {
     /// The blocks, from the one that has gone longest without a write. A whole cycle keeps their order.
     order: Vec<usize>,
     units: Units,
-    twins: Twins,
     link: Link,
     /// How many connections have failed since the last answer.
     failures: u32,
@@ -94,8 +88,6 @@ pub struct Cycle {
     tally: Tally,
     /// How many cycles in a row were slower than declared, and too slow for the lamps' margin.
     slow_cycles: [u32; 2],
-    /// Whether the present scan serves only to find out if its unit is alive.
-    is_scan_withheld: bool,
     is_ending: bool,
 }
 
@@ -108,7 +100,6 @@ impl Cycle {
             order: (0..plan.blocks.len()).collect(),
             plan,
             units: Units::default(),
-            twins: Twins::default(),
             link: Link::Closed { until: Duration::ZERO },
             failures: 0,
             has_fallen_silent: false,
@@ -121,7 +112,6 @@ impl Cycle {
             jobs: VecDeque::new(),
             tally: Tally::default(),
             slow_cycles: [0; 2],
-            is_scan_withheld: false,
             is_ending: false,
         }
     }

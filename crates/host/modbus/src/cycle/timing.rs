@@ -23,8 +23,6 @@ pub struct Timing {
     /// The requests of one cycle.
     pub writes: u32,
     pub reads: u32,
-    /// Whether the other host's gateway reads too. The reads then count each [twin](super::twins) twice.
-    pub shares_reads: bool,
     /// The most of those writes that are for one [block](super::Block).
     pub slots: u32,
 }
@@ -52,6 +50,12 @@ impl Timing {
     /// From the start of a unit's scan of so many `reads` to the end of its next, over such a cycle.
     pub fn reading_age(&self, reads: u32) -> Duration {
         self.period.max(self.requests(reads)) + self.cycle()
+    }
+
+    /// The same if all other units die together. Each has one time-out in place of at least one answer.
+    pub fn worst_reading_age(&self, reads: u32) -> Duration {
+        self.reading_age(reads)
+            + self.units.saturating_sub(2) * self.timeout.saturating_sub(self.answer)
     }
 
     /// The longest that a sound unit goes without a write, over such a cycle.

@@ -22,8 +22,6 @@ struct Unit {
     strays: [bool; 2],
     /// It is not read before then, so that the true answer after a stray one finds no request.
     quiet_until: Duration,
-    /// When its last scan began.
-    scanned: Duration,
     watchdog: Watchdog,
 }
 
@@ -43,14 +41,6 @@ impl Units {
 
     pub fn may_read(&self, unit: u8, now: Duration) -> bool {
         self.states.get(&unit).is_none_or(|it| now >= it.quiet_until)
-    }
-
-    pub fn lease_end(&self, unit: u8) -> Duration {
-        self.states.get(&unit).map_or(Duration::ZERO, |it| it.scanned + field::LEASE)
-    }
-
-    pub fn note_scan(&mut self, unit: u8, now: Duration) {
-        self.states.entry(unit).or_default().scanned = now;
     }
 
     pub(super) fn watchdog(&mut self, unit: u8) -> &mut Watchdog {

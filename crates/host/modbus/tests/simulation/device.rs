@@ -20,8 +20,6 @@ pub enum Fault {
     Swapped,
     /// The serial gateway says by itself that it is busy.
     Busy,
-    /// It gets the late answer to another master's read of this address.
-    Stray(u8),
 }
 
 #[derive(Clone, Debug)]
@@ -137,9 +135,6 @@ impl Device {
             (Some(Fault::Refused(code)), _) => (self.answer, false, Some(request.exception(code))),
             (Some(Fault::Misfit), _) => (self.answer, true, Some(request.reply(6, &[0; 4]))),
             (Some(Fault::Busy), _) => (1, false, Some(request.exception(6))),
-            (Some(Fault::Stray(address)), _) => {
-                (self.answer, false, Some(request.reply(4, &[2, 0, address])))
-            }
             (Some(Fault::Ignored), _) => (0, false, None),
             (Some(Fault::Held(time)), _) => (time, true, None),
             (Some(Fault::Dropped(time)), _) => {

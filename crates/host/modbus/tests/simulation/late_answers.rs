@@ -17,19 +17,6 @@ fn a_late_answer_is_not_believed_after_any_number_of_exceptions() {
 }
 
 #[test]
-fn a_late_answer_to_the_other_gateway_is_not_believed_and_costs_no_lease() {
-    for (first, every) in (0..6).flat_map(|first| (3..9).map(move |it| (first, it))) {
-        let (mut world, mut count) = (World::cold(Map { shares_reads: true, ..TWINS }, 200), first);
-        world.misbehave(move |it| {
-            count += 1;
-            (count % every == 0).then_some(Fault::Stray(2 - it.address as u8))
-        });
-        world.run(1_000);
-        assert!(world.field.units[0].scans > 40 && world.field.units[0].oldest <= LEASE);
-    }
-}
-
-#[test]
 fn an_answer_that_is_put_off_or_has_a_strange_number_is_named_as_such() {
     let mut world = World::new(TWINS);
     world.misbehave(|_| Some(Fault::Refused(5)));

@@ -12,7 +12,6 @@ fn for_each_seed(trial: impl Fn(Map, &mut World, &mut SmallRng)) {
         let random = &mut SmallRng::seed_from_u64(seed);
         let answer = random.random_range(1..=20);
         let map = Map {
-            shares_reads: false,
             units: random.random_range(1..=5),
             writes: random.random_range(1..=3),
             heads: random.random_range(1..=4),
@@ -75,6 +74,22 @@ fn one_unit_that_keeps_dying_costs_the_others_no_lease_no_lamp_and_no_watchdog()
         let mut sound = world.field.lamps.iter().filter(|lamp| lamp.unit != ailing);
         assert!(sound.all(|lamp| lamp.late == 0 && lamp.needless_falls == 0));
         assert_eq!(world.device.collisions, 0);
+    });
+}
+
+#[test]
+fn however_the_others_die_a_sound_units_reading_is_no_older_than_its_map_was_accepted_for() {
+    for_each_seed(|map, world, random| {
+        let sound = random.random_range(0..map.units);
+        world.device.reports_absence = random.random();
+        for _ in 0..20 {
+            let share = *[0.0, 0.5, 1.0].choose(random).unwrap();
+            let dead = (0..map.units).filter(|&it| it != sound && random.random_bool(share));
+            world.device.dead = dead.collect();
+            world.run(random.random_range(0..2 * map.margin()));
+        }
+        let oldest = world.field.units[usize::from(sound)].oldest;
+        assert!(ms(oldest) <= map.timing().worst_reading_age(map.reads.into()), "{oldest}");
     });
 }
 

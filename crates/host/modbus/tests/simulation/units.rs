@@ -29,15 +29,15 @@ fn thirty_lamps_that_change_at_once_cost_no_lease() {
 }
 
 #[test]
-fn units_that_die_together_cost_a_sound_unit_one_substitute_even_after_a_slow_answer() {
+fn units_that_die_together_cost_a_sound_unit_one_time_out_each_even_after_a_slow_answer() {
     for (sound, start) in (0..16).flat_map(|sound| (0..48).step_by(5).map(move |it| (sound, it))) {
         let (mut world, mut slow) = (World::new(SIXTEEN), Some(Fault::Slow(29)));
         world.misbehave(move |it| slow.take_if(|_| it.unit == 10));
         world.run(100 + start);
         world.device.dead.extend((0..16).filter(|&it| it != sound));
         world.run(5_000);
-        let Seen { lapses, oldest, .. } = world.field.units[usize::from(sound)];
-        assert!(lapses == 1 && oldest <= 16 * 30 + 19 * 3, "{lapses}, of up to {oldest} ms");
+        let oldest = world.field.units[usize::from(sound)].oldest;
+        assert!(ms(oldest) <= SIXTEEN.timing().worst_reading_age(1), "{oldest} ms");
     }
 }
 
@@ -175,10 +175,13 @@ fn requests_that_get_no_answer_count_towards_a_connections_limit() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/k19-units-that-die-together.md"]
-fn units_that_die_together_cost_a_sound_unit_no_lease() {
-    let mut world = World::new(SIXTEEN);
-    world.device.dead.extend(1..16);
-    world.run(5_000);
-    assert_eq!(world.field.units[0].lapses, 0);
+fn units_that_die_together_on_an_ordinary_gateway_cost_a_sound_unit_no_substitute() {
+    for (sound, start) in (0..4).flat_map(|sound| (0..40).map(move |it| (sound, it))) {
+        let mut world = World::new(GATEWAY);
+        world.run(start);
+        world.device.dead.extend((0..4).filter(|&it| it != sound));
+        world.run(1_000);
+        let oldest = world.field.units[usize::from(sound)].oldest;
+        assert!(ms(oldest) <= field::longest_gap(false), "{oldest} ms");
+    }
 }

@@ -26,7 +26,6 @@ pub struct Map {
     pub heads: u16,
     pub reads: u16,
     pub holds: bool,
-    pub shares_reads: bool,
     pub answer: u64,
     pub timeout: u64,
     pub connect_wait: u64,
@@ -40,7 +39,6 @@ pub const GATEWAY: Map = Map {
     heads: 1,
     reads: 1,
     holds: false,
-    shares_reads: false,
     answer: 5,
     timeout: 30,
     connect_wait: 0,
@@ -61,10 +59,7 @@ impl Map {
             scans: if self.reads > 0 { self.units.into() } else { 0 },
             slots: 1,
             writes: u32::from(self.units) * u32::from(self.writes),
-            reads: u32::from(self.units)
-                * u32::from(self.reads)
-                * (1 + u32::from(self.shares_reads)),
-            shares_reads: self.shares_reads,
+            reads: u32::from(self.units) * u32::from(self.reads),
         }
     }
 

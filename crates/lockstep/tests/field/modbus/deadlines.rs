@@ -14,7 +14,7 @@ fn a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused() {
     let lamps_of_units = |count| rows(count, |n| format!("\nx[{n}],coil,0,{}", n + 1));
     let (lease, limit) =
         (":2: `a[0]` misses the inputs' lease of 100", "misses the lamps' age limit");
-    let cases: [(String, &[&str]); 13] = [
+    let cases: [(String, &[&str]); 14] = [
         (
             "x[0],coil,0".into(),
             &[":2: no deadline", "`answer_ms`", "`timeout_ms`", "`watchdog_ms`"],
@@ -48,6 +48,13 @@ fn a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused() {
                 rows(16, |n| format!("\na[{n}],discrete,0,{}", n + 1))
             ),
             &[lease, "another unit may take 90 ms to time out", "`timeout_ms` to 42"],
+        ),
+        (
+            format!(
+                "a[0],discrete,0,1,3,30{}",
+                rows(16, |n| format!("\na[{n}],discrete,0,{}", n + 1))
+            ),
+            &[":2: `a[0]` would be substituted", "the other 15 units", "`timeout_ms` to 10"],
         ),
     ];
     for (rows, parts) in cases {

@@ -170,17 +170,34 @@ fn assert_falls_once(model: &str, rows: &str) {
 }
 
 #[test]
-fn with_a_gateway_on_each_host_a_changed_answer_that_could_be_another_reads_is_asked_for_again() {
-    let model = "node main(a, b: bool) returns (x: bool); let x = a and b; tel";
-    let (site, _run) =
-        hut(model, "a b x", "a,false\nb,false\nx,false", "--standby --field * --max-age-ms 2000");
+fn with_a_gateway_on_each_host_no_read_is_made_whose_answer_could_be_another_reads() {
+    let model = |more| {
+        format!("node main(a, b, c{more}: bool) returns (x: bool); let x = a and b and c; tel")
+    };
+    let options = "--standby --field * --max-age-ms 2000";
+    let (site, _run) = hut(&model(", d"), "a b c d x", "x,false", options);
     let (device, address) = device(Limits::default());
-    let map =
-        write_map(&site, address, "signal,table,address\na,discrete,0\nb,discrete,3\nx,coil,0");
-    let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
-    for value in [1, 0, 1] {
-        device.set(Table::Discrete.at(0), &[value; 4]);
-        await_words(&device, RED, &[value]);
-    }
-    assert!(device.take_record().windows(2).any(|it| it.iter().all(|it| it.first == CLEAR)));
+    let start = |rows| {
+        let map = format!("signal,table,address,late_answers\nx,coil,0\na,input,0\n{rows}");
+        let map = write_map(&site, address, &map);
+        site.spawn(&format!("modbus --dir run --map {map} --instance home"))
+    };
+    start("b,input,2").expect(2, ":4: `b` could be given the value of `a` on line 3");
+    let plain = start("b,input,2,never\nc,input,4\nd,input,6");
+    device.set(Table::Input.at(0), &[1; 7]);
+    await_words(&device, RED, &[1]);
+    drop(plain);
+
+    // Without `d`, the reads of `a` and `b` would be alike.
+    let gateway = start("d,input,1\nb,input,2\nc,discrete,0");
+    await_words(&device, RED, &[0]);
+    site.write("next.lus", &model(""));
+    site.write("placement.csv", "signal,controller\na,hut\nb,hut\nc,hut\nx,hut\n");
+    site.ok("change next.lus --placement placement.csv --dir run --yes");
+    await_told(&gateway, "no longer have `d`");
+    device.take_record();
+    device.set(Table::Discrete.at(0), &[1]);
+    await_words(&device, RED, &[1]);
+    let is_register = |it: &&Access| it.first.table == Table::Input;
+    assert!(device.take_record().iter().filter(is_register).all(|it| it.words.len() == 3));
 }

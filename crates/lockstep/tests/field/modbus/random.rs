@@ -73,9 +73,9 @@ impl Station {
         for side in 0..sides {
             let at = devices.each_ref().map(|device| device.listen(0).unwrap());
             let row = |signal: String, (device, unit): Unit, place: String| {
-                format!("\n{signal},{},{unit},{},{place}", at[device], writes[device])
+                format!("\n{signal},{},{unit},never,{},{place}", at[device], writes[device])
             };
-            let mut map = String::from("signal,device,unit,writes,table,address,on");
+            let mut map = String::from("signal,device,unit,late_answers,writes,table,address,on");
             for (n, &unit) in tracks.iter().enumerate() {
                 map += &row(format!("track[{n}]"), unit, format!("discrete,{n},true"));
             }

@@ -124,7 +124,7 @@ fn a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails() {
 #[test]
 fn units_that_come_back_together_are_soon_all_asked_again() {
     let model = "node main(a: bool^16) returns (x: bool); let x = a[0]; tel";
-    let (site, _run) = hut(model, "a x", "a,true", "--field a");
+    let (site, _run) = hut(model, "a x", "x,true", "--field a");
     let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
     let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
     let _gateway = gateway(&site, address, &format!("signal,table,address,unit{rows}"));
