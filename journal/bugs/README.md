@@ -382,6 +382,13 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K71: A host that had missed two changes repeated all its old trains](k71-absent-host-repeats-trains.md)
 - [K73: The end of a delay, or a pause at a start, passed for a freeze](k73-end-of-a-delay-passes-for-a-freeze.md)
 - [K85: Unrelated inputs that no driver had named stalled together](k85-driverless-inputs-stall-together.md)
+- [K13: With crossed drivers, a watched input was substituted](k13-crossed-drivers.md)
+- [K74: A command was latched up to 1.2 s after its time-out](k74-command-after-its-time-out.md)
+- [K16: After a restore or an uneven change, a later command could get an earlier tick](k16-later-command-earlier-tick.md)
+- [A lamp program that had died or hung passed for a driver](p-lamp-program-that-takes-nothing.md)
+- [K10: Open: a machine that is frozen with its clock understates an age, or latches a command late](k10-frozen-clocks.md)
+- [K9: Open: trains that two slow drivers each miss, or that only a retiring driver sees](k9-slow-scans.md)
+- [An outage of the recorders spent the wait for a takeover](p-outage-spends-the-wait-for-a-takeover.md)
 
 ### Regions
 

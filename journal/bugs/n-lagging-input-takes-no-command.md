@@ -13,7 +13,7 @@ The promise is that of two commands to one controller, the later gets a later ti
 
 We kept the promise. A `change` to a model that joins the two inputs, if only by an `assert`, brings them to one tick, and so ends the wait.
 
-A restore, or a change that goes round a dead controller, begins each region at its own tick. The new plan does not know which earlier values were commands, so it keeps the order only within each region there.
+A restore, or a change that goes round a dead controller, begins each region at its own tick. The new plan [is told of the last commands](k16-later-command-earlier-tick.md).
 
 Tests: `an_input_that_has_fallen_behind_takes_a_command_right_after_one_that_no_equation_joins_to_it` is expected to fail.
 `a_command_waits_for_the_tick_of_the_last_one_although_its_input_has_fallen_behind` shows what holds.

@@ -42,6 +42,8 @@ pub struct Committed {
     pub stopped: Option<StopCause>,
     /// Of a field input with a safe value, after the last of its `values`.
     pub ledger: Option<Ledger>,
+    /// Of any other input: the tick of its last command, if another input of the controller has yet to pass that.
+    pub commanded: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,15 +55,13 @@ enum End {
     Plain,
     Stopped(StopCause),
     Counted(Ledger),
+    Commanded(u64),
 }
 
 impl From<Committed> for Stored {
-    fn from(Committed { values, held, stopped, ledger }: Committed) -> Self {
-        Self(
-            values,
-            held,
-            stopped.map(End::Stopped).or(ledger.map(End::Counted)).unwrap_or(End::Plain),
-        )
+    fn from(Committed { values, held, stopped, ledger, commanded }: Committed) -> Self {
+        let of_input = ledger.map(End::Counted).or(commanded.map(End::Commanded));
+        Self(values, held, stopped.map(End::Stopped).or(of_input).unwrap_or(End::Plain))
     }
 }
 
@@ -69,7 +69,8 @@ impl From<Stored> for Committed {
     fn from(Stored(values, held, end): Stored) -> Self {
         let stopped = if let End::Stopped(cause) = end { Some(cause) } else { None };
         let ledger = if let End::Counted(ledger) = end { Some(ledger) } else { None };
-        Self { values, held, stopped, ledger }
+        let commanded = if let End::Commanded(tick) = end { Some(tick) } else { None };
+        Self { values, held, stopped, ledger, commanded }
     }
 }
 

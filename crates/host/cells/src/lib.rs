@@ -23,7 +23,7 @@ pub use bank::Place;
 pub use driver::{DriverSide, Lookout};
 pub use file::Error;
 pub use sides::{MediumSide, NodeSide, Observer};
-pub use unread::unread_bytes;
+pub use unread::{since_last_bytes, unread_bytes};
 
 /// The atomics under [`cell`]. The loom test supplies its own.
 mod sync {

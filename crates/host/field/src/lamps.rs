@@ -187,6 +187,16 @@ impl Driver {
         each!(self.report_told());
     }
 
+    /// While its program takes no values, this driver must count as absent, so that a standby takes over.
+    pub(crate) fn withhold_pulse(&mut self, is_withheld: bool) {
+        each!(self.withhold_pulse(is_withheld));
+    }
+
+    /// Joins any new start of the host, as every scan and sample does.
+    pub(crate) fn review(&mut self) -> Result<(), Error> {
+        both!(self.review())
+    }
+
     /// For a driver that ends: the safe value is [due](Self::due) on each lamp that is its own.
     pub fn put_out(&mut self) {
         each!(self.put_out());

@@ -41,7 +41,7 @@ pub use dialler::RoundTrips;
 pub use directory::{Directory, Endpoint, Host};
 pub use guard::{OTHER_PLAN, Sender};
 pub use identity::Tenure;
-pub use line::Line;
+pub use line::{Arrived, Line};
 pub use names::{AddressBook, addresses_of, any_address};
 pub use operator::{Badge, Denial, Grant, Ground, Operator, Rights};
 pub use packed::{Packed, unpack};

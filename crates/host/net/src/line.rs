@@ -25,6 +25,10 @@ const UNANSWERED_PROBES: u32 = 2;
 #[derive(Clone)]
 pub struct Line(Weak<Mutex<TcpStream>>);
 
+/// An extension of every request that may change something: when its head reached this machine.
+#[derive(Clone, Copy)]
+pub struct Arrived(pub Instant);
+
 pub(crate) struct Socket(Arc<Mutex<TcpStream>>);
 
 impl Line {
@@ -33,6 +37,13 @@ impl Line {
         let socket = Socket(self.0.upgrade().ok_or(io::ErrorKind::NotConnected)?);
         let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
         SockRef::from(&*socket.stream()).set_tcp_keepalive(&probes.with_retries(UNANSWERED_PROBES))
+    }
+
+    /// Of a request whose head has just been read. It may have waited in the kernel while this process was paused.
+    pub(crate) fn arrival(&self) -> Arrived {
+        let (now, socket) = (Instant::now(), self.0.upgrade().map(Socket));
+        let waited = socket.and_then(|it| cells::since_last_bytes(it.stream().as_fd()).ok());
+        Arrived(now - waited.unwrap_or_default())
     }
 
     pub(crate) fn limit_sending(&self, bytes: Option<u64>, to_peer: bool) -> io::Result<()> {

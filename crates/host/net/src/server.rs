@@ -226,6 +226,9 @@ impl Site {
         };
         let mut busy = seat.begin(kind).or_else(spare).ok_or(CROWDED)?;
         request.extensions_mut().insert(line.clone());
+        if sender.is_none() && !guard::reads(&request) {
+            request.extensions_mut().insert(line.arrival());
+        }
         sender.map(|sender| request.extensions_mut().insert(sender));
         let request = request.map(punctual);
         let response = match admitted {

@@ -45,6 +45,11 @@ impl Commands {
         all.saturating_sub(self.0.values().map(|it| it.1.len() as u64).sum())..all
     }
 
+    /// Of the input's last command, in this volume or an earlier volume.
+    pub fn last_number(&self, input: Column) -> Option<u64> {
+        self.0.get(&input).map(|it| it.0)
+    }
+
     /// Those in this volume.
     pub fn of(&self, input: Column) -> impl Iterator<Item = Command> {
         self.0.get(&input).into_iter().flat_map(|it| it.1.iter().copied())

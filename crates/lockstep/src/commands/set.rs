@@ -3,7 +3,7 @@ use crate::exit::blame;
 use client::Setter;
 use deploy::Cluster;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Set an input, and print the tick at which the value was latched once that is committed.
 #[derive(clap::Args)]
@@ -27,13 +27,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let began = Instant::now();
     let cluster = Cluster::open_for_zone(&args.run.dir, |manifest| {
         let input = client::find_input(manifest, &args.input).ok()?;
         Some(manifest.inputs[input as usize].zone)
     })?;
     let limit = Duration::from_secs_f64(args.timeout);
     let give = if args.pulse { Setter::pulse } else { Setter::set };
-    let setter = Setter::new(&cluster)?.recorded();
+    let setter = Setter::new(&cluster)?.recorded().asked_at(began);
     let tick = give(&setter, &args.input, &args.value, limit).map_err(blame)?;
     Ok(writeln!(io::stdout(), "{tick}")?)
 }

@@ -92,6 +92,31 @@ fn an_http_command_ends_at_its_time_out_and_when_its_client_is_cut_off() {
 }
 
 #[test]
+fn a_commands_time_out_counts_the_waits_before_it_is_sent() {
+    let (site, run) = start("");
+    let console = Console::of(&site, &run);
+    let token = format!("authorization: Bearer {}\r\n", console.token);
+    let is_console = |pid: &u32| {
+        std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|it| it.contains("\0console\0"))
+    };
+    let pid = run.children().into_iter().find(is_console).unwrap();
+    signal(pid, Signal::STOP);
+    eventually("all its threads stand still", || {
+        let mut threads = std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+        let state = |it: std::fs::DirEntry| std::fs::read_to_string(it.path().join("stat"));
+        threads.all(|it| state(it).is_ok_and(|it| it.contains(") T "))).then_some(())
+    });
+    let mut waiting = console.open("POST /v1/inputs/x?timeout=0.5", &token, "7");
+    thread::sleep(Duration::from_secs(1));
+    signal(pid, Signal::CONT);
+    let mut status = [0; 12];
+    waiting.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.0 503");
+    assert_eq!(ticks_of(&site, "7"), [0; 0]);
+}
+
+#[test]
 #[ignore = "expected to fail: journal/bugs/n-lagging-input-takes-no-command.md"]
 fn an_input_that_has_fallen_behind_takes_a_command_right_after_one_that_no_equation_joins_to_it() {
     let (site, _run) = with_inputs_apart();
@@ -104,6 +129,21 @@ fn a_command_waits_for_the_tick_of_the_last_one_although_its_input_has_fallen_be
     let (site, _run) = with_inputs_apart();
     let set = |it| site.ok(&format!("set --dir run {it} 1")).trim().parse::<u64>().unwrap();
     assert!(set("ahead") < set("x"));
+}
+
+#[test]
+fn a_command_gets_a_later_tick_than_the_last_one_before_a_restore_whose_regions_are_apart() {
+    let (site, run) = with_inputs_apart();
+    let set = |it| site.ok(&format!("set --dir run {it} 1")).trim().parse::<u64>().unwrap();
+    site.order("run", Action::Hold, "east");
+    let earlier = set("ahead");
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    site.ok("backup --dir run --out backup");
+    std::fs::remove_dir_all(site.path("run")).unwrap();
+    std::fs::rename(site.path("backup"), site.path("run")).unwrap();
+    let _run = site.start(RUN);
+    assert!(earlier < set("x"));
 }
 
 /// Both are on one controller, and `x` has lost three seconds.

@@ -199,3 +199,27 @@ fn a_pipe_that_a_driver_shares_stays_blocking_for_its_other_writers() {
         std::thread::yield_now();
     }
 }
+
+#[test]
+fn a_driver_beside_a_standby_fails_when_its_reader_dies_and_counts_as_absent_while_that_hangs() {
+    let (site, _run) = lamps(1, "--standby");
+    let sensors = Field::start(&site, "");
+    sensors.scan(r#"{"a": true}"#);
+    let start = |instance: &str| {
+        let mut field =
+            site.command(&format!("field --dir run x --instance {instance} --lamps west"));
+        let (reader, writer) = std::io::pipe().unwrap();
+        // It takes minutes to fill.
+        rustix::pipe::fcntl_setpipe_size(&writer, 1 << 20).unwrap();
+        let field = Process(field.stdin(Stdio::null()).stdout(writer).spawn().unwrap());
+        (field, BufReader::new(reader).lines().map(Result::unwrap))
+    };
+    let (mut home, mut lines) = start("home");
+    lines.find(|line| line.contains(r#""value": true"#)).unwrap();
+    let standby = Field::start(&site, "x --instance standby --lamps west");
+    standby.until(crate::is_live(true));
+    // By then it has written its last line.
+    std::thread::sleep(Duration::from_secs(1));
+    drop(lines);
+    assert_eq!(eventually("it ends", || home.0.try_wait().unwrap()).code(), Some(1));
+}

@@ -229,10 +229,16 @@ fn lamps_are_left_to_a_program_on_a_socket_only_once_it_has_read_everything() {
 #[test]
 fn a_green_is_not_left_to_a_program_of_the_same_lamps_that_does_not_read_its_pipe() {
     let unread = |site: &Sandbox| {
-        let (reader, writer) = std::io::pipe().unwrap();
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        // This gets through no line in time. A program that took nothing at all would be given no lead.
+        std::thread::spawn(move || {
+            while std::io::Read::read_exact(&mut reader, &mut [0]).is_ok() {
+                std::thread::sleep(std::time::Duration::from_millis(500));
+            }
+        });
         let mut field = site.command("field --dir run --instance standby aspect --lamps west");
         // It ends with its stdin.
-        (field.stdin(Stdio::piped()).stdout(writer).spawn().unwrap(), reader)
+        field.stdin(Stdio::piped()).stdout(writer).spawn().unwrap()
     };
     assert!(is_safe(&parting("--lamps west", unread)), "the lamp is left green");
 }

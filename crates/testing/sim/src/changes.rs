@@ -187,6 +187,7 @@ impl Cluster {
             };
             let sensors = program.buffers.iter().filter_map(|it| match it.source {
                 Source::Sensor { input, .. } => Some(Committed {
+                    commanded: None,
                     held: held(input),
                     ledger: ledgers.get(&input).copied(),
                     ..Committed::default()

@@ -2,6 +2,7 @@
 
 use crate::Error;
 use crate::ends::Ends;
+use crate::last_commands::LastCommands;
 use client::replay::Replay;
 use deploy::past::{Ended, Past, position};
 use deploy::{Handover, Opening, Site};
@@ -147,6 +148,22 @@ impl Draft {
     /// Takes the value that each input keeps until it is given another.
     pub fn hold(&mut self, held: impl Iterator<Item = Option<u64>>) {
         held.enumerate().for_each(|(input, held)| self.sensor(input).held = held);
+    }
+
+    /// Once it has all inputs: notes the commands that another input of the same controller has yet to pass.
+    pub fn take_commands(&mut self, planned: &Planned, mut commands: LastCommands) {
+        let end = |it: &Place| {
+            it.first + self.starts[it.controller].sensors[it.position].values.len() as u64
+        };
+        let ends = Vec::from_iter(self.inputs.iter().map(|it| (it.controller, end(it))));
+        let mut least = vec![u64::MAX; self.starts.len()];
+        ends.iter().for_each(|&(controller, end)| least[controller] = end.min(least[controller]));
+        for (input, (controller, end)) in ends.into_iter().enumerate() {
+            if end > least[controller] {
+                let name = &planned.graph.inputs[input].column.name;
+                self.sensor(input).commanded = commands.since(name, least[controller]);
+            }
+        }
     }
 
     /// Takes the reference's outputs, as far as they have been saved. The saved ones may be pruned.

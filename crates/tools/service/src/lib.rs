@@ -14,6 +14,7 @@ mod change;
 mod checker;
 mod draft;
 mod ends;
+mod last_commands;
 mod rehearsal;
 mod resume;
 mod salvage;

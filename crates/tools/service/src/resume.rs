@@ -6,6 +6,7 @@
 
 use crate::draft::{Draft, sensors};
 use crate::ends::{Ends, next_checkpoint};
+use crate::last_commands::LastCommands;
 use crate::sweep::Sweep;
 use crate::{Error, Tell, WrongValue};
 use client::replay::{Envelope, Replay};
@@ -194,6 +195,7 @@ impl Resumption {
         }
         fill(&mut sweep, most)?;
         draft.hold(sweep.held.into_iter());
+        draft.take_commands(planned, LastCommands::new(&past.chapters, &timeline.libraries, &[]));
 
         let closed = past.chapters.last().expect("its plan has ended");
         for (output, kept) in closed.streams.iter().enumerate() {

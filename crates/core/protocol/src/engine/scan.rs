@@ -6,7 +6,7 @@
 
 use super::{Engine, Source};
 use crate::appender::Appender;
-use crate::field::NO_SEAT;
+use crate::field::{LENT_SEAT, NO_SEAT};
 use crate::health::Wait;
 use crate::offer::Offer;
 use crate::ring::Tick;
@@ -54,7 +54,7 @@ impl Engine {
         let places = scans.inputs.iter().filter_map(|it| self.place_in_scan(it.buffer));
         let seats = places.fold(0u32, |seats, (seat, _)| seats | 1 << seat);
         let mut moved = false;
-        for seat in (0..NO_SEAT).filter(|seat| seats >> seat & 1 != 0) {
+        for seat in (0..NO_SEAT).chain([LENT_SEAT]).filter(|seat| seats >> seat & 1 != 0) {
             scans.cohort.clear();
             moved |= self.gather(&scans.inputs, seat, &mut scans.cohort, log)
                 && self.latch_cohort(&scans.cohort, log);

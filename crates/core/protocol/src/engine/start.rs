@@ -46,7 +46,7 @@ impl Engine {
                 }
             }
         }
-        self.follow_earlier_commands();
+        self.follow_earlier_commands(start);
         for (stream, committed) in self.streams.iter_mut().zip(&start.streams) {
             stream.next = self.rings[stream.program.buffer as usize].head();
             stream.expected = committed.values.iter().copied().collect();
@@ -55,7 +55,8 @@ impl Engine {
     }
 
     /// Any value that the earlier plan committed may be a command's. Linked buffers begin at the same row.
-    fn follow_earlier_commands(&mut self) {
+    fn follow_earlier_commands(&mut self, start: &Start) {
+        let last = start.sensors.iter().filter_map(|it| it.commanded).max();
         let mut ends = BTreeMap::new();
         for (source, ring) in self.sources.iter().zip(self.rings.iter()) {
             if let Source::Sensor(sensor) = source {
@@ -65,7 +66,7 @@ impl Engine {
         }
         for (source, ring) in self.sources.iter_mut().zip(self.rings.iter()) {
             if let Source::Sensor(sensor) = source {
-                sensor.commands_from = ends[&ring.head()];
+                sensor.commands_from = ends[&ring.head()].max(last.map_or(0, |it| it as Tick + 1));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The controller's end of the sensor cells: whole scans, their leases, and what each input may latch.
 //!
-//! Values come from this instance's own drivers. For an input with a safe value, the leader's
+//! Values come from this instance's own drivers, or else are [borrowed](super::loans). For an input with a safe value, the leader's
 //! [rules](super::Sources) then decide whether that value takes the reading's place.
 //!
 //! Waits are counted in the instance's own triggers. Time in which it did not run does not count, since the
@@ -11,9 +11,11 @@
 
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, put_time};
 use super::findings::{Finding, Findings};
-use super::reports::Reports;
+use super::loans::Loan;
+use super::reports::{Own, Reports};
 use super::{
-    FieldImage, LEASE, Ledger, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Report, Sources,
+    FieldImage, LEASE, LENT_SEAT, Ledger, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Report,
+    Sources,
 };
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
@@ -47,6 +49,8 @@ pub struct Inputs {
     /// Only with a standby, and inputs that have safe values.
     reports: Option<Reports>,
     lacks: u16,
+    /// The commit index, and the triggers for which that has kept entries waiting.
+    commits: (u64, u32),
     findings: Findings,
     /// When it found that its clock had stood still, until the drivers have been shown that.
     thawed: Option<Duration>,
@@ -76,6 +80,7 @@ struct Lead {
     sources: Sources,
     /// None unless the other instance's last report had a good reading.
     other_live_until: Option<Duration>,
+    loan: Loan,
     /// The triggers in a row at which it could latch nothing but a substitute.
     waited: u32,
     /// Whether the sensors disagreed when all was last quiet.
@@ -103,6 +108,7 @@ impl Inputs {
             patience: super::patience(field.lease_triggers, image.instance().is_some()),
             reports: field.counts_trains().then(reports).flatten(),
             lacks: 0,
+            commits: (0, 0),
             findings: Findings::new(field),
             thawed: None,
             last_thaw: Duration::ZERO,
@@ -234,16 +240,26 @@ impl Inputs {
                 let heard = told.as_ref().zip(engine.sensor(*buffer).0.ledger());
                 let is_taken =
                     heard.is_none_or(|it| lead.sources.hear(other, it.0.report, it.1, now));
+                lead.loan.lent = told.as_ref().and_then(|it| it.lent).filter(|_| is_taken);
                 lead.other_live_until = told.and_then(|it| it.live_until).filter(|_| is_taken);
                 is_taken
             });
         }
         let is_outdone = log.writer.other_note().is_none_or(|it| it.lacks.inputs < self.lacks);
+        let is_waiting = log.committed() == self.commits.0 && log.committed() < log.next_index();
+        self.commits = (log.committed(), u32::from(is_waiting) * self.commits.1.saturating_add(1));
+        let patience = self.patience;
+        let is_in_need = |line: &Line| line.blind >= patience && line.link_limit.is_none();
+        let loans = self.lines.iter().filter(|it| is_in_need(it)).map(|it| &it.lead.loan);
+        let is_whole = self.lacks > 0 && Loan::are_one_fresh_scan(loans, now);
         for at in 0..self.lines.len() {
-            let line = &self.lines[at];
+            let line = &mut self.lines[at];
             let good = line.point.filter(|_| line.blind == 0);
             let reading = good.and_then(|it| Some((it.bits?, it.taken)));
-            engine.sensor(line.buffer).0.offer_reading(line.seat, reading);
+            let is_needed = is_in_need(line);
+            let borrowed = line.lead.loan.take(is_needed, is_whole, patience);
+            let seat = borrowed.map_or(line.seat, |_| LENT_SEAT);
+            engine.sensor(line.buffer).0.offer_reading(seat, reading.or(borrowed));
             if let Some(safe) = line.safe {
                 self.judge_trains((at, safe), engine, log, (is_outdone, now));
             }
@@ -274,6 +290,10 @@ impl Inputs {
             Some((_, reports)) if !reports.is_overdue(at, now) => Life::Presumed,
             _ => Life::Silent,
         };
+        // Recorders that commit nothing can elect nobody, so the wait for a takeover has yet to begin.
+        if self.commits.1 > self.patience && lead.waited != u32::MAX {
+            lead.waited = lead.waited.min(self.patience);
+        }
         let sources = &lead.sources;
         let waits = if is_outdone { ELECTION } else { RECOVERY };
         let hands_over = *blind > 0 && lead.waited < waits * self.patience;
@@ -283,7 +303,8 @@ impl Inputs {
             false if hands_over => Patience::AwaitsTakeover,
             false => Patience::Spent,
         };
-        let mut verdict = sources.judge(&mut ledger, lives, own, patience);
+        let reader = if lead.loan.is_taken { other } else { own };
+        let mut verdict = sources.judge(&mut ledger, lives, reader, patience);
         if is_link {
             let is_after = |it: Point| {
                 lead.passage.is_after(&ledger, ledger.tally(own, it.watch), (it.taken, now))
@@ -305,7 +326,8 @@ impl Inputs {
         if let Some(reports) = self.reports.as_mut().filter(|_| lives[other] != Life::Silent) {
             let agree = sources.agree(&ledger);
             lead.differs &= !agree;
-            if verdict.is_stuck || !agree && now >= sources.stirred + UNASKED {
+            if verdict.is_stuck || lead.loan.is_taken || !agree && now >= sources.stirred + UNASKED
+            {
                 reports.want(at);
             }
         }
@@ -328,7 +350,9 @@ impl Inputs {
         if let Some(reports) = &mut self.reports {
             reports.show(port, (leads, now), &self.lines, |line| {
                 let point = line.safe.and(line.point)?;
-                Some((point.watch, (line.blind == 0).then_some(point.taken)))
+                let (Point { watch, taken, .. }, is_link) = (point, line.link_limit.is_some());
+                let bits = point.bits.filter(|_| !is_link && taken >= self.last_thaw);
+                Some(Own { watch, taken: (line.blind == 0).then_some(taken), bits })
             });
         }
         if let Some(time) = self.thawed.take() {

@@ -16,6 +16,7 @@ mod inputs;
 mod lamp;
 mod ledger;
 mod linker;
+mod loans;
 #[cfg(test)]
 mod model_check;
 mod moves;
@@ -62,6 +63,8 @@ const TICK: Duration = Duration::from_millis(20);
 pub const MAX_DRIVERS: usize = 16;
 /// The seat of the inputs that no driver has.
 pub(crate) const NO_SEAT: u8 = MAX_DRIVERS as u8;
+/// That of the inputs whose readings the other instance lends.
+pub(crate) const LENT_SEAT: u8 = NO_SEAT + 1;
 /// The most field inputs of one controller. A whole scan of them fits its log's tail.
 pub const MAX_INPUTS: usize = 2_048;
 const _: () = assert!(MAX_INPUTS <= quorum::Lacks::MOST_INPUTS as usize);

@@ -6,11 +6,11 @@
 //! ```
 //!
 //! A report travels when it changes or is asked for. The leader asks once a second, and at every second
-//! tick while the two drivers do not agree. Each cell stands alone, so none waits for another.
+//! tick while the two drivers do not agree, or it borrows the readings. Each cell stands alone, so none waits for another.
 
 use super::cells::{put_time, take_time};
 use super::{FieldImage, MAX_INPUTS, Report, Watch};
-use crate::age::Lead;
+use crate::age::{Lead, Stamp};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -28,6 +28,8 @@ const URGENT: Duration = Duration::from_millis(30);
 const UNREAD: u8 = 0;
 const STALE: u8 = 1;
 const GOOD: u8 = 2;
+/// The reading then follows the watch, in the room that its two counts leave.
+const LENT: u8 = 3;
 
 /// The size of each report cell of a controller with so many inputs, any of which drivers may come to supply.
 pub(crate) fn report_bytes(inputs: usize) -> impl Iterator<Item = usize> {
@@ -73,6 +75,26 @@ pub(super) struct Told {
     pub report: Report,
     /// None if its driver has no good reading.
     pub live_until: Option<Duration>,
+    pub lent: Option<Lent>,
+}
+
+/// A reading of the other instance's driver.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lent {
+    pub bits: u64,
+    /// It was taken after this time, on the leader's clock.
+    pub scanned: Duration,
+    /// The same for all reports of one trigger, and so for all readings of one scan.
+    pub trigger: (Duration, Duration),
+}
+
+/// What an instance says of one input.
+pub(super) struct Own {
+    pub watch: Watch,
+    /// When its scan was taken, if that is still good.
+    pub taken: Option<Duration>,
+    /// The reading, if that time is sure.
+    pub bits: Option<u64>,
 }
 
 impl Reports {
@@ -165,9 +187,12 @@ impl Reports {
             let state = bytes.number::<u8>()?;
             let watch =
                 if state == UNREAD { None } else { Some(Watch::take(&mut boot, &mut bytes)?) };
+            let bits = if state == LENT { Some(bytes.number::<i64>()? as u64) } else { None };
+            let (scanned, trigger) = (made.saturating_sub(age), (echo, held));
             let told = watch.map(|watch| Told {
-                report: Report { watch, echo, scanned: made.saturating_sub(age) },
-                live_until: (state == GOOD && is_own).then_some(made + self.lease),
+                report: Report { watch, echo, scanned },
+                live_until: (state >= GOOD && is_own).then_some(made + self.lease),
+                lent: bits.filter(|_| is_own).map(|bits| Lent { bits, scanned, trigger }),
             });
             own.is_wanted |= !visit(input, told);
         }
@@ -219,14 +244,13 @@ impl Reports {
             .then(|| self.lead.gain())
     }
 
-    /// Shows the reports that are due. Each of the `inputs` gives its watch, and when its scan was taken if
-    /// that is still good. An instance that `leads` reports only to another that takes itself for the leader.
+    /// Shows the reports that are due. An instance that `leads` reports only to another that takes itself for the leader.
     pub fn show<T>(
         &mut self,
         port: &mut impl Port,
         (leads, now): (bool, Duration),
         inputs: &[T],
-        watch: impl Fn(&T) -> Option<(Watch, Option<Duration>)>,
+        watch: impl Fn(&T) -> Option<Own>,
     ) {
         if leads && (self.challenged.is_zero() || now > self.challenged + 2 * CALM) {
             return;
@@ -237,16 +261,24 @@ impl Reports {
                 continue;
             }
             let (out, mut boot) = (&mut self.scratch, 0);
-            let oldest = inputs.iter().filter_map(|it| watch(it)?.1).min().unwrap_or(now);
+            let oldest = inputs.iter().filter_map(|it| watch(it)?.taken).min().unwrap_or(now);
             out.clear();
             out.put(self.declared);
             out.put(self.challenge.0);
             put_time(out, self.challenge.1);
             put_time(out, now.saturating_sub(self.challenged));
-            put_time(out, now.saturating_sub(oldest));
+            let slip = Duration::from_millis(self.lead.slips.since(Stamp::at(oldest)) as u64);
+            put_time(out, now.saturating_sub(oldest) + slip);
             for input in inputs.iter().map(&watch) {
-                out.put(input.map_or(UNREAD, |(_, taken)| taken.map_or(STALE, |_| GOOD)));
-                input.inspect(|(watch, _)| watch.put(&mut boot, out));
+                let Some(Own { watch, taken, bits }) = input else {
+                    out.put(UNREAD);
+                    continue;
+                };
+                let has_room = (watch.lapses | watch.count) >> u32::BITS == 0;
+                let bits = taken.and(bits).filter(|_| has_room);
+                out.put(bits.map_or(taken.map_or(STALE, |_| GOOD), |_| LENT));
+                watch.put(&mut boot, out);
+                bits.into_iter().for_each(|bits| out.put(bits as i64));
             }
             port.show(cell, out);
         }

@@ -25,6 +25,7 @@ pub(crate) struct Followed {
     /// Whether none of them has a bell to ring.
     pub has_rung: bool,
     has_no_lamps: bool,
+    is_pulse_withheld: bool,
     /// How many of the streams have been found fit for a handover.
     checked: usize,
     pub ties: Vec<Tie>,
@@ -268,6 +269,10 @@ impl Channel {
         matches!(listener.told, Told::Nothing | Told::Parted | Told::Other)
     }
 
+    pub(crate) fn withhold_pulse(&mut self, is_withheld: bool) {
+        self.followed.is_pulse_withheld = is_withheld;
+    }
+
     pub(crate) fn tell(&mut self) -> Result<Vec<News>, Error> {
         let mut news = Vec::new();
         self.sample_each(|stream, output| {
@@ -335,7 +340,10 @@ impl Channel {
         }
         let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
         for &port in &ports {
-            self.links[port].exchange_pulse(began, max_age, self.followed.vouched);
+            if !self.followed.is_pulse_withheld {
+                self.links[port].show_pulse(began, max_age, self.followed.vouched);
+            }
+            self.links[port].sample_role();
         }
         let now = SIDE.now();
         for &number in &self.followed.sampled {

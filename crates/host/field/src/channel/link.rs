@@ -121,14 +121,11 @@ impl Link {
             || self.pulse.as_ref().is_some_and(|it| it.is_due(now))
     }
 
-    /// Shows its pulse, and samples the instance's role.
-    pub fn exchange_pulse(&mut self, now: Duration, max_age: Duration, vouched: Option<Duration>) {
-        let Some(cells) = &mut self.port else { return };
-        if let Some(pulse) = &mut self.pulse {
+    pub fn show_pulse(&mut self, now: Duration, max_age: Duration, vouched: Option<Duration>) {
+        if let Some((pulse, cells)) = self.pulse.as_mut().zip(self.port.as_mut()) {
             pulse.set_vouched(vouched);
             pulse.show(cells, now, max_age);
         }
-        self.sample_role();
     }
 
     pub fn sample_role(&mut self) {

@@ -208,7 +208,7 @@ impl Channel {
     }
 
     /// Joins a new start of the host, and rings each bell that was busy.
-    fn review(&mut self) -> Result<(), Error> {
+    pub fn review(&mut self) -> Result<(), Error> {
         if SIDE.flag(|| self.stale.as_ref().unwrap_or(&self.host).is_replaced())
             && let Some(next) = self.read_next()?
         {

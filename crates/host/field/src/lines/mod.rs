@@ -84,21 +84,29 @@ fn exchange(
             if !is_deaf && outbox.has_been_read() {
                 driver.report_told();
             }
+            driver.withhold_pulse(!is_deaf && outbox.is_ignored_for(driver.max_age() / 2));
             driver.tell()?.for_each(|news| outbox.push(news));
             outbox.send(driver)?;
+        } else {
+            // A host that starts again waits for its drivers.
+            driver.review()?;
         }
+        // What it has just written must not hide what the reader takes next.
+        outbox.has_been_read();
         driver.soundness()?;
         driver.take_notices().into_iter().for_each(program.noticed);
-        if inbox.as_ref().is_some_and(Inbox::has_backlog) {
-            continue;
-        }
+        let room = if outbox.is_held_up() { PollFlags::OUT } else { PollFlags::empty() };
+        let outputs = (!is_deaf).then(|| PollFd::from_borrowed_fd(program.outputs, room));
         let scans = program.scans.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        let room = PollFd::from_borrowed_fd(program.outputs, PollFlags::OUT);
-        let mut ready =
-            Vec::from_iter(scans.into_iter().chain(outbox.is_held_up().then_some(room)));
-        match poll(&mut ready, Some(&period)) {
+        let mut ready = Vec::from_iter(outputs.into_iter().chain(scans));
+        let has_backlog = inbox.as_ref().is_some_and(Inbox::has_backlog);
+        match poll(&mut ready, Some(&if has_backlog { Timespec::default() } else { period })) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(errno) => return Err(Error::Io(errno.into())),
+        }
+        // Beside a standby it writes nothing, and so would never meet a broken pipe.
+        if !is_deaf && ready[0].revents().intersects(PollFlags::ERR | PollFlags::HUP) {
+            return Err(outbox::unread().into());
         }
     }
     Ok(())

@@ -32,6 +32,8 @@ pub struct Outbox<'a> {
     is_mid_line: bool,
     /// Whether the reader is known to have taken all that was written.
     is_read: bool,
+    /// What it had yet to take at the last look, and when it last took any or had none to take.
+    backlog: (u64, Instant),
     /// The streams that have lost a line to a fault.
     dropped: HashSet<Stream>,
 }
@@ -56,6 +58,7 @@ impl<'a> Outbox<'a> {
             printers: Default::default(),
             is_mid_line: false,
             is_read: false,
+            backlog: (0, Instant::now()),
             dropped: HashSet::new(),
         }
     }
@@ -70,12 +73,20 @@ impl<'a> Outbox<'a> {
 
     /// Whether the reader has taken all that was written.
     pub fn has_been_read(&mut self) -> bool {
-        self.is_read = self.is_read
-            || match self.sink {
-                Sink::Socket(fd) => cells::unread_bytes(fd).is_ok_and(|it| it == 0),
-                _ => rustix::io::ioctl_fionread(self.fd) == Ok(0),
+        if !self.is_read {
+            let unread = match self.sink {
+                Sink::Socket(fd) => cells::unread_bytes(fd).map_or(u64::MAX, |it| it as u64),
+                _ => rustix::io::ioctl_fionread(self.fd).unwrap_or(u64::MAX),
             };
+            let taken = if unread < self.backlog.0 { Instant::now() } else { self.backlog.1 };
+            (self.is_read, self.backlog) = (unread == 0, (unread, taken));
+        }
         self.is_read
+    }
+
+    /// Whether the reader has had lines waiting for so long, and has taken none.
+    pub fn is_ignored_for(&mut self, time: Duration) -> bool {
+        !self.has_been_read() && self.backlog.1.elapsed() > time && super::can_confirm(self.fd)
     }
 
     /// Writes what it can without waiting, and returns whether that was all.
@@ -97,7 +108,9 @@ impl<'a> Outbox<'a> {
                 Err(Errno::PIPE) => return Err(unread()),
                 written => written?,
             };
-            self.is_read = false;
+            if std::mem::take(&mut self.is_read) {
+                self.backlog = (0, Instant::now());
+            }
             self.is_mid_line = bytes[..written].last().map_or(self.is_mid_line, |&it| it != b'\n');
             self.printers.iter_mut().for_each(|it| it.sent += written);
         }
@@ -215,6 +228,6 @@ fn read_back<const CHANNEL: u8>(text: &mut String, from: usize, is_right: impl F
     }
 }
 
-fn unread() -> io::Error {
+pub fn unread() -> io::Error {
     io::Error::other("stdout is not being read, so a lamp may still be lit")
 }

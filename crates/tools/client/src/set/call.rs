@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 const RECORDING: Duration = Duration::from_secs(3);
 /// An attempt that has had no verdict for this long is in doubt.
 const OVERDUE: Duration = Duration::from_secs(1);
+const SPENT: &str = "its time-out ran out before it could be sent";
 const GIVEN_UP: &str = "it was given up, or its client sent more before it had the answer";
 
 pub struct Call<'a> {
@@ -51,7 +52,10 @@ struct Progress {
 
 impl Call<'_> {
     pub async fn run(&self) -> Result<u64, Failure> {
-        let cause = RefCell::new(Hindrance::NotLeading.to_string());
+        let cause = RefCell::new(match Instant::now() < self.deadline {
+            true => Hindrance::NotLeading.to_string(),
+            false => SPENT.into(),
+        });
         let progress = Progress { caller: rand::random(), trips: Cell::default(), cause };
         loop {
             let turns = self.feeders().map(|it| Box::pin(self.turn(it, &progress)));

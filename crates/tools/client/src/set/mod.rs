@@ -26,6 +26,7 @@ pub struct Setter<'a> {
     /// Once the plan has been changed.
     later: Mutex<Option<Arc<(Cluster, net::Client)>>>,
     is_recorded: bool,
+    asked_at: Option<Instant>,
     is_given_up: &'a (dyn Fn() -> bool + Sync),
 }
 
@@ -37,6 +38,7 @@ impl<'a> Setter<'a> {
             client: cluster.client()?,
             later: None.into(),
             is_recorded: false,
+            asked_at: None,
             is_given_up: &|| false,
         })
     }
@@ -53,6 +55,11 @@ impl<'a> Setter<'a> {
         Ok(Self { client: net::Client::new(&network).map_err(deploy::Error::from)?, ..self })
     }
 
+    /// For one command that has already waited. Its limit counts from `time`, and not from the call.
+    pub fn asked_at(self, time: Instant) -> Self {
+        Self { asked_at: Some(time), ..self }
+    }
+
     /// For a caller that may go away. It may then set another value, which this one must not follow.
     pub fn unless(self, is_given_up: &'a (dyn Fn() -> bool + Sync)) -> Self {
         Self { is_given_up, ..self }
@@ -61,15 +68,16 @@ impl<'a> Setter<'a> {
     /// Returns the tick at which the value was latched, once that is committed. After
     /// [`Error::InDoubt`] the value may or may not have been latched; after any other error it never is.
     pub fn set(&self, name: &str, value: &str, limit: Duration) -> Result<u64, Error> {
-        self.command((name, value, false), Instant::now() + limit)
+        self.command((name, value, false), limit)
     }
 
     /// The same for a value that holds for that one tick.
     pub fn pulse(&self, name: &str, value: &str, limit: Duration) -> Result<u64, Error> {
-        self.command((name, value, true), Instant::now() + limit)
+        self.command((name, value, true), limit)
     }
 
-    fn command(&self, wanted: (&str, &str, bool), deadline: Instant) -> Result<u64, Error> {
+    fn command(&self, wanted: (&str, &str, bool), limit: Duration) -> Result<u64, Error> {
+        let deadline = self.asked_at.unwrap_or_else(Instant::now) + limit;
         loop {
             let later = self.later.lock().expect("nothing panics with it").clone();
             let (cluster, client) =

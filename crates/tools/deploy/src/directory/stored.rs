@@ -10,7 +10,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Format 5 is that of [an outline](crate::outline).
 /// No checksum covers the number, so 6 is left out: one flipped bit would make it [`EARLIER_FORMAT`].
-pub(crate) const FORMAT: u32 = 7;
+pub(crate) const FORMAT: u32 = 8;
+/// [`FORMAT`] has only added variants to it.
+const FORMAT_OF_0_5: u32 = 7;
 /// That of 0.4.0. [`FORMAT`] has only added variants and last fields, so both decode alike.
 /// Lower ones are [`crate::released`].
 pub(crate) const EARLIER_FORMAT: u32 = 4;
@@ -51,7 +53,7 @@ fn read_with<T>(
     decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
 ) -> Result<T, Error> {
     let decode = |found, body: &[u8]| {
-        let is_known = [EARLIER_FORMAT, FORMAT].contains(&found);
+        let is_known = [EARLIER_FORMAT, FORMAT_OF_0_5, FORMAT].contains(&found);
         is_known.then(|| decode(body)).transpose().map(|it| it.ok_or(found))
     };
     read_up_to(path, FORMAT, decode)?.map_err(|found| Error::Format {

@@ -66,6 +66,7 @@ pub async fn set(
     Path(input): Path<String>,
     Query(SetOptions { pulse, timeout }): Query<SetOptions>,
     Extension(line): Extension<net::Line>,
+    Extension(net::Arrived(arrived)): Extension<net::Arrived>,
     operator: Extension<net::Operator>,
     value: String,
 ) -> Result<Json<Value>, Refusal> {
@@ -83,7 +84,7 @@ pub async fn set(
             let outcome = client::Setter::new(cluster).and_then(|setter| {
                 let give = if pulse { client::Setter::pulse } else { client::Setter::set };
                 let setter = setter.acting_for(&operator)?.recorded().unless(&is_given_up);
-                give(&setter, &input, value.trim(), limit)
+                give(&setter.asked_at(arrived), &input, value.trim(), limit)
             });
             let _ = sender.send(outcome);
         },

@@ -8,6 +8,7 @@ use super::properties::Judge;
 use super::{Change, Course, NOTICE_TICKS, PATIENCE, STANDSTILL, ask_eras};
 use crate::draft::Draft;
 use crate::ends::{Ends, next_checkpoint};
+use crate::last_commands::LastCommands;
 use crate::sweep::Sweep;
 use crate::{Error, Resumption, Tell};
 use client::replay::Replay;
@@ -217,6 +218,11 @@ impl Change<'_> {
 
         ticks.iter().try_for_each(|&it| draft.take_state_of((&self.new, it), &mut past))?;
         draft.hold(opening.held.iter().copied());
+        let chapters = cluster.past.chapters.iter().chain(past.chapters.last());
+        draft.take_commands(
+            planned,
+            LastCommands::new(chapters, &self.timeline.libraries, &remains.rests),
+        );
         Ok((remains, draft.finish(past)))
     }
 

@@ -285,3 +285,21 @@ fn a_train_that_is_there_at_the_end_of_a_break_is_not_repeated() {
         assert_eq!(track.trains(), [1, 1], "seed {seed}");
     }
 }
+
+#[test]
+fn an_outage_of_the_recorders_does_not_spend_the_wait_for_a_takeover() {
+    // The older scans cannot be borrowed.
+    for age_ms in [0, 85] {
+        let mut track = Track::new(1, true, 0.0);
+        (0..2).for_each(|seat| track.cluster.pause(recorder(seat), true));
+        let [_, Some(mut driver)] = std::mem::take(&mut track.drivers) else { unreachable!() };
+        for _ in 0..500 {
+            let now_ns = track.cluster.now_ns();
+            driver.scan_late(driver.clock(now_ns - age_ms * MILLISECOND), now_ns, |_| Some(0));
+            track.run(10);
+        }
+        track.drivers[1] = Some(driver);
+        track.cluster.wake_all();
+        assert_eq!((track.trains(), track.leads(STANDBY)), ([0, 0], true), "{age_ms} ms");
+    }
+}

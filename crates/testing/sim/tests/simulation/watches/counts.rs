@@ -155,8 +155,8 @@ fn a_standby_whose_driver_falters_as_the_leaders_dies_still_takes_over_with_no_s
     }
 }
 
-/// Three trains pass while only the standby has a driver for them.
-fn pulses_with_crossed_drivers() -> [usize; 2] {
+/// Three trains pass while only the standby has a driver for them. Its scans are so old when it writes them.
+fn pulses_with_crossed_drivers(age_ms: u64) -> [usize; 2] {
     let mut track = Track::new(1, true, 0.0);
     // Each instance keeps a driver for one input, so neither is the better.
     let mut drivers = [HOME, STANDBY].map(|it| track.cluster.driver(it, 0));
@@ -165,7 +165,8 @@ fn pulses_with_crossed_drivers() -> [usize; 2] {
         let (now_ns, is_there) =
             (track.cluster.now_ns(), (200..500).contains(&scan) && scan % 100 < 20);
         drivers[0].scan(now_ns, |input| (input == 1).then_some(0));
-        drivers[1].scan(now_ns, |input| (input == 0).then_some(is_there.into()));
+        let taken = drivers[1].clock(now_ns - age_ms * MILLISECOND);
+        drivers[1].scan_late(taken, now_ns, |input| (input == 0).then_some(is_there.into()));
         returning.scan(now_ns, |input| (input == 0 && scan >= 500).then_some(0));
         track.cluster.run_for(10 * MILLISECOND).unwrap();
     }
@@ -174,12 +175,24 @@ fn pulses_with_crossed_drivers() -> [usize; 2] {
 
 #[test]
 fn trains_that_only_the_standby_can_see_are_latched_once_the_leader_has_a_reading_again() {
-    // The first is the substitute.
-    assert_eq!(pulses_with_crossed_drivers(), [1 + 3, 0]);
+    // The standby's readings come too late to be borrowed, so the first pulse is a substitute.
+    assert_eq!(pulses_with_crossed_drivers(85), [1 + 3, 0]);
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-crossed-drivers-and-long-waits.md"]
 fn a_leader_that_cannot_hand_over_substitutes_nothing_while_the_standbys_driver_keeps_watch() {
-    assert_eq!(pulses_with_crossed_drivers(), [3, 0]);
+    assert_eq!(pulses_with_crossed_drivers(0), [3, 0]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k9-slow-scans.md"]
+fn two_trains_that_slow_drivers_each_see_one_of_are_two_pulses() {
+    let mut track = Track::new(1, true, 0.0);
+    for witness in [0, 1] {
+        let other = track.drivers[1 - witness].take();
+        track.train(50);
+        track.run(80);
+        track.drivers[1 - witness] = other;
+    }
+    assert_eq!(track.trains(), [2, 0]);
 }

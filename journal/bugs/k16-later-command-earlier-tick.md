@@ -1,0 +1,11 @@
+# After a restore or an uneven change, a later command could get an earlier tick
+
+Found by reading, in [an earlier account](n-lagging-input-takes-no-command.md).
+
+- **Cause.** The new plan did not know which earlier values were commands, and kept the order only among inputs that began at one tick.
+- **Fix.** Where a controller's inputs begin at different ticks, the handover looks up the last command of each input that is ahead, in the volumes of the earlier plans. Its tick goes into the controller's start, which makes plan files format 8.
+  If a volume cannot be read, the input's last tick is taken for a command's.
+- **Options.** Taking every earlier tick for a command's needs no lookup. But an input that is an hour behind would then take no command for an hour after each change.
+- **What is left.** An input is looked up by its name, so the commands from before it was renamed are not found.
+
+Test: `a_command_gets_a_later_tick_than_the_last_one_before_a_restore_whose_regions_are_apart`.
