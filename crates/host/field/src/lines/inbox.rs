@@ -63,7 +63,7 @@ impl<'a> Inbox<'a> {
         }
         let now = since_boot();
         let batch = self.pipe.read(now)?;
-        let end = Batch { bytes: b"\n", is_all: true, was_full: false };
+        let end = Batch { bytes: b"\n", is_all: true, full_until: None };
         self.copies.iter_mut().for_each(|it| it.take(batch.unwrap_or(end), now));
         Ok(batch.is_some())
     }
@@ -94,12 +94,10 @@ impl Lines {
     }
 
     /// For a look at the pipe that began at `now`.
-    fn take(&mut self, Batch { bytes, is_all, was_full }: Batch, now: Duration) {
+    fn take(&mut self, Batch { bytes, is_all, full_until }: Batch, now: Duration) {
         bytes.clone_into(&mut self.batch);
         (self.split, self.since) = (0, self.drained);
-        if was_full && now > self.drained + LEASE {
-            self.resumed.get_or_insert(now);
-        }
+        self.resumed = self.resumed.or(full_until.filter(|&it| it > self.drained + LEASE));
         if is_all && self.resumed.is_none_or(|resumed| now >= resumed + SETTLING) {
             (self.drained, self.resumed) = (now, None);
         }
@@ -135,8 +133,10 @@ impl Lines {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair, sockopt};
+    use rustix::pipe::{SpliceFlags, splice};
     use std::io::Write;
-    use std::os::fd::AsFd;
+    use std::os::fd::{AsFd, OwnedFd};
 
     #[test]
     fn a_line_is_never_taken_for_younger_than_it_is() {
@@ -186,17 +186,92 @@ mod tests {
         assert!(!is_fresh_after_pause(usize::MAX));
     }
 
-    #[test]
-    fn any_backlog_in_a_socket_may_have_held_up_the_next_line() {
-        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
-        let mut inbox = Inbox::new(reader.as_fd());
-        let paused = since_boot();
+    /// A reader's and a writer's end of each kind that is no pipe. Sockets have the least room that can be asked for too.
+    fn other_ends() -> [(OwnedFd, OwnedFd); 6] {
+        let unix =
+            |kind| socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None).unwrap();
+        let (stream, packets) = (unix(SocketType::STREAM), unix(SocketType::SEQPACKET));
+        let narrow = unix(SocketType::STREAM);
+        sockopt::set_socket_send_buffer_size(&narrow.1, 1).unwrap();
+        let tcp = |size: Option<usize>| {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            size.inspect(|&it| sockopt::set_socket_recv_buffer_size(&listener, it).unwrap());
+            let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            writer.set_nodelay(true).unwrap();
+            sockopt::set_socket_send_buffer_size(&writer, 1).unwrap();
+            (listener.accept().unwrap().0.into(), writer.into())
+        };
+        let nix::pty::OpenptyResult { slave, master } = nix::pty::openpty(None, None).unwrap();
+        [stream, packets, (slave, master), tcp(None), narrow, tcp(Some(1))]
+    }
+
+    /// The same for any ends. The backlog has so many lines, or all that fit. None if this thread was held up itself.
+    fn is_fresh_after(reader: BorrowedFd, writer: BorrowedFd, backlog: usize) -> Option<bool> {
+        let mut inbox = Inbox::new(reader);
+        rustix::io::ioctl_fionbio(writer, true).unwrap();
+        let write = || rustix::io::write(writer, b"{\"track\": false}\n");
+        (0..backlog).find_map(|_| write().err());
         std::thread::sleep(LEASE + SETTLING);
-        for _ in 0..2 {
-            writer.write_all(b"a\n").unwrap();
-            inbox.receive().unwrap();
-            assert!(inbox.next_line()[0].unwrap().since < paused + SETTLING);
-        }
+        let resumed = since_boot();
+        let mut drain = || {
+            let mut last = None;
+            while is_ready(reader, PollFlags::IN).unwrap() {
+                inbox.receive().unwrap();
+                while let [Some(line), _] = inbox.next_line() {
+                    last = Some(line.since);
+                }
+            }
+            last
+        };
+        assert!(drain().unwrap() + LEASE < resumed);
+        let is_prompt = since_boot() < resumed + SETTLING / 2;
+        let dated = std::iter::repeat_with(|| write().ok().and(drain())).flatten().next().unwrap();
+        (is_prompt && since_boot() < resumed + SETTLING).then_some(dated >= resumed)
+    }
+
+    fn are_fresh_after(backlog: usize) -> [bool; 6] {
+        std::array::from_fn(|kind| {
+            let once = |_| {
+                let (reader, writer) = &other_ends()[kind];
+                is_fresh_after(reader.as_fd(), writer.as_fd(), backlog)
+            };
+            (0..100).find_map(once).expect("no look was prompt")
+        })
+    }
+
+    #[test]
+    fn a_line_from_after_a_pause_is_fresh_in_a_socket_or_terminal_that_has_had_room() {
+        assert_eq!(are_fresh_after(25), [true, true, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_full_socket_or_terminal_may_have_held_up_the_next_line() {
+        assert_eq!(are_fresh_after(usize::MAX), [false; 6]);
+    }
+
+    #[test]
+    fn a_pipe_is_full_by_its_places_and_not_by_its_lines() {
+        let is_fresh = |is_spliced| {
+            let once = |_| {
+                let (reader, writer) = io::pipe().unwrap();
+                let mut inbox = Inbox::new(reader.as_fd());
+                rustix::pipe::fcntl_setpipe_size(&reader, 16 << 10).unwrap();
+                let (from, mut to) = io::pipe().unwrap();
+                to.write_all(&b"a\n".repeat(1_000)).unwrap();
+                let (length, flags) = (if is_spliced { 2 } else { 2_000 }, SpliceFlags::NONBLOCK);
+                while splice(&from, None, &writer, None, length, flags).is_ok() {}
+                std::thread::sleep(LEASE + SETTLING);
+                let resumed = since_boot();
+                inbox.receive().unwrap();
+                let is_prompt = since_boot() < resumed + SETTLING / 2;
+                while inbox.next_line()[0].is_some() {}
+                (&writer).write_all(b"b\n").unwrap();
+                inbox.receive().unwrap();
+                is_prompt.then(|| inbox.next_line()[0].unwrap().since >= resumed)
+            };
+            (0..100).find_map(once).expect("no look was prompt")
+        };
+        assert_eq!([false, true].map(is_fresh), [true, false]);
     }
 
     #[test]

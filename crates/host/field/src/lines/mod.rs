@@ -7,6 +7,7 @@ mod inbox;
 mod outbox;
 mod pipe;
 mod readback;
+mod room;
 mod scan;
 mod sink;
 
