@@ -13,8 +13,7 @@ A pulse has one cell for each 1,024 streams. Tests: `a_dead_driver_is_missed_bes
 
 A 17th program on one controller had no seat for its pulse, so its death went unseen too. It is now refused.
 
-Still so: streams are counted, not lamps. If two programs on one host drive lamps of the same stream, the death of one causes no takeover, and its lamp is left to its time-out. Counting each driver's lamps would
-count a restarted driver twice until its old pulse ran out, and that would move the lead needlessly.
+Streams were still counted, and not lamps, [until later](k17-two-programs-of-one-stream.md).
 
 ## Counts were compared, not sets
 

@@ -532,7 +532,10 @@ impl Controller {
             self.summary.latest = self.log.writer.latest();
             self.summary.stands_by = self.log.writer.stands_by();
             self.summary.lacks = self.io.note().lacks;
-            self.summary.lacked = if self.summary.is_paired { self.io.lacked() } else { 0 };
+            if self.summary.is_paired {
+                (self.summary.lacked, self.summary.undriven) =
+                    (self.io.lacked(), self.io.undriven());
+            }
             self.summary.substitutes = self.log.substitutes;
             self.summary.falls = self.io.falls();
             let engine = self.running.as_mut().map(|(Running { engine, speedometer, .. }, _)| {

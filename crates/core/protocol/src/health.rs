@@ -64,6 +64,8 @@ pub struct Summary {
     pub lacks: quorum::Lacks,
     /// A digest of which those are, if there is another instance.
     pub lacked: u32,
+    /// How many of its streams have no driver of a lamp, if there is another instance.
+    pub undriven: u32,
     /// Since its host made its port: the safe values that it has latched in place of a reading, and
     /// how often its drivers' lamps have fallen to theirs.
     pub substitutes: u64,

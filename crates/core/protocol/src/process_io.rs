@@ -252,11 +252,19 @@ impl ProcessIo {
         Note { lacks, lamps: self.outputs.written(), ..Note::default() }
     }
 
-    /// A digest of the inputs and streams that have no driver.
+    /// A digest of the inputs that have no driver, and of how many drivers each stream has.
     pub fn lacked(&self) -> u32 {
-        let all =
-            self.inputs.lacked().map(|it| 2 * it).chain(self.outputs.lacked().map(|it| 2 * it + 1));
-        all.fold(0, |sum, it| sum ^ xxhash_rust::xxh3::xxh3_64(&(it as u64).to_le_bytes()) as u32)
+        let lamps = self.outputs.drivers().enumerate().map(|(at, count)| (2 * at + 1, count));
+        let all = self.inputs.lacked().map(|at| (2 * at, 1)).chain(lamps.filter(|it| it.1 > 0));
+        all.fold(0, |sum, (key, count)| {
+            let hash = xxhash_rust::xxh3::xxh3_64(&(key as u64).to_le_bytes());
+            sum.wrapping_add((hash as u32).wrapping_mul(count as u32))
+        })
+    }
+
+    /// How many streams have no driver of a lamp.
+    pub fn undriven(&self) -> u32 {
+        self.outputs.drivers().filter(|&count| count == 0).count() as u32
     }
 
     pub fn falls(&self) -> u64 {

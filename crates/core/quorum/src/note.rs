@@ -24,6 +24,7 @@ pub struct Note {
 )]
 pub struct Lacks {
     pub inputs: u16,
+    /// Only the difference between two instances means anything, since a stream may have any number of lamps.
     pub lamps: u32,
 }
 

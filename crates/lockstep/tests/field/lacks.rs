@@ -65,3 +65,17 @@ fn a_driver_of_sensors_is_missed_although_the_leader_lacks_another() {
     drivers[1].scan(r#"{"t": false}"#);
     await_named(&site, "lacks a driver that the leader has");
 }
+
+#[test]
+fn the_death_of_one_of_two_programs_with_lamps_of_one_stream_causes_a_takeover() {
+    let (site, _run) = start(1, 1, "--no-field * --max-age-ms 5000");
+    let program = |it: &str| Field::start(&site, &format!("a --instance {it}"));
+    let [_west, east] = ["home --lamps west", "home --lamps east"].map(program);
+    east.until(|line| line["tick"].is_u64());
+    // A program that runs twice, as while it is started again, has no more lamps.
+    let _twins = ["standby --lamps west"; 2].map(program);
+    await_named(&site, "no driver serves 1 lamp of c+standby");
+    let spare = program("standby --lamps east");
+    drop(east);
+    spare.until(|line| line["tick"].is_u64());
+}

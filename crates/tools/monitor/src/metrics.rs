@@ -216,9 +216,10 @@ fn of_field(out: &mut Families, survey: &Survey, ages_ms: &BTreeMap<usize, u32>)
     let lacks =
         (0..survey.health.len()).map(|node| (survey.name(node), survey.lacks(node).inputs.into()));
     out.add((Gauge, "unread_inputs", "node"), "Field inputs with no good reading.", lacks)?;
-    let lacks = (0..survey.health.len())
-        .filter(|&node| survey.health[node].as_ref().is_some_and(|it| it.summary.is_paired));
-    let lacks = lacks.map(|node| (survey.name(node), survey.lacks(node).lamps.into()));
+    let lacks = survey.health.iter().enumerate().filter_map(|(node, health)| {
+        let summary = Some(&health.as_ref()?.summary).filter(|it| it.is_paired)?;
+        Some((survey.name(node), summary.undriven.into()))
+    });
     out.add((Gauge, "undriven_lamps", "node"), "Streams whose lamp no driver serves.", lacks)
 }
 

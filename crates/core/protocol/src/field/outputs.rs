@@ -99,14 +99,14 @@ impl Outputs {
         }
     }
 
-    /// How many of its streams have no driver of their lamp.
+    /// The more lamps its drivers serve, the lower this is.
     pub fn lacks(&self) -> u32 {
         self.pulses.lacks(self.shape)
     }
 
-    /// Their places.
-    pub fn lacked(&self) -> impl Iterator<Item = usize> {
-        self.pulses.lacked(self.shape)
+    /// For each stream, how many drivers have a lamp of it.
+    pub fn drivers(&self) -> impl Iterator<Item = usize> {
+        self.pulses.drivers(self.shape)
     }
 
     /// What this instance's drivers have written since it began to lead.

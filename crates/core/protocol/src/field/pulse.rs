@@ -210,8 +210,9 @@ pub(super) struct Pulses {
     used: usize,
     /// For each part, the lamps of each seat.
     lamps: Vec<[Places; MAX_DRIVERS]>,
-    /// The lamps that have a driver.
-    served: Vec<Places>,
+    /// The same for the seats that count, less the lamps that an earlier seat with the same wiring has. So a
+    /// driver that is being started again counts once.
+    served: Vec<[Places; MAX_DRIVERS]>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -223,9 +224,8 @@ struct Seat {
 
 impl Pulses {
     pub fn new(shape: Shape) -> Self {
-        let parts = shape.pulse_cells(0).len();
-        let (lamps, served) = (vec![Default::default(); parts], vec![Places::default(); parts]);
-        Self { seats: Default::default(), used: 0, lamps, served }
+        let lamps = vec![Default::default(); shape.pulse_cells(0).len()];
+        Self { seats: Default::default(), used: 0, served: lamps.clone(), lamps }
     }
 
     pub fn sample(&mut self, shape: Shape, port: &mut impl Port, now: Duration, stands_by: bool) {
@@ -242,10 +242,14 @@ impl Pulses {
         let seats = &mut self.seats[..self.used];
         seats.iter_mut().for_each(|seat| seat.is_alive = now < seat.shown.until);
         let counts = |seat: &Seat| seat.is_alive && !(stands_by && now < seat.trusted_from);
-        let add =
-            |all: Places, (_, own): (_, &Places)| core::array::from_fn(|at| all[at] | own[at]);
         for (served, part) in self.served.iter_mut().zip(&self.lamps) {
-            *served = seats.iter().zip(part).filter(|it| counts(it.0)).fold(Places::default(), add);
+            for (number, seat) in seats.iter().enumerate() {
+                let mut own = if counts(seat) { part[number] } else { Places::default() };
+                for twin in (0..number).filter(|&it| seats[it].shown.wiring == seat.shown.wiring) {
+                    own.iter_mut().zip(served[twin]).for_each(|(own, its)| *own &= !its);
+                }
+                served[number] = own;
+            }
         }
     }
 
@@ -253,16 +257,19 @@ impl Pulses {
         self.seats[..self.used].iter().filter(|seat| seat.is_alive)
     }
 
-    /// How many streams have no driver of their lamp.
+    /// How many lamps it has fewer than the most, which is one for each stream and seat.
     pub fn lacks(&self, shape: Shape) -> u32 {
-        let served = self.served.as_flattened().iter().map(|it| it.count_ones()).sum();
-        (shape.streams as u32).saturating_sub(served).min(Lacks::MOST_LAMPS)
+        let words = self.served.iter().flat_map(|part| part[..self.used].as_flattened());
+        let most = ((MAX_DRIVERS * shape.streams) as u32).min(Lacks::MOST_LAMPS);
+        most.saturating_sub(words.map(|it| it.count_ones()).sum())
     }
 
-    /// The places of those streams.
-    pub fn lacked(&self, shape: Shape) -> impl Iterator<Item = usize> {
-        let (places, served) = (0..shape.streams, self.served.as_flattened());
-        places.filter(|&it| served[it / Lamps::BITS] >> Lamps::bit(it) & 1 == 0)
+    /// For each stream, how many drivers have a lamp of it.
+    pub fn drivers(&self, shape: Shape) -> impl Iterator<Item = usize> {
+        (0..shape.streams).map(|place| {
+            let seats = self.served[place / STREAMS_PER_PULSE][..self.used].iter();
+            seats.filter(|it| it[place / Lamps::BITS % WORDS] >> Lamps::bit(place) & 1 == 1).count()
+        })
     }
 
     /// The streams that all of their drivers have written in this epoch, and vouch for if they must. The
