@@ -20,9 +20,18 @@ pub fn unlock(file: &File, byte: u32) -> io::Result<()> {
 
 /// Whether any byte is locked through another opening of the file.
 pub fn has_locks(file: &File) -> io::Result<bool> {
-    let mut all = range(0, 0, libc::F_WRLCK as _);
-    fcntl(file, FcntlArg::F_OFD_GETLK(&mut all))?;
-    Ok(all.l_type != libc::F_UNLCK as libc::c_short)
+    has_lock_in(file, 0, 0)
+}
+
+/// The same for one byte.
+pub fn is_locked(file: &File, byte: u32) -> io::Result<bool> {
+    has_lock_in(file, byte, 1)
+}
+
+fn has_lock_in(file: &File, first: u32, length: u32) -> io::Result<bool> {
+    let mut bytes = range(first, length, libc::F_WRLCK as _);
+    fcntl(file, FcntlArg::F_OFD_GETLK(&mut bytes))?;
+    Ok(bytes.l_type != libc::F_UNLCK as libc::c_short)
 }
 
 /// A length of 0 has no end.

@@ -23,6 +23,8 @@ pub struct Found {
     /// Whether it is of the staged plan only.
     pub is_ahead: bool,
     pub sighting: Sighting,
+    /// Whether later scans may be waiting for its driver, as in the pipe of one that is paused.
+    pub has_queue: bool,
 }
 
 /// What the drivers in `dir` have counted of these inputs, and of any that share their ports.
@@ -33,19 +35,23 @@ pub fn look(dir: &Path, staged: u64, inputs: Vec<String>) -> Result<Vec<Found>, 
         Err(Error::NotStarted(_)) => return Ok(found),
         opened => opened?,
     };
-    let catalogue = host.catalogue();
+    let (catalogue, has_queue) = (host.catalogue(), crate::owners::queues(dir));
     for (number, port) in host.ports().enumerate() {
         let is_ahead = host.is_ahead(number);
         if !port.path.exists() || is_ahead && catalogue.staged != Some(staged) {
             continue;
         }
         let mut cells = DriverSide::open(&port.path, &port.shape().layout(), catalogue.run)?;
+        // A driver gives its queue up only after it has shown all that was in it.
+        let queues = port.inputs.iter().map(|&at| has_queue(port.instance, catalogue.numbers[at]));
+        let queues = queues.collect::<Result<Vec<_>, _>>()?;
         let (points, now) = (latest_points(port.shape(), &mut cells), since_boot());
-        found.extend(port.inputs.iter().zip(points).filter_map(|(&at, point)| {
+        let inputs = port.inputs.iter().zip(points).zip(queues);
+        found.extend(inputs.filter_map(|((&at, point), has_queue)| {
             let sighting =
                 point.map(|it| Sighting { watch: it.watch, age: now.saturating_sub(it.taken) })?;
             let input = catalogue.inputs[at].column.name.clone();
-            Some(Found { input, instance: port.instance, is_ahead, sighting })
+            Some(Found { input, instance: port.instance, is_ahead, sighting, has_queue })
         }));
     }
     Ok(found)

@@ -282,3 +282,60 @@ fn a_move_from_a_dead_host_with_no_standby_shows_one_break_on_each_input() {
     let longest = new.map(Sensors::end).into_iter().max().unwrap();
     assert!(pulses == [1, 1] || longest > LEASE, "{pulses:?}");
 }
+
+/// The standby leaves h3, whose `lockstep field` is paused. Only its program sees the train.
+fn move_from_a_paused_driver(is_paused_in_the_hold: bool) -> bool {
+    let site = Sandbox::new();
+    let hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let _sensors = ["h2", "h4"].map(|host| tracks::drivers(&site, host));
+    let old = crate::Field::start_in(&site, "b/hosts/h3/data", "");
+    old.scan(r#"{"busy": false, "quiet": false}"#);
+    tracks::await_clear(&site);
+    eventually("it is read", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
+    let first = tracks::await_clear(&site);
+    let pass_unread = || {
+        signal(old.process.pid(), Signal::STOP);
+        [r#"{"busy": true}"#, r#"{"busy": false}"#].into_iter().for_each(|it| old.scan(it));
+    };
+
+    list_hosts(&site, &STANDBY_MOVES.1);
+    (!is_paused_in_the_hold).then(pass_unread);
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    if is_paused_in_the_hold {
+        await_hold(&hosts[0], &change);
+        signal(change.pid(), Signal::STOP);
+        pass_unread();
+        let is_late = tracks::has_switched(&site);
+        signal(change.pid(), Signal::CONT);
+        if is_late {
+            return false;
+        }
+    }
+    let has_waited = || change.stderr().contains("on host h3 is not taking its scans");
+    eventually("it waits, or ends", || (has_waited() || !is_alive(change.pid())).then_some(()));
+    signal(old.process.pid(), Signal::CONT);
+    change.expect(0, "");
+    assert!(tracks::occupied_since(&site, first)[0] > 0, "the train was missed");
+    true
+}
+
+#[test]
+fn a_train_that_waits_in_the_pipe_of_a_paused_driver_that_retires_is_latched() {
+    move_from_a_paused_driver(false);
+    until_met("it is paused before the switch", || move_from_a_paused_driver(true));
+}
+
+#[test]
+fn a_move_does_not_wait_for_a_retiring_driver_whose_scans_are_refused() {
+    let site = Sandbox::new();
+    let _hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let _sensors = ["h2", "h4"].map(|host| tracks::drivers(&site, host));
+    let old = crate::Field::start_in(&site, "b/hosts/h3/data", "");
+    old.scan(r#"{"busy": false, "quiet": false}"#);
+    tracks::await_clear(&site);
+    old.scan("a line that leaves all in doubt");
+    old.await_refusal("later lines renew nothing");
+
+    list_hosts(&site, &STANDBY_MOVES.1);
+    site.ok(&format!("change --bundles b {PLAN} --yes"));
+}

@@ -118,6 +118,11 @@ pub enum Error {
         "a train has just passed on `{0}`, and only a driver that the change retires has seen it"
     )]
     LateTrain(String),
+    #[error(
+        "the driver of `{input}` on host {host} is not taking its scans, which may hold a train; \
+         let it run on, or end it"
+    )]
+    Uncounted { input: String, host: String },
     #[error("{0}; nothing was changed, and the old plan goes on")]
     Abandoned(Box<Error>),
     #[error(

@@ -139,6 +139,13 @@ impl Channel {
         self.show(last);
     }
 
+    /// For a driver whose scans wait in a queue, and that has counted all from before `emptied`. Once its program has
+    /// long been silent, no change waits for it. Only channel A has locks.
+    pub fn note_queue(&mut self, emptied: Duration) -> Result<(), Error> {
+        let is_scanning = emptied <= self.watched.at + LONGEST_SILENCE;
+        self.owner.as_mut().map_or(Ok(()), |it| it.set_queue(is_scanning))
+    }
+
     pub fn lose_scan(&mut self) -> bool {
         let entries = self.inputs.entries.iter().enumerate();
         self.doubted.extend(entries.filter(|(_, entry)| entry.state.is_some()).map(|it| it.0));

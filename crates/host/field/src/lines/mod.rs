@@ -74,8 +74,9 @@ fn exchange(
     let period = if is_deaf || crate::is_small_machine() { SLOW_POLL } else { POLL };
     while !stop.load(Ordering::Relaxed) {
         if let Some(inbox) = &mut inbox {
-            let is_open = inbox.receive()?;
+            let (looked, is_open) = (crate::since_boot(), inbox.receive()?);
             write_scans(driver, inbox, &mut parsers, program)?;
+            driver.a.note_queue(looked)?;
             if !is_open {
                 break;
             }

@@ -75,6 +75,7 @@ fn may_pass(error: &Error) -> bool {
             | Unfounded { .. }
             | Unwatched { .. }
             | LateTrain(_)
+            | Error::Uncounted { .. }
             | Client(client::Error::Unavailable { .. })
     ) || is_gone(error)
 }
@@ -201,7 +202,7 @@ impl Attempts<'_, '_> {
 
     fn catch_up(&mut self, hosts: &Hosts) -> Result<Limit, Error> {
         let Self { change, planned, crosscheck, sources, tell, .. } = self;
-        sources.meet(hosts);
+        sources.meet(hosts)?;
         change.keep_up(*tell)?;
         let (tick, needed, limit) = if let Course::Even(_) = change.course {
             let groups = change.divide(planned);

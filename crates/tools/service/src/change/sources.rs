@@ -19,6 +19,9 @@ const NEW_DRIVERS: Duration = Duration::from_secs(2);
 /// Between two rounds that are to show a source quiet. A scan may be half a lease old.
 const ROUND: Duration = Duration::from_millis(160);
 
+/// Between two rounds that wait for a scan.
+const NEXT_SCAN: Duration = Duration::from_millis(5);
+
 /// How long a host may take to answer. A host that does not is not taken for down.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -51,6 +54,17 @@ pub struct Sources {
     inputs: Vec<Counted>,
     /// The first ledgers of the inputs whose trains only the next plan counts.
     added: Vec<(Place, Ledger)>,
+    /// Of the retiring drivers that have queues, the one that the last round found furthest behind.
+    slowest: Option<Queue>,
+    /// By when the old plan had its last tick.
+    ended: Duration,
+}
+
+/// A driver that has counted all scans from before some time.
+struct Queue {
+    counted: Duration,
+    host: u32,
+    input: String,
 }
 
 /// An input that has the same safe value and is a field input in both plans.
@@ -129,6 +143,8 @@ impl Sources {
             answered: BTreeSet::new(),
             inputs,
             added,
+            slowest: None,
+            ended: Duration::ZERO,
         }
     }
 
@@ -138,7 +154,7 @@ impl Sources {
         listener.runtime.block_on(self.round(&listener))
     }
 
-    /// Goes on hearing them during `work`, so that the new sources' marks are recent.
+    /// Goes on hearing them during the `work` that ends the old plan, so that the new sources' marks are recent.
     pub fn hear_during<T>(&mut self, listener: Listener, work: impl FnOnce() -> T) -> T {
         let (working, done) = oneshot::channel::<()>();
         let rounds = async {
@@ -147,7 +163,7 @@ impl Sources {
                 tokio::time::sleep(ROUND / 2).await;
             }
         };
-        std::thread::scope(|scope| {
+        let outcome = std::thread::scope(|scope| {
             let _working = working;
             scope.spawn(|| {
                 listener.runtime.block_on(async {
@@ -155,7 +171,9 @@ impl Sources {
                 })
             });
             work()
-        })
+        });
+        self.ended = self.began.elapsed();
+        outcome
     }
 
     async fn round(&mut self, listener: &Listener<'_>) -> Result<(), Error> {
@@ -175,15 +193,26 @@ impl Sources {
         let (ended, mut found) = (self.began.elapsed(), HashMap::new());
         for &(host, ref answer) in &answers {
             self.answered.extend(answer.is_ok().then_some(host));
-            for Found { input, instance, is_ahead, sighting } in answer.iter().flatten() {
-                found.insert((host, input.as_str(), *instance as usize, *is_ahead), *sighting);
+            for it in answer.iter().flatten() {
+                found.insert((host, it.input.as_str(), it.instance as usize, it.is_ahead), it);
             }
         }
+        let retiring = self.inputs.iter().flat_map(|input| {
+            let sources = input.retired().flat_map(|host| (0..SOURCES).map(move |it| (host, it)));
+            sources.map(|(host, source)| (host, &*input.old.name, source, false))
+        });
+        let queues = retiring.filter_map(|key| Some((key.0, *found.get(&key)?)));
+        let slowest = queues.filter(|it| it.1.has_queue).max_by_key(|it| it.1.sighting.age);
+        self.slowest = slowest.map(|(host, it)| Queue {
+            counted: began.saturating_sub(it.sighting.age),
+            host,
+            input: it.input.clone(),
+        });
         for input in self.inputs.iter_mut().filter(|it| it.moves()) {
             let [old, new] = [(&input.old, false), (&input.new, true)].map(|(place, is_ahead)| {
                 let key =
                     |source| Some((*place.hosts.get(source)?, &*place.name, source, is_ahead));
-                std::array::from_fn(|source| found.get(&key(source)?).copied())
+                std::array::from_fn(|source| Some(found.get(&key(source)?)?.sighting))
             });
             let round = Round { began, ended, old, new };
             input.heard.get_or_insert_with(|| Move::new(round)).hear(round);
@@ -207,14 +236,34 @@ impl Sources {
     }
 
     /// Once the plan is staged, and before the streams are held: waits until each new source can be marked.
-    pub fn meet(&mut self, hosts: &Hosts) {
-        let began = Instant::now();
+    pub fn meet(&mut self, hosts: &Hosts) -> Result<(), Error> {
+        let (began, time) = (Instant::now(), self.began.elapsed());
         while self.hear(hosts).is_ok()
             && self.inputs.iter().any(Counted::lacks_mark)
             && began.elapsed() < NEW_DRIVERS
         {
             sleep(ROUND);
         }
+        self.await_queues(hosts, time, PATIENCE)
+    }
+
+    /// Goes on hearing them until each retiring driver has counted the scans that it was given before `time`.
+    fn await_queues(
+        &mut self,
+        hosts: &Hosts,
+        time: Duration,
+        limit: Duration,
+    ) -> Result<(), Error> {
+        let began = Instant::now();
+        while let Some(Queue { host, input, .. }) = self.slowest.take_if(|it| it.counted < time) {
+            if began.elapsed() > limit {
+                let host = hosts.listener().next.sites[&host].name.clone();
+                return Err(Error::Uncounted { input, host });
+            }
+            sleep(NEXT_SCAN);
+            self.hear(hosts)?;
+        }
+        Ok(())
     }
 
     /// The positions in the old plan of the inputs whose ledgers are carried.
@@ -253,6 +302,7 @@ impl Sources {
     /// Just before the decision. Fails if a driver that retires has meanwhile seen a train that no other has.
     pub fn confirm(&mut self, hosts: &Hosts) -> Result<(), Error> {
         self.hear(hosts)?;
+        self.await_queues(hosts, self.ended, ROUND)?;
         let then = Vec::from_iter(self.inputs.iter().map(|it| it.heard));
         let lost = |inputs: &[Counted]| {
             inputs.iter().zip(&then).find_map(|(input, then)| {
