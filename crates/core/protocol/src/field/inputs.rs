@@ -311,6 +311,8 @@ impl Inputs {
             };
             verdict.await_own(point.is_some_and(is_after));
             ledger.drop_broken_marks();
+        } else {
+            verdict.differs |= sources.catch_up(&mut ledger);
         }
         lead.waited = if verdict.has_failed {
             u32::MAX

@@ -27,6 +27,8 @@ struct Budget {
     impatience: u8,
     /// Reports that the network keeps, and may show at any later times.
     delays: u8,
+    /// Changes of plan that move no driver.
+    changes: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -54,6 +56,7 @@ struct World {
     /// Odd while a train is there.
     edges: u8,
     edges_at_stir: u8,
+    edges_at_rise: u8,
     now: Duration,
     /// This plan's, and then the new ones of the next.
     drivers: [Driver; 2 * SOURCES],
@@ -72,6 +75,8 @@ struct World {
     is_unshown: bool,
     has_broken: bool,
     is_restored: bool,
+    /// Whether a change has left a source with no mark.
+    is_unmarked: [bool; SOURCES],
     has_misread: bool,
     has_overflowed: bool,
     has_lied: bool,
@@ -84,6 +89,8 @@ enum Event {
     MissTrain(usize),
     Bounce(usize),
     PassSkew,
+    /// Only since the last train that was heard of, and not since its end.
+    PassRise,
     Hear(usize),
     Delay(usize),
     HearDelayed,
@@ -97,6 +104,10 @@ enum Event {
     Trigger([Life; SOURCES], Patience, bool),
     Listen,
     Switch,
+    /// Both sources stay, whether or not their hosts hear of it.
+    Change,
+    /// A source's absent host loses the input and gets it back, while its driver counts on.
+    MissChanges(usize),
 }
 use Event::*;
 
@@ -143,13 +154,16 @@ impl World {
         if self.sources.stirred == self.now {
             self.edges_at_stir = self.edges;
         }
+        if self.sources.raised == self.now {
+            self.edges_at_rise = self.edges;
+        }
     }
 
     fn trigger(&mut self, lives: [Life; SOURCES], patience: Patience, takes_tick: bool) {
         let before = self.ledger;
         let live = (0..SOURCES).filter(|&it| lives[it] == Life::Live);
         let live = Vec::from_iter(live.filter_map(|it| Some((it, self.sources.watch(it)?))));
-        let verdict = self.sources.judge(&mut self.ledger, lives, self.own, patience);
+        let mut verdict = self.sources.judge(&mut self.ledger, lives, self.own, patience);
         let is_vouched = live.iter().any(|&(source, watch)| before.is_unbroken(source, watch));
         if (verdict.has_failed
             || !is_vouched && live.iter().any(|it| self.ledger.is_unbroken(it.0, it.1)))
@@ -170,6 +184,7 @@ impl World {
             // A sensor that alone shows a train does so again whenever it has been silent.
             self.pulses = self.pulses.saturating_sub(1);
         }
+        verdict.differs |= self.sources.catch_up(&mut self.ledger);
         self.has_overflowed |= verdict.has_overflowed;
         self.has_lied |= verdict.differs && !self.has_misread && !self.has_broken;
         let Some(next) = verdict.next(&self.ledger).filter(|_| takes_tick) else { return };
@@ -212,6 +227,7 @@ impl World {
                 self.has_misread = true;
             }
             PassSkew => self.now += 2 * SKEW,
+            PassRise => self.now += SKEW / 2,
             Hear(source) => {
                 self.hear(source, self.report(source), trains(self.drivers[source].edges))
             }
@@ -291,13 +307,28 @@ impl World {
                 self.delayed = None;
                 self.apply(Takeover(0));
             }
+            Change | MissChanges(_) => {
+                let mut origins = [0, 1].map(|it| Some(Origin::Kept(it)));
+                if let MissChanges(at) = event {
+                    (origins[at], self.drivers[at].is_perfect) = (None, false);
+                    self.is_unmarked[at] = true;
+                }
+                self.ledger = Move::default().carry(self.ledger, origins);
+                (self.ledger.is_spare, self.delayed) = (false, None);
+                self.left.changes -= 1;
+                self.apply(Takeover(self.own));
+            }
         }
     }
 
     /// Keeps of each time only how the rules will find it to compare with others.
     fn rewrite_times(&mut self) {
-        let (stirred, now) = (self.sources.stirred, self.now);
-        let settled = |time: Duration| (STIR + SKEW + INSTANT) * u32::from(time > stirred + SKEW);
+        let (Sources { stirred, raised, .. }, now) = (self.sources, self.now);
+        let settled = |time: Duration| match time > stirred + SKEW {
+            true => STIR + SKEW + INSTANT,
+            false => (STIR + SKEW / 2 + INSTANT) * u32::from(time > raised + SKEW),
+        };
+        self.sources.raised = STIR - SKEW / 2;
         for (source, report) in self.delayed.iter_mut().filter(|it| !it.1.echo.is_zero()) {
             let is_later = self.sources.heard[*source].is_none_or(|it| report.echo > it.since);
             (report.echo, report.scanned) =
@@ -324,10 +355,16 @@ impl World {
             self.drivers.iter().all(|it| it.mode != Mode::On || it.edges >= self.edges_at_stir),
             PassSkew,
         );
+        let has_risen = |it: &Driver| it.mode != Mode::On || it.edges >= self.edges_at_rise;
+        let is_early =
+            self.now <= self.sources.raised + SKEW && self.edges_at_rise < self.edges_at_stir;
+        add(is_early && self.drivers.iter().all(has_risen), PassRise);
         add(self.delayed.is_some(), HearDelayed);
         add(left.outages > 0, PowerCut);
         add(left.impatience > 0 && self.moving.is_none(), Restore);
         [Listen, Switch].into_iter().for_each(|it| add(self.moving.is_some(), it));
+        add(left.changes > 0, Change);
+        add(left.changes > 0, MissChanges(1 - self.own));
         for (at, driver) in self.drivers.iter().enumerate() {
             (driver.edges..=self.edges).for_each(|edges| add(is_down(driver), Start(at, edges)));
             add(at < SOURCES && driver.mode == Mode::Off, Replace(at));
@@ -361,10 +398,11 @@ impl World {
     }
 
     fn after(mut self, event: Event) -> Self {
-        if let PassSkew = event {
+        if let PassSkew | PassRise = event {
+            let edges = if let PassSkew = event { self.edges_at_stir } else { self.edges_at_rise };
             // A sensor shows the track whether or not its driver runs.
             for driver in self.drivers.iter_mut().filter(|it| it.mode != Mode::Absent) {
-                driver.edges = driver.edges.max(self.edges_at_stir);
+                driver.edges = driver.edges.max(edges);
             }
         }
         self.apply(event);
@@ -410,6 +448,7 @@ impl World {
         let vouches = |it| !end.is_on(it) || end.ledger.is_unbroken(it, end.drivers[it].watch);
         // What a source's first boot has counted survives any break, but not a restore or a move.
         let firsts = (0..SOURCES)
+            .filter(|&it| !end.is_unmarked[it])
             .filter(|&it| end.is_on(it) && end.drivers[it].watch.boot == 100 * (1 + it as u64));
         let counted = firsts.map(|it| end.drivers[it].watch.count as u8).max().unwrap_or(0);
         let is_counted = !end.has_misread && !end.has_overflowed && !end.is_restored;
@@ -473,7 +512,10 @@ fn explore(first: World) {
 }
 
 fn check(sources: [usize; 2], [trains, outages, misreadings, impatience, delays]: [u8; 5]) {
-    explore(World::new(Budget { trains, outages, misreadings, impatience, delays }, sources));
+    explore(World::new(
+        Budget { trains, outages, misreadings, impatience, delays, changes: 0 },
+        sources,
+    ));
 }
 
 #[test]
@@ -510,6 +552,12 @@ fn a_move_changes_no_pulse() {
 }
 
 #[test]
+fn a_change_that_a_host_misses_repeats_no_train_and_loses_none_that_a_source_counts() {
+    explore(World::new(Budget { trains: 2, changes: 1, ..Budget::default() }, [2, 0]));
+    explore(World::new(Budget { trains: 1, changes: 2, ..Budget::default() }, [2, 0]));
+}
+
+#[test]
 fn trains_are_dropped_only_beyond_the_cap_and_with_a_finding() {
     let mut world = World::new(Budget { trains: MOST_OWED + 1, ..Budget::default() }, [2, 0]);
     for _ in 0..2 * (MOST_OWED - 1) {
@@ -540,7 +588,7 @@ fn the_promises_hold_on_long_random_histories_with_every_fault() {
     for run in 0..4_000u32 {
         let [outages, misreadings, impatience, delays] =
             [0, 1, 2, 3].map(|it| (run / 3u32.pow(it) % 3) as u8);
-        let left = Budget { trains: 4, outages, misreadings, impatience, delays };
+        let left = Budget { trains: 4, outages, misreadings, impatience, delays, changes: 0 };
         let (mut world, mut history) = (World::new(left, [2, 2 * (run as usize % 2)]), Vec::new());
         for _ in 0..150 {
             let events = world.events();
@@ -553,6 +601,7 @@ fn the_promises_hold_on_long_random_histories_with_every_fault() {
                     | Hear(_)
                     | Start(..)
                     | PassSkew
+                    | PassRise
                     | Listen
                     | HearDelayed
                     | Trigger(_, Patience::Lasts, _)

@@ -188,7 +188,9 @@ impl Reports {
             let watch =
                 if state == UNREAD { None } else { Some(Watch::take(&mut boot, &mut bytes)?) };
             let bits = if state == LENT { Some(bytes.number::<i64>()? as u64) } else { None };
-            let (scanned, trigger) = (made.saturating_sub(age), (echo, held));
+            // The age is that of the good readings only.
+            let scanned = made.saturating_sub(age) * u32::from(state >= GOOD);
+            let trigger = (echo, held);
             let told = watch.map(|watch| Told {
                 report: Report { watch, echo, scanned },
                 live_until: (state >= GOOD && is_own).then_some(made + self.lease),

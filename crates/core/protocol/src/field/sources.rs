@@ -42,6 +42,8 @@ pub struct Sources {
     pub(super) heard: [Option<Heard>; SOURCES],
     /// When it last heard of a change.
     pub(super) stirred: Duration,
+    /// The same for a change that may have raised the total.
+    pub(super) raised: Duration,
 }
 
 /// How long the leader has waited for what an input needs.
@@ -140,6 +142,10 @@ impl Sources {
             None => !echo.is_zero() || ledger.marks[source].is_some_and(|it| it.boot == watch.boot),
         };
         if is_later {
+            if self.watch(source).is_none_or(|it| (it.boot, it.count) != (watch.boot, watch.count))
+            {
+                self.raised = now;
+            }
             (self.heard[source], self.stirred) = (Some(Heard { watch, since: now, scanned }), now);
         }
         is_later
@@ -219,6 +225,22 @@ impl Sources {
         verdict.has_failed =
             verdict.is_stuck && (verdict.has_failed || patience == Patience::Spent);
         verdict
+    }
+
+    /// After [`Self::judge`]: marks anew each source that has missed a train, although the input has not come to rest.
+    /// Its next train would otherwise pass for that one. Returns whether there was such a source.
+    #[inline]
+    pub fn catch_up(&self, ledger: &mut Ledger) -> bool {
+        let mut differs = false;
+        for (source, &Heard { watch, scanned, .. }) in self.each() {
+            if ledger.tally(source, watch) < Some(ledger.total)
+                && ledger.is_unbroken(source, watch)
+                && scanned > self.raised + SKEW
+            {
+                (ledger.marks[source], differs) = (Some(Mark::new(watch, ledger.total)), true);
+            }
+        }
+        differs
     }
 
     /// Every sound sensor has shown all trains so far, so all are marked with one total. Returns

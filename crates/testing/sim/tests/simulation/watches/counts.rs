@@ -184,15 +184,39 @@ fn a_leader_that_cannot_hand_over_substitutes_nothing_while_the_standbys_driver_
     assert_eq!(pulses_with_crossed_drivers(0), [3, 0]);
 }
 
+/// Each of the two drivers scans at those tens of milliseconds for which `scans` says so.
+fn pulses_of_slow_scans(
+    seed: u64,
+    trains: [[u64; 2]; 2],
+    scans: impl Fn(usize, u64) -> bool,
+) -> [usize; 2] {
+    let mut track = Track::new(seed, true, 0.0);
+    for ms in (0..400).step_by(10) {
+        let is_there = trains.iter().any(|&[from, to]| (from..to).contains(&ms));
+        for (at, driver) in track.drivers.iter_mut().flatten().enumerate() {
+            if scans(at, ms) {
+                driver.scan(track.cluster.now_ns(), |input| Some((input == 0 && is_there).into()));
+            }
+        }
+        track.cluster.run_for(10 * MILLISECOND).unwrap();
+    }
+    track.trains()
+}
+
+#[test]
+fn a_driver_that_has_slept_through_a_train_counts_the_next_although_the_other_sleeps_then() {
+    for seed in 0..8 {
+        let first = seed as usize % 2;
+        let sleeps = |at, ms| if at == first { (170..290).contains(&ms) } else { ms < 90 };
+        let pulses = pulses_of_slow_scans(seed, [[0, 90], [200, 260]], |at, ms| !sleeps(at, ms));
+        assert_eq!(pulses, [2, 0], "seed {seed}");
+    }
+}
+
+/// One train on sensors that lie 100 ms apart gives the very same scans.
 #[test]
 #[ignore = "expected to fail: journal/bugs/k9-slow-scans.md"]
 fn two_trains_that_slow_drivers_each_see_one_of_are_two_pulses() {
-    let mut track = Track::new(1, true, 0.0);
-    for witness in [0, 1] {
-        let other = track.drivers[1 - witness].take();
-        track.train(50);
-        track.run(80);
-        track.drivers[1 - witness] = other;
-    }
-    assert_eq!(track.trains(), [2, 0]);
+    let scans = |at, ms| if at == 0 { !(60..160).contains(&ms) } else { ms >= 60 };
+    assert_eq!(pulses_of_slow_scans(1, [[0, 50], [100, 150]], scans), [2, 0]);
 }
