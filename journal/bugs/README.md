@@ -387,7 +387,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K16: After a restore or an uneven change, a later command could get an earlier tick](k16-later-command-earlier-tick.md)
 - [A lamp program that had died or hung passed for a driver](p-lamp-program-that-takes-nothing.md)
 - [K10: No fix is possible: a machine that is frozen with its clock understates an age, or latches a command late](k10-frozen-clocks.md)
-- [K9: Open: trains that two slow drivers each miss, or that only a retiring driver sees](k9-slow-scans.md)
+- [K9: Two trains that slow drivers each saw one of were one pulse](k9-slow-scans.md)
 - [K17: One of two programs with lamps of one stream died unnoticed](k17-two-programs-of-one-stream.md)
 - [K23: A change retired a driver whose pipe still held a train](k23-train-in-a-retiring-drivers-pipe.md)
 - [An outage of the recorders spent the wait for a takeover](p-outage-spends-the-wait-for-a-takeover.md)

@@ -19,3 +19,4 @@ To count a silent driver as holding a train would invent one whenever an input l
 ## Since then
 
 [Counting trains](../counted-trains.md) closed this up to the decision: `change` hears the retiring drivers once more just before that, and tries again if one alone has seen a train. A train that only such a driver sees during the decision itself is still missed. No test of it is expected to fail any more.
+It now [waits for a paused driver's pipe](k23-train-in-a-retiring-drivers-pipe.md) too.

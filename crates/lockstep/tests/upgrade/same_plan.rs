@@ -9,7 +9,6 @@ use std::net::UdpSocket;
 const VERSION_0_4: &str = "09e9a1b";
 /// Their archives have a run with a driver too.
 const LATER: [&str; 2] = ["18f93c1", "4187dde"];
-const FORMAT_OF_0_5: u8 = 7;
 
 fn for_each_release(test: impl Fn(Sandbox) + Sync) {
     client::at_once([VERSION_0_4].into_iter().chain(LATER), |release| test(unpack(release)));
@@ -76,10 +75,7 @@ fn a_backup_is_brought_up_to_date() {
         site.ok("backup --dir run-changed --out fresh");
         let now = format("backup-changed");
         assert_eq!(now, format("fresh"));
-        assert!(
-            now > released || released == FORMAT_OF_0_5,
-            "the release would misread what has been added"
-        );
+        assert!(now > released, "the release would misread what has been added");
         assert_whole(&site, "run-changed", "backup-changed");
     });
 }

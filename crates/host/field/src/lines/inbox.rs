@@ -133,10 +133,8 @@ impl Lines {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair, sockopt};
-    use rustix::pipe::{SpliceFlags, splice};
     use std::io::Write;
-    use std::os::fd::{AsFd, OwnedFd};
+    use std::os::fd::AsFd;
 
     #[test]
     fn a_line_is_never_taken_for_younger_than_it_is() {
@@ -186,92 +184,13 @@ mod tests {
         assert!(!is_fresh_after_pause(usize::MAX));
     }
 
-    /// A reader's and a writer's end of each kind that is no pipe. Sockets have the least room that can be asked for too.
-    fn other_ends() -> [(OwnedFd, OwnedFd); 6] {
-        let unix =
-            |kind| socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None).unwrap();
-        let (stream, packets) = (unix(SocketType::STREAM), unix(SocketType::SEQPACKET));
-        let narrow = unix(SocketType::STREAM);
-        sockopt::set_socket_send_buffer_size(&narrow.1, 1).unwrap();
-        let tcp = |size: Option<usize>| {
-            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-            size.inspect(|&it| sockopt::set_socket_recv_buffer_size(&listener, it).unwrap());
-            let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            writer.set_nodelay(true).unwrap();
-            sockopt::set_socket_send_buffer_size(&writer, 1).unwrap();
-            (listener.accept().unwrap().0.into(), writer.into())
-        };
-        let nix::pty::OpenptyResult { slave, master } = nix::pty::openpty(None, None).unwrap();
-        [stream, packets, (slave, master), tcp(None), narrow, tcp(Some(1))]
-    }
-
-    /// The same for any ends. The backlog has so many lines, or all that fit. None if this thread was held up itself.
-    fn is_fresh_after(reader: BorrowedFd, writer: BorrowedFd, backlog: usize) -> Option<bool> {
-        let mut inbox = Inbox::new(reader);
-        rustix::io::ioctl_fionbio(writer, true).unwrap();
-        let write = || rustix::io::write(writer, b"{\"track\": false}\n");
-        (0..backlog).find_map(|_| write().err());
-        std::thread::sleep(LEASE + SETTLING);
-        let resumed = since_boot();
-        let mut drain = || {
-            let mut last = None;
-            while is_ready(reader, PollFlags::IN).unwrap() {
-                inbox.receive().unwrap();
-                while let [Some(line), _] = inbox.next_line() {
-                    last = Some(line.since);
-                }
-            }
-            last
-        };
-        assert!(drain().unwrap() + LEASE < resumed);
-        let is_prompt = since_boot() < resumed + SETTLING / 2;
-        let dated = std::iter::repeat_with(|| write().ok().and(drain())).flatten().next().unwrap();
-        (is_prompt && since_boot() < resumed + SETTLING).then_some(dated >= resumed)
-    }
-
-    fn are_fresh_after(backlog: usize) -> [bool; 6] {
-        std::array::from_fn(|kind| {
-            let once = |_| {
-                let (reader, writer) = &other_ends()[kind];
-                is_fresh_after(reader.as_fd(), writer.as_fd(), backlog)
-            };
-            (0..100).find_map(once).expect("no look was prompt")
-        })
-    }
-
     #[test]
-    fn a_line_from_after_a_pause_is_fresh_in_a_socket_or_terminal_that_has_had_room() {
-        assert_eq!(are_fresh_after(25), [true, true, true, true, false, false]);
-    }
-
-    #[test]
-    fn a_full_socket_or_terminal_may_have_held_up_the_next_line() {
-        assert_eq!(are_fresh_after(usize::MAX), [false; 6]);
-    }
-
-    #[test]
-    fn a_pipe_is_full_by_its_places_and_not_by_its_lines() {
-        let is_fresh = |is_spliced| {
-            let once = |_| {
-                let (reader, writer) = io::pipe().unwrap();
-                let mut inbox = Inbox::new(reader.as_fd());
-                rustix::pipe::fcntl_setpipe_size(&reader, 16 << 10).unwrap();
-                let (from, mut to) = io::pipe().unwrap();
-                to.write_all(&b"a\n".repeat(1_000)).unwrap();
-                let (length, flags) = (if is_spliced { 2 } else { 2_000 }, SpliceFlags::NONBLOCK);
-                while splice(&from, None, &writer, None, length, flags).is_ok() {}
-                std::thread::sleep(LEASE + SETTLING);
-                let resumed = since_boot();
-                inbox.receive().unwrap();
-                let is_prompt = since_boot() < resumed + SETTLING / 2;
-                while inbox.next_line()[0].is_some() {}
-                (&writer).write_all(b"b\n").unwrap();
-                inbox.receive().unwrap();
-                is_prompt.then(|| inbox.next_line()[0].unwrap().since >= resumed)
-            };
-            (0..100).find_map(once).expect("no look was prompt")
-        };
-        assert_eq!([false, true].map(is_fresh), [true, false]);
+    fn a_pause_inside_a_look_hides_no_full_pipe() {
+        let (mut lines, second) = (Lines::new(Duration::ZERO), Duration::from_secs(1));
+        let batch = |full_until| Batch { bytes: b"a\n", is_all: true, full_until };
+        lines.take(batch(Some(second)), Duration::ZERO);
+        (0..2).for_each(|_| lines.take(batch(None), second));
+        assert_eq!(lines.next().unwrap().since, Duration::ZERO);
     }
 
     #[test]

@@ -102,3 +102,85 @@ impl<'a> Pipe<'a> {
         Ok(Some(Batch { bytes, is_all, full_until }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::event::{PollFd, Timespec, poll};
+    use rustix::net::{AddressFamily, SocketFlags, socketpair, sockopt};
+    use rustix::pipe::{SpliceFlags, splice};
+    use std::io::Write;
+    use std::os::fd::{AsFd, OwnedFd};
+
+    /// A reader's and a writer's end of each kind that is no pipe. Sockets have the least room that can be asked for too.
+    fn other_ends() -> [(OwnedFd, OwnedFd); 6] {
+        let unix =
+            |kind| socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None).unwrap();
+        let (stream, packets) = (unix(SocketType::STREAM), unix(SocketType::SEQPACKET));
+        let narrow = unix(SocketType::STREAM);
+        sockopt::set_socket_send_buffer_size(&narrow.1, 1).unwrap();
+        let tcp = |size: Option<usize>| {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            size.inspect(|&it| sockopt::set_socket_recv_buffer_size(&listener, it).unwrap());
+            let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            writer.set_nodelay(true).unwrap();
+            sockopt::set_socket_send_buffer_size(&writer, 16 << 10).unwrap();
+            (listener.accept().unwrap().0.into(), writer.into())
+        };
+        let nix::pty::OpenptyResult { slave, master } = nix::pty::openpty(None, None).unwrap();
+        [stream, packets, (slave, master), tcp(None), narrow, tcp(Some(1))]
+    }
+
+    /// Empties it as after a long pause. That time lies ahead, so that no slow look counts as another pause.
+    fn was_full(mut pipe: Pipe) -> bool {
+        let (now, mut was_full) = (since_boot() + Duration::from_secs(3_600), false);
+        loop {
+            let batch = pipe.read(now).unwrap().unwrap();
+            was_full |= batch.full_until.is_some();
+            if batch.is_all {
+                return was_full;
+            }
+        }
+    }
+
+    /// The backlog has so many lines, or all that fit.
+    fn were_full(backlog: usize) -> [bool; 6] {
+        other_ends().map(|(reader, writer)| {
+            let pipe = Pipe::new(reader.as_fd());
+            rustix::io::ioctl_fionbio(&writer, true).unwrap();
+            // TCP may lack room for a moment, until it has an acknowledgement.
+            let moment = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
+            let has_room = || poll(&mut [PollFd::new(&writer, PollFlags::OUT)], Some(&moment));
+            let line = || rustix::io::write(&writer, b"{\"track\": false}\n").is_ok();
+            let write = |_: &usize| line() || has_room() == Ok(1) && line();
+            assert!((0..backlog).take_while(write).count() > 0);
+            let patience = Timespec { tv_sec: 60, tv_nsec: 0 };
+            assert_eq!(poll(&mut [PollFd::new(&reader, PollFlags::IN)], Some(&patience)), Ok(1));
+            was_full(pipe)
+        })
+    }
+
+    #[test]
+    fn a_short_backlog_in_a_socket_or_terminal_has_held_up_no_writer() {
+        assert_eq!(were_full(25)[..5], [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_full_socket_or_terminal_may_have_held_up_the_next_line() {
+        assert_eq!(were_full(usize::MAX), [true; 6]);
+    }
+
+    #[test]
+    fn a_pipe_is_full_by_its_places_and_not_by_its_lines() {
+        for (bytes_in_a_place, is_full) in [(2_000, false), (2, true)] {
+            let (reader, writer) = io::pipe().unwrap();
+            let pipe = Pipe::new(reader.as_fd());
+            fcntl_setpipe_size(&reader, 16 << 10).unwrap();
+            let (from, mut to) = io::pipe().unwrap();
+            to.write_all(&b"a\n".repeat(1_000)).unwrap();
+            let flags = SpliceFlags::NONBLOCK;
+            while splice(&from, None, &writer, None, bytes_in_a_place, flags).is_ok() {}
+            assert_eq!(was_full(pipe), is_full);
+        }
+    }
+}
