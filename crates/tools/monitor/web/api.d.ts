@@ -60,6 +60,7 @@ export interface IncidentPage {
   total: number;
   incidents: Incident[];
   silent_hosts: number;
+  may_lack_commands: boolean;
 }
 
 export interface Timed {

@@ -29,6 +29,7 @@ pub struct Page {
     /// The latest first.
     incidents: Vec<Event>,
     silent_hosts: usize,
+    may_lack_commands: bool,
 }
 
 pub async fn page(
@@ -45,6 +46,7 @@ pub async fn page(
             total,
             incidents: all.drain(from..to).rev().collect(),
             silent_hosts: lacks.hosts.len(),
+            may_lack_commands: lacks.commands.is_some(),
         }
     };
     let (sender, page) = oneshot::channel();

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Station } from "./station.js";
 import { awaitState, button, eventually, inject, open, search } from "./support.js";
 
@@ -72,6 +73,18 @@ test("a fault has its next step, and is found again after many commands", async 
   await page.locator("#incident-filter").press("Enter");
   await pause.waitFor();
   assert.equal(await page.locator("#incidents .command").count(), 0);
+});
+
+test("a page of events says if commands may be missing from it", async (context) => {
+  const { station, page } = await begin(context, false);
+  const supervisor = station.machines[0].child;
+  supervisor.kill("SIGSTOP");
+  await sleep(2_000);
+  supervisor.kill("SIGCONT");
+  await page.locator("#incidents .standstill").first().waitFor();
+  for (const name of ["rec-0a", "rec-0b"]) process.kill((await station.node(name)).pid, "SIGSTOP");
+  await button(page, "Older").click();
+  await page.locator("#incidents-note", { hasText: "Commands may be missing" }).waitFor();
 });
 
 test("the open panel outlasts a change, and a hidden tab's title claims nothing", async (context) => {
