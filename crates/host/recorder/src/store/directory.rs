@@ -16,9 +16,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of a store's journal, checkpoint and log entries. Raise it with any change to them, unless that
 /// only appends what an earlier reader passes over.
-pub const FORMAT: u32 = 6;
-/// Its records are still read, so such a store needs only a new label. Its journal then goes on in the present format.
-const EARLIER_FORMAT: u32 = 5;
+pub const FORMAT: u32 = 7;
+/// Records from this format on are still read, so such a store needs only a new label. Its journal then goes on in
+/// the present format.
+const OLDEST_FORMAT: u32 = 5;
 
 pub const LOCK: &str = "lock";
 pub const STORE: &str = "store";
@@ -70,7 +71,7 @@ impl Identity {
     /// None unless the store is its own, and of a format that this version reads.
     fn format_in(&self, store: &Path) -> Option<u32> {
         let label = fs::read(store.join(IDENTITY)).ok()?;
-        [FORMAT, EARLIER_FORMAT].into_iter().find(|&format| label == self.label(format))
+        (OLDEST_FORMAT..=FORMAT).rfind(|&format| label == self.label(format))
     }
 
     fn label(&self, format: u32) -> Vec<u8> {
@@ -157,11 +158,11 @@ impl Directory {
         self.install(&next).map(|()| true)
     }
 
-    /// Labels its stores of the earlier format with the present one. An earlier release then refuses them,
+    /// Labels its stores of earlier formats with the present one. An earlier release then refuses them,
     /// and never meets a record that it cannot read.
     pub fn upgrade(&self, identity: Identity) -> Result<()> {
         for store in [self.store(), identity.furnished_in(&self.root)] {
-            if identity.format_in(&store) == Some(EARLIER_FORMAT) {
+            if identity.format_in(&store).is_some_and(|it| it < FORMAT) {
                 let path = store.join(IDENTITY);
                 net::files::write_private(&path, &identity.label(FORMAT)).at(&path)?;
             }
@@ -183,9 +184,9 @@ impl Directory {
         if format <= FORMAT && found.as_ref().is_ok_and(|it| earlier_plans.contains(&it.run)) {
             return Err(Error::Damaged("it is from before a change or an upgrade".into()));
         }
-        if ![EARLIER_FORMAT, FORMAT].contains(&format) {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             return foreign(format!(
-                "has storage format {format}, and this version reads {EARLIER_FORMAT} and {FORMAT}"
+                "has storage format {format}, and this version reads {OLDEST_FORMAT} to {FORMAT}"
             ));
         }
         match found? {

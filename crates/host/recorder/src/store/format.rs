@@ -53,7 +53,7 @@ fn samples() -> Vec<u8> {
 #[test]
 fn the_stored_bytes_change_only_with_the_version() {
     let digest = xxhash_rust::xxh3::xxh3_64(&samples());
-    assert_eq!((FORMAT, volumes::FORMAT, digest), (6, 5, 0xb4ac1cd6a0c6093b));
+    assert_eq!((FORMAT, volumes::FORMAT, digest), (7, 5, 0xb4ac1cd6a0c6093b));
 }
 
 #[test]

@@ -191,7 +191,7 @@ fn a_store_in_use_or_of_another_run_or_seat_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_store_of_format_5_opens_whole_and_only_a_recorder_labels_it_6() {
+fn a_store_of_format_5_or_6_opens_whole_and_only_a_recorder_labels_it_7() {
     let root = tempfile::tempdir().unwrap();
     let settings = settings(root.path(), 0);
     drop(created(&settings));
@@ -227,9 +227,15 @@ fn a_store_of_format_5_opens_whole_and_only_a_recorder_labels_it_6() {
     traffic.feed(&mut [&mut store], 5);
     drop(store);
     traffic.check(&mut serving(&settings));
-    assert_eq!(std::fs::read(&path).unwrap(), label(6));
+    assert_eq!(std::fs::read(&path).unwrap(), label(7));
 
-    std::fs::write(&path, label(7)).unwrap();
+    std::fs::write(&path, label(6)).unwrap();
+    drop(Store::open_unless_damaged(&settings).unwrap());
+    assert_eq!(std::fs::read(&path).unwrap(), label(6));
+    traffic.check(&mut serving(&settings));
+    assert_eq!(std::fs::read(&path).unwrap(), label(7));
+
+    std::fs::write(&path, label(8)).unwrap();
     let Err(refusal) = Store::open(&settings) else { panic!("the format is unknown") };
-    assert!(refusal.to_string().contains("has storage format 7"), "{refusal}");
+    assert!(refusal.to_string().contains("has storage format 8"), "{refusal}");
 }
