@@ -24,7 +24,7 @@ Its endorsements say below which tick they were right.
 
 ## Costs
 
-A second host replays every tick and reads every input, at the lowest priority. The checker waits for it once a minute. No checkpoint is stored while no other host of the first zone answers.
+A second host replays every tick and reads every input, at the lowest priority. The checker waits for it once a minute. No checkpoint is stored while no other host of the first zone answers, unless the checker's host has two of its recorders.
 After an upgrade, `replay`, a change or a backup replays the whole present plan until the checker has done so.
 
 ## What is still taken on one machine's word

@@ -4,7 +4,7 @@ use anyhow::Context;
 use deploy::events::{Command, Fact, Logbook, Observation};
 use deploy::{Cluster, DirLock, HostBundle};
 use indicatif::DecimalBytes;
-use recorder::api::{Column, Status};
+use recorder::api::Status;
 use std::path::PathBuf;
 
 /// Delete old saved outputs from a stopped run or host, for good.
@@ -71,15 +71,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 continue;
             };
             let [was, is] = [&whole, &pruned].map(|it| DecimalBytes(it.disk.used_bytes));
-            println!("{name}: {was} -> {is}; its streams start by tick {}", first_tick(&pruned));
+            let first = first_tick(&bundle, &pruned);
+            println!("{name}: {was} -> {is}; its streams start by tick {first}");
         }
     }
     // Only now is there surely room.
     Ok(Logbook::within(&data).add_page(&[command])?)
 }
 
-/// The first tick of which every stream is kept.
-fn first_tick(status: &Status) -> u64 {
-    let streams = status.columns.iter().filter(|it| matches!(it.column, Column::Output(_)));
-    streams.map(|stream| stream.first).max().unwrap_or(0)
+/// From there on, neither a prune of this plan or an earlier one nor `--keep` has taken a tick.
+fn first_tick(bundle: &HostBundle, status: &Status) -> u64 {
+    let past = Cluster::read(&bundle.client_dir()).map(|it| it.past.first_whole_tick());
+    status.pruned.max(status.base.map_or(0, |it| it.reach)).max(past.unwrap_or(0))
 }

@@ -3,7 +3,7 @@ use crate::cursor_file::CursorFile;
 use crate::exit::{blame, refuse};
 use crate::window::WindowArgs;
 use client::moment::Moment;
-use client::watch::{Endings, Event, Options, Start, Watch, print_all};
+use client::watch::{Endings, Event, Options, Start, Watch, all_resume, print_all};
 use deploy::Cluster;
 use std::io::{self, BufWriter};
 use std::path::PathBuf;
@@ -83,7 +83,13 @@ fn begin<'a>(
     cluster: &'a Cluster,
     cursor: Option<&CursorFile>,
 ) -> anyhow::Result<Watch<'a>> {
-    let found = args.window.find(cluster, &args.streams)?;
+    let bookmarks = cursor.map(|it| it.bookmarks.clone()).unwrap_or_default();
+    let mut window = args.window.clone();
+    // The ticks of that time may be gone by now.
+    window.from.take_if(|it| {
+        matches!(it, Moment::Time(_)) && all_resume(cluster, &args.streams, &bookmarks)
+    });
+    let found = window.find(cluster, &args.streams)?;
     if !cluster.is_stopped() && found.iter().flatten().any(|it| it.is_ahead) {
         refuse!("nothing is saved yet at that time; give a tick or an earlier time");
     }
@@ -94,7 +100,6 @@ fn begin<'a>(
         to,
         stall_after: Duration::from_millis(args.stall_ms),
     };
-    let bookmarks = cursor.map(|it| it.bookmarks.clone()).unwrap_or_default();
     Watch::resuming(cluster, &options, &bookmarks).map_err(blame)
 }
 

@@ -281,3 +281,18 @@ fn a_value_that_follows_a_gap_is_a_change_although_it_equals_the_last() {
     let events = Console::of(&site, &run).events(&path, "");
     assert_eq!(Vec::from_iter(events.map(|it| it["tick"].as_u64().unwrap())), [0, gone, back]);
 }
+
+#[test]
+fn a_client_that_asks_for_changes_again_is_not_sent_the_value_that_it_has() {
+    let site = Sandbox::new();
+    site.write("y.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let run = site.start("y.lus --controllers 1");
+    let console = Console::of(&site, &run);
+    site.await_more("run", 5);
+    let (_, lines) = console.send("GET /v1/values?streams=y&changes=true&from=0&to=3", "", "");
+    let id = lines.filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last().unwrap();
+    let changed: u64 = site.ok("set --dir run x 7").trim().parse().unwrap();
+    let path = "/v1/values?streams=y&changes=true&stall_ms=600000";
+    let mut resumed = console.events(path, &format!("last-event-id: {id}\r\n"));
+    assert_eq!(resumed.next().unwrap()["tick"], changed);
+}

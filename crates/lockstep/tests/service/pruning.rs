@@ -4,6 +4,7 @@ use crate::await_more;
 use crate::change::{OLD, site_with_new_model};
 use crate::hosts::Deployment;
 use crate::support::{Background, Sandbox};
+use client::watch::{Event, Options, Start, Watch};
 use rustix::process::Signal;
 
 #[test]
@@ -43,19 +44,24 @@ fn a_prune_by_another_user_than_the_owner_of_the_data_is_refused() {
     assert_eq!(site.ok("export --dir run sum").lines().count(), 6);
 }
 
-#[test]
-fn a_watch_begins_after_what_is_pruned_of_the_zone_that_its_stream_has_moved_to() {
+/// `sum` is in the first zone, on h1 to h3, and `y` in the second. `new.csv` has them trade zones.
+fn two_zones() -> Deployment {
     let site = Sandbox::new();
     let host = |(n, homes)| {
         let address = format!("{}.{n}", site.subnet());
         format!("[[host]]\nname = 'h{n}'\naddress = '{address}'\ncontrollers = [{homes}]\n")
     };
     let hosts = (1..).zip(["'near'", "", "", "'far'", "", ""]).map(host);
-    site.write("hosts.toml", &String::from_iter(hosts));
     site.write("m.lus", "node m(x: int) returns (sum, y: int); let sum = x + 1; y = x + 2; tel");
     site.write("old.csv", "signal,controller\nx,near\nsum,near\ny,far\n");
     site.write("new.csv", "signal,controller\nx,near\nsum,far\ny,near\n");
-    let mut it = Deployment::begin(site, 6, "m.lus --placement old.csv --no-shadows");
+    site.write("hosts.toml", &String::from_iter(hosts));
+    Deployment::begin(site, 6, "m.lus --placement old.csv --no-shadows")
+}
+
+#[test]
+fn a_watch_begins_after_what_is_pruned_of_the_zone_that_its_stream_has_moved_to() {
+    let mut it = two_zones();
     let change = "change --bundles bundles m.lus --placement new.csv --hosts hosts.toml --yes";
     let first = it.ok(change).trim().parse::<u64>().unwrap() + 5;
     it.await_more(25);
@@ -132,4 +138,72 @@ fn a_watch_from_a_pruned_tick_reports_no_loss_in_an_outage() {
     assert!(watch.line().is_some_and(|it| it.ends_with("stalled")));
     pids.iter().for_each(|&pid| crate::support::signal(pid, Signal::CONT));
     watch.expect(2, "has been pruned below tick");
+}
+
+#[test]
+fn a_dead_zone_holds_up_no_other_zones_past_or_present_in_a_watch() {
+    let mut it = two_zones();
+    let model = "node m(x, w: int) returns (sum, y: int); let sum = x + 1; y = w + 2; tel";
+    it.write("apart.lus", model);
+    it.write("apart.csv", "signal,controller\nx,near\nsum,near\nw,far\ny,far\n");
+    it.ok("change --bundles bundles apart.lus --placement apart.csv --hosts hosts.toml --yes");
+    it.await_more(10);
+    (4..=6).for_each(|host| it.kill(host));
+    let goal = await_more(&it, "client", "sum", 10) + 50;
+    let watch = it.spawn("watch --dir client --from 0");
+    let (mut next, mut has_stalled) = (0, false);
+    while next < goal || !has_stalled {
+        let line = watch.line().expect("the watch goes on");
+        has_stalled |= line.starts_with("# y ") && line.ends_with("stalled");
+        if line.starts_with("sum ") {
+            assert_eq!(line, format!("sum {next} 1"));
+            next += 1;
+        }
+    }
+}
+
+#[test]
+fn a_watch_that_begins_in_an_outage_after_a_change_reports_the_stall_before_its_questions_fail() {
+    let (site, _run, _) = pruned_run(|_| 5, &["rec-0a", "rec-0b", "rec-0c"]);
+    let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
+    let stall_after = std::time::Duration::from_millis(1);
+    let options = Options { from: Start::Tick(5), stall_after, ..Options::default() };
+    let mut watch = Watch::new(&cluster, &options).unwrap();
+    let first = std::iter::repeat_with(|| watch.poll().unwrap().unwrap()).flatten().next();
+    assert!(matches!(first, Some(Event::Stalled { tick: 5, .. })), "{first:?}");
+}
+
+#[test]
+fn a_prune_after_a_change_names_the_first_tick_that_is_left() {
+    let site = site_with_new_model();
+    let (command, change) =
+        (format!("run {OLD} --dir run"), format!("change --dir run {OLD} --yes"));
+    for (before, first) in [(8, 8), (3, 8)] {
+        let run = site.spawn(&command);
+        await_more(&site, "run", "sum", 30);
+        site.ok(&change);
+        await_more(&site, "run", "sum", 5);
+        site.ok("stop --dir run");
+        drop(run);
+        let said = site.ok(&format!("prune --dir run --before {before}"));
+        assert!(said.lines().all(|it| it.ends_with(&format!("start by tick {first}"))), "{said}");
+        assert_eq!(crate::column(&site.ok("export --dir run sum"), "tick")[0], first.to_string());
+    }
+}
+
+#[test]
+fn a_cursor_resumes_although_the_time_from_which_it_began_is_pruned() {
+    let site = site_with_new_model();
+    site.ok(&format!("run {OLD} --ticks 15 --dir run"));
+    let times = site.ok("export --dir run sum --times");
+    let time = crate::column(&times, "sum@ms")[2].parse().unwrap();
+    let time = jiff::Timestamp::from_millisecond(time).unwrap();
+    let watch = format!("watch --dir run sum --from {time} --cursor place");
+    site.ok(&watch);
+    site.ok(&format!("run {OLD} --ticks 18 --dir run"));
+    site.ok("prune --dir run --before 12");
+    let printed = site.ok(&watch);
+    let values = printed.lines().filter(|it| !it.starts_with('#'));
+    assert_eq!(Vec::from_iter(values.filter_map(|it| it.split(' ').nth(1))), ["15", "16", "17"]);
+    site.expect(2, "sum", &watch.replace("place", "other"));
 }

@@ -81,3 +81,19 @@ fn a_wrong_checkpoint_that_an_earlier_release_has_stored_is_passed_over() {
     });
     assert_count_is_true(&site);
 }
+
+#[test]
+fn a_host_with_two_recorders_goes_on_storing_checkpoints_while_the_only_other_host_is_dead() {
+    let site = crate::change::site_with_new_model();
+    let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n", site.subnet());
+    site.write("hosts.toml", &format!("{}controllers = ['c0']\n{}", host(1), host(2)));
+    site.write("m.lus", "node m(x: int) returns (sum: int); let sum = x + 1; tel");
+    site.write("m.csv", "signal,controller\nx,c0\nsum,c0\n");
+    let mut it = crate::hosts::Deployment::begin(site, 2, "m.lus --placement m.csv --keep 5s");
+    assert_eq!(it.seats().iter().filter(|&&host| host == 1).count(), 2);
+    it.kill(2);
+    let tick = crate::await_more(&it, "client", "sum", 25) + 25;
+    let cluster = deploy::Cluster::open(&it.path("client")).unwrap();
+    let last = || last_stored(&mut Timeline::new(&cluster), u64::MAX).ok()?;
+    eventually("a checkpoint is stored", || last().filter(|it| it.0 > tick));
+}

@@ -44,6 +44,12 @@ impl Piece {
         let Source::Chapter { chapter, .. } = self.source else { return None };
         Some(chapter)
     }
+
+    /// The zone that had it under its plan. None for the present plan's.
+    pub fn zone(&self) -> Option<u32> {
+        let Source::Chapter { zone, .. } = self.source else { return None };
+        Some(zone)
+    }
 }
 
 impl Track {

@@ -16,6 +16,7 @@ pub struct Cursors {
     stall_after: Duration,
 }
 
+#[derive(Clone)]
 struct Cursor {
     next: u64,
     /// Whether any first tick will do.
@@ -96,6 +97,22 @@ impl Cursors {
         let cursor = self.streams.get_mut(&stream).expect("it is watched");
         if cursor.next < tick {
             (cursor.next, cursor.stopped) = (tick, false);
+        }
+    }
+
+    /// A copy of some of them.
+    pub fn only(&self, streams: &[u32]) -> Self {
+        Self {
+            streams: streams.iter().map(|&it| (it, self.streams[&it].clone())).collect(),
+            ..*self
+        }
+    }
+
+    /// These streams have only waited for the watch itself so far, which is no stall.
+    pub fn excuse(&mut self, streams: impl Iterator<Item = u32>, now: Instant) {
+        for stream in streams {
+            let cursor = self.streams.get_mut(&stream).filter(|it| !it.stalled);
+            cursor.into_iter().for_each(|it| it.moved_at = now);
         }
     }
 

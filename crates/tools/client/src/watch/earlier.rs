@@ -8,6 +8,7 @@ use crate::{Archive, Detail, Error, Libraries, rows};
 use deploy::{Cluster, api};
 use futures_util::future::join_all;
 use recorder::api::{Column, Series, Stop};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use trace::Kind;
@@ -15,34 +16,73 @@ use trace::Kind;
 /// How long a host gets to say whether it keeps all ticks.
 const HOST_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Streams beyond the manifest's are `dropped`: the present model lacks them.
+/// Whether the watch delivers what the chapter of this number has of a stream.
+pub type IsShown = Arc<dyn Fn(u32, usize) -> bool + Send + Sync>;
+
+pub type Page = Vec<(Series, Kind)>;
+
+/// One lane of streams, which are read together.
 pub struct Earlier {
+    streams: Vec<u32>,
+    /// Of those that have ticks left.
     tracks: Vec<(u32, Track)>,
     libraries: Arc<Libraries>,
+    /// The lanes that share a page's memory.
+    lanes: usize,
+    /// Until the tracks have been cut to what is kept and shown.
+    is_shown: Option<IsShown>,
     /// It is to begin at the oldest ticks that are kept, and no recorder has said which those are.
     must_ask: bool,
 }
 
 impl Earlier {
-    /// It leaves out a chapter's values unless a stream `is_shown` with that chapter's number.
-    pub fn new(
+    /// A lane for each zone, and another for its streams that need a second zone. A run that has stopped has
+    /// one lane. Streams beyond the manifest's are `dropped`: the present model lacks them. It asks nobody yet.
+    pub fn lanes(
         cluster: &Cluster,
         cursors: &Cursors,
         dropped: &[trace::Column],
-        is_shown: impl Fn(u32, usize) -> bool,
-    ) -> Self {
+        is_shown: IsShown,
+    ) -> Vec<Self> {
         let legend = Legend { manifest: &cluster.manifest, former: dropped };
         let numbers = Vec::from_iter(cursors.all().filter(|_| !cluster.past.chapters.is_empty()));
         let columns = Vec::from_iter(numbers.iter().map(|&it| legend.column(it).clone()));
-        let mut timeline = Timeline::new(cluster);
-        let mut tracks =
-            Vec::from_iter(numbers.into_iter().zip(timeline.past(Side::Streams, &columns)));
+        let (timeline, is_live) = (Timeline::new(cluster), !cluster.is_stopped());
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (stream, track) in numbers.into_iter().zip(timeline.past(Side::Streams, &columns)) {
+            let present = cluster.manifest.streams.get(stream as usize).map(|it| it.zone);
+            let pieces = track.pieces.iter().rev().filter(|_| cursors.next(stream) < track.end());
+            let keepers = pieces.filter_map(Piece::zone);
+            let keepers = keepers.map(|it| it % cluster.manifest.zones.len() as u32);
+            let mut zones = present.into_iter().chain(keepers);
+            let home = zones.next();
+            let group = is_live.then(|| (home, zones.any(|it| Some(it) != home)));
+            groups.entry(group).or_default().push((stream, track));
+        }
+        let lanes = groups.len();
+        let lane = |tracks: Vec<(u32, Track)>| Self {
+            streams: tracks.iter().map(|it| it.0).collect(),
+            tracks,
+            libraries: timeline.libraries.clone(),
+            lanes,
+            is_shown: Some(is_shown.clone()),
+            must_ask: false,
+        };
+        groups.into_values().map(lane).collect()
+    }
+
+    pub fn streams(&self) -> &[u32] {
+        &self.streams
+    }
+
+    fn cut_tracks(&mut self, cluster: &Cluster, cursors: &Cursors, is_shown: IsShown) {
+        let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
         // Without the recorders' word, it reads the volumes that are left, and asks again at any that is gone.
-        let asked = leave_out_pruned(&mut timeline, cursors, &mut tracks);
-        let must_ask = matches!(asked, Err(Error::Unavailable { .. }))
+        let asked = leave_out_pruned(&mut timeline, cursors, &mut self.tracks);
+        self.must_ask = matches!(asked, Err(Error::Unavailable { .. }))
             && !timeline.archive.has_heard()
             && cursors.all().all(|it| cursors.is_floating(it));
-        for (stream, track) in &mut tracks {
+        for (stream, track) in &mut self.tracks {
             track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at)));
             let is_present = (*stream as usize) < cluster.manifest.streams.len();
             let from = cluster.past.first_tick_of(&track.column.name);
@@ -53,7 +93,6 @@ impl Earlier {
                 false => track.drop_values_below(cluster.past.floor()),
             }
         }
-        Self { tracks, libraries: timeline.libraries, must_ask }
     }
 
     fn drop_below(&mut self, floor: u64) {
@@ -84,7 +123,10 @@ impl Earlier {
         &mut self,
         cluster: &Cluster,
         cursors: &mut Cursors,
-    ) -> Result<Option<Vec<(Series, Kind)>>, Error> {
+    ) -> Result<Option<Page>, Error> {
+        if let Some(is_shown) = self.is_shown.take() {
+            self.cut_tracks(cluster, cursors, is_shown);
+        }
         let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
         if self.must_ask
             && !hosts_keep_all(cluster)?
@@ -124,7 +166,7 @@ impl Earlier {
         });
         let next = |(stream, track): &(u32, Track)| cursors.next(*stream).max(track.first());
         let Some(least) = wanted.iter().map(next).min() else { return Ok(None) };
-        let ticks = least..least.saturating_add(rows::page_ticks(wanted.len()));
+        let ticks = least..least.saturating_add(rows::page_ticks(wanted.len() * self.lanes));
         let (streams, tracks): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
         let all = match timeline.read(&tracks, ticks.clone(), Detail::Pedigrees) {
             Err(Error::Dropped { floor, .. }) => {

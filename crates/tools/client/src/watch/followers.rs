@@ -12,7 +12,7 @@ use protocol::age::{Echo, RECENT_MS};
 use recorder::agreement::{Ballot, shared_end};
 use recorder::api::{self, Batch, Column, Read, Series, Span};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
@@ -50,8 +50,10 @@ enum News {
 /// Dropping it closes every connection.
 pub struct Followers {
     news: Receiver<News>,
-    /// So that a wait for news lasts, also when there is nothing to follow.
-    _queue: SyncSender<News>,
+    queue: SyncSender<News>,
+    runtime: Handle,
+    client: Client,
+    followed: BTreeSet<u32>,
     _alive: oneshot::Sender<()>,
 }
 
@@ -64,42 +66,50 @@ pub fn background(name: &str) -> Result<(Handle, oneshot::Sender<()>), Error> {
 }
 
 impl Followers {
-    pub fn start(
+    /// It follows nothing yet.
+    pub fn new(cluster: &Cluster) -> Result<Self, Error> {
+        let ((runtime, _alive), client) = (background("follow")?, cluster.client()?);
+        let (queue, news) = sync_channel(QUEUE);
+        Ok(Self { news, queue, runtime, client, followed: BTreeSet::new(), _alive })
+    }
+
+    /// Follows the open streams that are `chosen`, unless it does already.
+    pub fn add(
+        &mut self,
         cluster: &Cluster,
         cursors: &Arc<Mutex<Cursors>>,
         to: Option<u64>,
-    ) -> Result<Self, Error> {
+        chosen: impl Fn(u32) -> bool,
+    ) {
+        let open = Vec::from_iter(super::lock(cursors).open());
         let mut zones: BTreeMap<u32, Vec<(u32, u64)>> = BTreeMap::new();
-        for (stream, from) in super::lock(cursors).open() {
+        for &(stream, from) in open.iter().filter(|it| chosen(it.0) && self.followed.insert(it.0)) {
             zones
                 .entry(cluster.manifest.streams[stream as usize].zone)
                 .or_default()
                 .push((stream, from));
         }
-        let extra = zones.values().map(Vec::len).sum::<usize>().saturating_sub(PROMPT_STREAMS);
+        let extra = open.len().saturating_sub(PROMPT_STREAMS);
         let pause_ms = u8::try_from(extra * PAUSE_US_PER_STREAM / 1_000).unwrap_or(u8::MAX);
-        let ((runtime, _alive), client) = (background("follow")?, cluster.client()?);
-        let (queue, news) = sync_channel(QUEUE);
         for (&zone, streams) in &zones {
             for streams in streams.chunks(api::MAX_SPANS) {
                 let votes = streams.iter().map(|&(stream, from)| (stream, Vote::new(stream, from)));
                 let votes = Arc::new(Mutex::new(FxHashMap::from_iter(votes)));
                 for (seat, recorder) in cluster.manifest.zones[zone as usize].iter().enumerate() {
                     let follower = Follower {
-                        client: client.clone(),
+                        client: self.client.clone(),
                         recorder: recorder.clone(),
                         seat,
                         votes: votes.clone(),
                         to,
                         path: format!("{}?pause_ms={pause_ms}", api::FOLLOW),
                         cursors: cursors.clone(),
-                        queue: queue.clone(),
+                        queue: self.queue.clone(),
                     };
-                    runtime.spawn(follower.run());
+                    self.runtime.spawn(follower.run());
                 }
             }
         }
-        Ok(Self { news, _queue: queue, _alive })
     }
 
     /// The next batch's series, or none if `wait` passes first.

@@ -31,6 +31,20 @@ pub fn has_had(cluster: &Cluster, name: &str) -> bool {
     ever(cluster).any(|it| it.name == name)
 }
 
+/// Whether each stream that these patterns name goes on from a bookmark, so that no first tick is needed.
+pub fn all_resume(
+    cluster: &Cluster,
+    patterns: &[String],
+    bookmarks: &BTreeMap<String, Bookmark>,
+) -> bool {
+    let mut names = cluster.manifest.streams.iter().map(|it| &it.column.name);
+    !bookmarks.is_empty() && names.all(|it| !is_named(patterns, it) || bookmarks.contains_key(it))
+}
+
+fn is_named(patterns: &[String], name: &str) -> bool {
+    patterns.is_empty() || patterns.iter().any(|it| trace::matches(it, name))
+}
+
 /// Every type that each stream has had.
 pub fn kinds(cluster: &Cluster) -> HashMap<&str, Vec<Kind>> {
     let mut all = HashMap::<_, Vec<_>>::new();
@@ -58,8 +72,7 @@ pub fn choose(
     let former = Vec::from_iter(former.cloned());
     let names = Vec::from_iter(present.chain(former.iter().map(|it| it.name.as_str())));
     let chosen = select("output stream", &names, patterns)?;
-    let is_named = |name| patterns.is_empty() || patterns.iter().any(|it| trace::matches(it, name));
-    match bookmarks.iter().find(|it| !known.contains(it.0.as_str()) && is_named(it.0)) {
+    match bookmarks.iter().find(|it| !known.contains(it.0.as_str()) && is_named(patterns, it.0)) {
         Some((name, seen)) => Err(Error::Lost { name: name.clone(), from: seen.next(), to: 0 }),
         None => Ok((chosen, former)),
     }

@@ -11,6 +11,7 @@ mod cursors;
 mod earlier;
 mod endings;
 mod followers;
+mod lanes;
 mod legend;
 mod lines;
 mod recount;
@@ -21,7 +22,7 @@ mod successor;
 pub use ages::Ages;
 pub use bookmark::Bookmark;
 pub use endings::Endings;
-pub use legend::{Legend, has_had};
+pub use legend::{Legend, all_resume, has_had};
 pub use lines::{print, print_all};
 
 use crate::Error;
@@ -30,8 +31,8 @@ use crate::timeline::{Side, Timeline};
 use bookmark::Difference;
 use cursors::{Cursors, Gap};
 use deploy::Cluster;
-use earlier::Earlier;
 use followers::Followers;
+use lanes::{Lanes, Turn};
 use recorder::api::{Column, Pedigree, Series, Stop};
 use recount::{Claim, Recount};
 use rereading::Rereading;
@@ -138,14 +139,14 @@ pub struct Watch<'a> {
     /// The watched streams that only earlier models had.
     former: Vec<trace::Column>,
     /// Once the plan has been changed. The cursors then go by its streams.
-    successor: Option<Successor>,
+    successor: Option<Arc<Successor>>,
     cursors: Arc<Mutex<Cursors>>,
     to: Option<u64>,
     /// Of a run that is live, or has been.
     endings: Option<Endings>,
-    /// Until the cursors have reached the recorders' ticks.
-    earlier: Option<Earlier>,
-    /// From then until the run is over.
+    /// Until all cursors have reached the recorders' ticks.
+    lanes: Option<Lanes>,
+    /// Of the streams that have, until the run is over.
     followers: Option<Followers>,
     /// While it is over.
     rest: Option<Rest>,
@@ -218,7 +219,7 @@ impl<'a> Watch<'a> {
             cluster,
             successor: None,
             endings: was_live.then(|| Endings::start(cluster, &cursors)).transpose()?,
-            earlier: Some(Earlier::new(cluster, &cursors, &former, |_, _| true)),
+            lanes: Lanes::start(cluster, &cursors, &former, Arc::new(|_, _| true))?,
             former,
             cursors: Arc::new(Mutex::new(cursors)),
             to: options.to,
@@ -245,6 +246,11 @@ impl<'a> Watch<'a> {
     /// one covers only what is kept.
     pub fn take_bookmark(&mut self, stream: u32) -> Option<Bookmark> {
         self.rereading.take_place(stream)
+    }
+
+    /// The last value that a stream's bookmark covers, once that has been compared.
+    pub fn take_last_seen(&mut self, stream: u32) -> Option<(Kind, u64)> {
+        self.rereading.take_last_seen(stream)
     }
 
     fn cluster(&self) -> &Cluster {
@@ -324,30 +330,50 @@ impl<'a> Watch<'a> {
             // Any farewell was an earlier start's.
             self.endings = None;
         }
-        let (first, last) = (self.legend(), self.successor.as_ref());
+        let (first, last) = (self.legend(), self.successor.as_deref());
         let (successor, cursors) = Successor::new(
             (self.cluster(), first),
             self.cluster.past.chapters.len(),
             last,
             &mut lock(&self.cursors),
         )?;
-        let is_shown = |stream, chapter| successor.shows(stream, chapter);
-        self.earlier =
-            Some(Earlier::new(&successor.cluster, &cursors, &successor.dropped, is_shown));
+        let successor = Arc::new(successor);
+        let shower = successor.clone();
+        let is_shown = Arc::new(move |stream, chapter| shower.shows(stream, chapter));
+        self.lanes = Lanes::start(&successor.cluster, &cursors, &successor.dropped, is_shown)?;
         self.endings.iter_mut().try_for_each(|it| it.turn_to(&successor.cluster, &cursors))?;
         (self.successor, self.cursors) = (Some(successor), Arc::new(Mutex::new(cursors)));
-        Ok(())
+        if self.lanes.is_none() { self.notice_resumption() } else { Ok(()) }
     }
 
-    /// What earlier plans saved, and then the end of each stream that the present one lacks.
-    fn catch_up(&mut self, mut earlier: Earlier) -> Result<Vec<Event>, Error> {
-        let page = earlier.read(self.cluster(), &mut lock(&self.cursors));
-        match page {
-            Ok(None) => {}
-            Ok(Some(page)) => {
-                self.earlier = Some(earlier);
-                return self.accept(page.into_iter().map(|it| (it.0, Ages::default(), Some(it.1))));
+    /// What earlier plans saved, and what is saved meanwhile of the streams that have caught up.
+    fn catch_up(&mut self, mut lanes: Lanes) -> Result<Vec<Event>, Error> {
+        let mut events;
+        let wait = if self.followers.is_some() { Duration::ZERO } else { POLL };
+        // What one lane has delivered must not be lost to another's error, so each call takes one turn.
+        if let Some(turn) = lanes.receive(wait) {
+            events = self.take_turn(&lanes, turn)?;
+        } else {
+            let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
+            let live = self.followers.as_mut().map(|it| it.receive(cluster, POLL)).transpose()?;
+            let live = live.into_iter().flatten().map(|it| (it.0, it.1, None));
+            events = self.accept(live)?;
+            if self.was_live && self.searched.elapsed() >= POLL {
+                self.searched = Instant::now();
+                let mut cursors = lock(&self.cursors);
+                cursors.excuse(lanes.unplaced(), self.searched);
+                cursors.find_stalls(self.searched, &mut events);
             }
+        }
+        self.lanes = (!lanes.are_over()).then_some(lanes);
+        Ok(events)
+    }
+
+    fn take_turn(&mut self, lanes: &Lanes, turn: Turn) -> Result<Vec<Event>, Error> {
+        let Turn { lane, cursors: own, page } = turn;
+        own.all().for_each(|stream| lock(&self.cursors).take_up(stream, own.next(stream)));
+        let page = match page {
+            Ok(page) => page,
             Err(Error::Volume(cause @ volumes::Error::Unreachable { .. }))
                 if self.run_is_over() =>
             {
@@ -362,14 +388,18 @@ impl<'a> Watch<'a> {
             Err(Error::Volume(volumes::Error::Unreachable { .. }) | Error::Unavailable { .. })
                 if !self.cluster().has_changed() =>
             {
-                self.earlier = Some(earlier);
-                std::thread::sleep(RETRY);
-                let mut events = Vec::new();
-                lock(&self.cursors).find_stalls(Instant::now(), &mut events);
-                return Ok(events);
+                return lanes.go_on(lane, &own, RETRY).map(|()| Vec::new());
             }
             Err(error) => return Err(error),
-        }
+        };
+        lock(&self.cursors).excuse(own.all(), Instant::now());
+        let Some(page) = page else { return self.end_lane(lanes, &own) };
+        let events = self.accept(page.into_iter().map(|it| (it.0, Ages::default(), Some(it.1))))?;
+        lanes.go_on(lane, &lock(&self.cursors), Duration::ZERO).map(|()| events)
+    }
+
+    /// Ends each stream of a lane that the present plan lacks, and follows the others.
+    fn end_lane(&mut self, lanes: &Lanes, own: &Cursors) -> Result<Vec<Event>, Error> {
         let cluster = self.cluster();
         let end = |(stream, tick)| Series {
             stop: Some(Stop { tick, cause: DROPPED }),
@@ -377,23 +407,41 @@ impl<'a> Watch<'a> {
         };
         let is_dropped =
             |&(stream, _): &(u32, u64)| stream as usize >= cluster.manifest.streams.len();
-        let ends = Vec::from_iter(lock(&self.cursors).open().filter(is_dropped).map(end));
+        let ends = Vec::from_iter(own.open().filter(is_dropped).map(end));
         let events =
             self.accept(ends.into_iter().map(|it| (it, Ages::default(), Some(Kind::Bool))))?;
+        self.notice_resumption()?;
         let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
-        // The run may have been resumed while its past was read.
+        if self.endings.is_some() && cluster.has_logs() && !self.run_is_over() {
+            self.follow(|it| !lanes.is_reading(it))?;
+        } else {
+            self.followers = None;
+        }
+        Ok(events)
+    }
+
+    fn follow(&mut self, chosen: impl Fn(u32) -> bool) -> Result<(), Error> {
+        let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
+        let followers = self.followers.take().map_or_else(|| Followers::new(cluster), Ok)?;
+        self.followers.insert(followers).add(cluster, &self.cursors, self.to, chosen);
+        Ok(())
+    }
+
+    /// The run may have been resumed while its past was read.
+    fn notice_resumption(&mut self) -> Result<(), Error> {
+        let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
         if self.was_live || !cluster.is_stopped() {
             if self.endings.is_none() {
                 self.endings = Some(Endings::start(cluster, &lock(&self.cursors))?);
             }
             self.was_live = true;
         }
-        Ok(events)
+        Ok(())
     }
 
     fn events(&mut self) -> Result<Option<Vec<Event>>, Error> {
-        if let Some(earlier) = self.earlier.take() {
-            return self.catch_up(earlier).map(Some);
+        if let Some(lanes) = self.lanes.take() {
+            return self.catch_up(lanes).map(Some);
         }
         let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
         // A run on one machine ends at its last tick, and may be resumed with another. Hosts stay up.
@@ -407,8 +455,9 @@ impl<'a> Watch<'a> {
         } else if self.endings.is_some() && self.followers.is_none() {
             // Also if the hosts have been started again.
             self.rest = None;
-            self.followers = Some(Followers::start(cluster, &self.cursors, self.to)?);
+            self.follow(|_| true)?;
         }
+        let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
         let series = match (&mut self.followers, &mut self.rest) {
             (Some(followers), _) => followers.receive(cluster, POLL)?,
             (_, Some(rest)) => {

@@ -12,6 +12,8 @@ pub struct Rereading {
     places: BTreeMap<u32, Bookmark>,
     /// The streams of which no tick that was seen is left. Their next value has a pedigree to compare.
     gone: BTreeMap<u32, Bookmark>,
+    /// For each stream that has been compared, the last value that its client has seen.
+    last_seen: BTreeMap<u32, (Kind, u64)>,
 }
 
 struct Reread {
@@ -45,6 +47,10 @@ impl Rereading {
 
     pub fn take_place(&mut self, stream: u32) -> Option<Bookmark> {
         self.places.remove(&stream)
+    }
+
+    pub fn take_last_seen(&mut self, stream: u32) -> Option<(Kind, u64)> {
+        self.last_seen.remove(&stream)
     }
 
     /// Whether a stream may do without its ticks below `first`, since its client has seen them.
@@ -97,6 +103,9 @@ impl Rereading {
                 again.turn_to(*first, *pedigree);
                 again.push(*first, &values[..known], kind);
                 (*first, *pedigree) = (again.next(), again.pedigree());
+                if *first == seen.next() {
+                    self.last_seen.insert(*stream, (kind.clone(), values[known - 1]));
+                }
             }
             for bits in values.drain(..known) {
                 for (then, digest) in chains.iter_mut() {

@@ -4,7 +4,7 @@
 //! plan. `past.bin` then has only an *outline*: the earlier plans without their columns, states and models, and what
 //! the change itself has added. The new model's text is in `model.bin`.
 
-use crate::past::{Chapter, Edition, FirstState, Past};
+use crate::past::{Chapter, Edition, FirstState, Kept, Past};
 use crate::{At, Error, ModelText, inventory, names, stored};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -88,6 +88,20 @@ impl Past {
         self.editions.iter_mut().zip(earlier.editions).for_each(|(it, whole)| *it = whole);
         self.chapters.iter_mut().zip(earlier.chapters).for_each(|(it, whole)| *it = whole);
         self.placements.extend(earlier.placements);
+    }
+
+    /// The tick from which no stream has lost a value to a prune or to the floor.
+    pub fn first_whole_tick(&self) -> u64 {
+        let (mut ends, mut first) = (BTreeMap::new(), self.floor());
+        for chapter in &self.chapters {
+            for Kept { column, ticks, .. } in &chapter.streams {
+                let from = self.editions[chapter.edition].first_tick_of(&column.name);
+                if ticks.start > ends.insert(&column.name, ticks.end).unwrap_or(0).max(from) {
+                    first = first.max(ticks.start);
+                }
+            }
+        }
+        first
     }
 
     /// Has each stream of the first so many chapters begin after what has been pruned.

@@ -162,8 +162,14 @@ impl Relay {
     }
 
     fn relay(&mut self, watch: &mut Watch, event: Event) {
-        if let (Event::Stopped { stream, .. }, Some(last)) = (&event, &mut self.last) {
-            last.remove(stream);
+        match (&event, &mut self.last) {
+            (&Event::Stopped { stream, .. }, Some(last)) => {
+                (_, _) = (last.remove(&stream), watch.take_last_seen(stream));
+            }
+            (&Event::Values { stream, .. }, Some(last)) => {
+                last.extend(watch.take_last_seen(stream).map(|it| (stream, it)));
+            }
+            _ => {}
         }
         let Event::Values { stream, first, values, kind, behind, ages, pedigree } = event else {
             return self.send(event, None);

@@ -39,17 +39,23 @@ pub(super) enum Opinion {
     Abstains,
 }
 
-/// The hosts that a checker asks. The one that last agreed comes first.
-pub(super) struct Seconders(Vec<u32>);
+/// The hosts that a checker asks.
+pub(super) struct Seconders {
+    /// The other hosts of the first zone's recorders. The one that last agreed comes first.
+    others: Vec<u32>,
+    /// Its own host, if that has two of those recorders, and so could outvote a sound host in any case. It seconds
+    /// in another process, while no other host answers.
+    own: Option<u32>,
+}
 
 impl Seconders {
-    /// The other hosts of the first zone's recorders. If one host has all three, it seconds in another process.
     pub fn new(cluster: &Cluster, seat: u8) -> Self {
         let hosts = cluster.manifest.zones[0].each_ref().map(|it| it.endpoint.host);
         let own = hosts[usize::from(seat)];
         let mut others = Vec::from_iter(hosts.into_iter().filter(|&it| it != own));
+        let own = (others.len() < 2).then_some(own);
         others.dedup();
-        Self(if others.is_empty() { vec![own] } else { others })
+        Self { others, own }
     }
 
     /// Either of two that differ may be the faulty one, so the next host is asked then.
@@ -60,13 +66,13 @@ impl Seconders {
             let reply = reply.map_err(|it| it.to_string());
             (host, reply.and_then(|it| postcard::from_bytes(&it).map_err(|it| it.to_string())?))
         };
-        let (mut hosts, mut asked) = (self.0.clone().into_iter(), FuturesUnordered::new());
-        let mut outcome = Err(String::new());
+        let (mut hosts, mut asked) = (self.others.clone().into_iter(), FuturesUnordered::new());
+        let (mut outcome, mut own) = (Err(String::new()), self.own);
         loop {
-            asked.extend(hosts.next().map(ask));
+            asked.extend(hosts.next().or_else(|| own.take_if(|_| outcome.is_err())).map(ask));
             match tokio::time::timeout(HEDGE, asked.next()).await {
                 Ok(Some((host, Ok(opinion @ Opinion::Agrees(_))))) => {
-                    self.0.sort_by_key(|&it| it != host);
+                    self.others.sort_by_key(|&it| it != host);
                     return Ok(opinion);
                 }
                 Ok(Some((_, Ok(Opinion::Differs)))) => outcome = Ok(Opinion::Differs),
