@@ -447,6 +447,10 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [Regression: a salvage parted one driver's inputs](p-salvage-parts-a-drivers-inputs.md)
 - [New: disks that were renewed one at a time lost when ticks were stored](p-new-disks-lose-the-times.md)
 - [K12: a bad bit in code that a driver's channels share gives a wrong value (narrowed, and open)](k12-code-that-channels-share.md)
+- [A dead zone held up a watch of other zones, and a stall was reported late](p-dead-zone-stalls-a-watch.md)
+- [A cursor was refused for the time from which it had begun](p-cursor-refused-for-its-first-time.md)
+- [`prune` named the tick of the last change as the first](p-prune-names-a-false-tick.md)
+- [A deployment of two hosts lost its checks when one died](p-two-hosts-lose-their-checks.md)
 
 ### Links
 
@@ -458,6 +462,12 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K80 and K89: trunks went by where outputs had been at the reader's last change](k80-trunks-by-an-old-plan.md)
 - [K125: a name's dead address kept links down](k125-dead-address-drops-links.md)
 - [K126: late copies of a dead linker's requests kept its link down](k126-late-requests-keep-a-link-down.md)
+- [K127: links flooded a declared network](k127-links-flood-a-network.md)
+- [K128: an edit in one area kept another from going round its dead hosts](k128-edit-blocks-a-rescue.md)
+- [A busy link latched each train twice after one cut](p-busy-link-doubles-its-trains.md)
+- [A renamed link dropped the other links of its trunk](p-ended-link-drops-its-trunk.md)
+- [A takeover at a link's output invented a train](p-takeover-at-the-output-invents-a-train.md)
+- [A former leader's linker kept a link from being passed on](p-former-leader-keeps-a-link-from-being-passed-on.md)
 
 ### Access
 
@@ -497,6 +507,11 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K152: a frozen keeper delayed all copies](k152-silent-keeper-delays-copies.md)
 - [K153: a spare's events were never copied](k153-spare-has-no-keepers.md)
 - [K154: an outage that a takeover ended had no cause](k154-stall-before-takeover-has-no-cause.md)
+- [A client that resumed `changes=true` got a change that never happened](p-resumed-changes-invent-a-change.md)
+- [An outage was missing if its controller died under a paused supervisor](p-crash-under-a-paused-supervisor.md)
+- [A frozen leader that led again listed a stall that its standby had made up for](p-woken-leader-lists-a-false-stall.md)
+- [A stall stayed open for good after its host's cells were deleted](p-deleted-cells-leave-a-stall-open.md)
+- [An outage of 11.6 s was listed as 1.4 s, since the last recorder had restarted](p-restarted-recorder-witnesses-no-outage.md)
 
 ### Recovery
 

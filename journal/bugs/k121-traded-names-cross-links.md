@@ -18,7 +18,11 @@ If the two inputs trade names as well, the rows stay the same. Both areas then r
 
 Our first guard for that used the carry's proof, to see that a linked output had taken over another's equation. Model-run outside testing broke it at once. It ran only in the output's area, so the reader could cross the links, and the guard then refused the change that would uncross them. Any further edit of the equations also hid the trade.
 
-An edit that inverts a link's meaning at both ends, and keeps all its readers, is still accepted. So is a trade in which the readers are renamed too.
+Outside testing then traded two links that one junction signal reads, so that neither input lost a reader. An output that is now computed as another linked output was is refused too, if a reader is edited with it.
+
+An edit may also invert a link's meaning at both ends, and keep all its readers. To refuse every edit that touches both ends would refuse each edit of a node that all signals share. To compare safe values would miss
+an engineer who forgets to invert that too, and the output's area does not store it. So `change` [tries the mixed models](../../docs/internals/links.md#edits-that-touch-both-ends) on random inputs. That is a search and no proof.
+A trade in which the readers are renamed too is still accepted, since nothing then says which old reader a new one is.
 
 ## Cost
 
@@ -26,4 +30,4 @@ Renaming a link's input now needs a change of both areas, and the link is down b
 
 ## Test
 
-`links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_either_order`
+`links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_either_order` and `a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way`

@@ -6,8 +6,8 @@ use crate::declarations::{FieldArgs, Surroundings};
 use crate::exit::{BadInput, refuse};
 use crate::links;
 use anyhow::Result;
-use deploy::Cluster;
 use deploy::links::Links;
+use deploy::{Cluster, ModelText};
 use lustre::{Form, Model};
 use provision::Deployment;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -75,8 +75,9 @@ impl Railway<'_> {
         links::check_assumptions(&all, &model, |it| Some(of_variable[it].into()))?;
         if let Some(mut text) = stored {
             text.files[0].1 = lustre::area::whole_text(&text.files[0].1).into();
-            let old = flatten::flatten(&text.load()?)?;
-            links::repurposed::check((&old, &earlier_links), (&flatten::flatten(&model)?, &all))?;
+            if !text.is_same(&ModelText::of(&model, text.dialect)) {
+                links::repurposed::check((&text.load()?, &earlier_links), (&model, &all))?;
+            }
         }
 
         let columns = graph

@@ -502,6 +502,7 @@ impl Controller {
         let bridge = Bridge::new(&self.log.writer, now);
         snapshots::recover(&mut engine, entries, bridge)
             .expect("the log belongs to this controller's program");
+        engine.keep_recent(self.io.linked());
         self.log.resume();
         self.log.ages.note_round_trips(bridge.asked());
         match self.inviter.dial() {
@@ -527,6 +528,7 @@ impl Controller {
 
     fn report(&mut self, port: &mut impl Port, now: Duration) {
         if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
+            self.summary.at_ms = Some(now.as_millis() as u64);
             self.summary.committed = self.log.writer.claim();
             self.summary.running = self.running.is_some();
             self.summary.latest = self.log.writer.latest();

@@ -38,6 +38,8 @@ pub struct Health {
 pub struct Summary {
     /// Since this boot. It stands still while the controller is paused or down.
     pub triggers: u64,
+    /// When it wrote this report, on its own clock.
+    pub at_ms: Option<u64>,
     /// False while the controller is getting its log back from the recorders.
     pub running: bool,
     /// Triggers for which it has had no answer that it needs from two recorders.

@@ -98,6 +98,11 @@ impl ProcessIo {
         self.field = field;
     }
 
+    /// As [`FieldImage::linked`].
+    pub fn linked(&self) -> &[usize] {
+        &self.field.linked
+    }
+
     pub fn warm(&self) {
         warm_at(&self.scratch, 0);
     }

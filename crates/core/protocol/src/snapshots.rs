@@ -59,7 +59,10 @@ impl Snapshots {
             is_whole: true,
             whole_at: 0,
             bytes: Vec::with_capacity(
-                image.log.longest_snapshot + engine.replay_bytes() + engine.ledger_bytes(),
+                image.log.longest_snapshot
+                    + engine.replay_bytes()
+                    + engine.ledger_bytes()
+                    + engine.recent_bytes(),
             ),
             state: State::Idle,
             triggers_since: (stagger % u64::from(pacing.snapshot_interval.max(1))) as u32,

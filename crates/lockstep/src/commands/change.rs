@@ -105,8 +105,17 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     let migration = args.migration.open()?;
     let cluster = open(args)?;
     let stored = cluster.model()?;
-    let (text, model) = launch.model.load_after(&stored)?;
-    flatten::flatten(&model).bad_input()?;
+    let (mut text, mut model) = launch.model.load_after(&stored)?;
+    let graph = flatten::flatten(&model).bad_input()?;
+    // Only the stored text can go round a stall. It will do if the edit is all in other areas, or in comments.
+    let computes_as_stored = || {
+        let old = stored.load().and_then(|it| flatten::flatten(&it));
+        migration.is_empty() && old.is_ok_and(|it| it.computes_as(&graph))
+    };
+    if !may_begin_again && !text.is_same(&stored) && computes_as_stored() {
+        tell("the edit alters no value here, so the stored text of the model stays", 0, 0);
+        (model, text) = (stored.load()?, stored.clone());
+    }
     migration.check_models(&identities([&stored, &text])).bad_input()?;
     if let Some(time) = args.rehearse {
         return crate::rehearsal::run(&cluster, (&model, &migration), time).map(|()| None);
@@ -121,8 +130,12 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     }
     let mut change = match Change::new(&cluster, (&text, model.clone()), &migration, &tell) {
         Err(Carry(Unconfirmed(draft))) => match args.migration.refuse(&draft, [&stored, &text])? {},
+        Err(Stalled { .. }) if may_begin_again && computes_as_stored() => {
+            return self::change(args, hosts, false);
+        }
         outcome => outcome.map_err(blame)?,
     };
+    let keeps_state = change.keeps_state;
     let graph = launch.placement.flatten(&model, &change.begins())?;
     let planned = launch.plan((text, graph), deployment.as_ref(), Some(&cluster))?;
     let run_options = run_options(launch, &cluster, &planned)?;
@@ -173,10 +186,13 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
         ),
     }?;
     args.operator.announce_change(&cluster, next.manifest.run)?;
-    let may_begin_again = may_begin_again && change.keeps_state;
     match change.make((&planned, launch.placement.rows()?), next, &tell) {
         // The stall is newer than the plan, which has to be made for it.
-        Err(Abandoned(cause)) if may_begin_again && matches!(*cause, Stalled { .. }) => {
+        Err(Abandoned(cause))
+            if may_begin_again
+                && matches!(*cause, Stalled { .. })
+                && (keeps_state || computes_as_stored()) =>
+        {
             tell("a stream has come to stand still, so the change begins again", 0, 0);
             self::change(args, hosts, false)
         }

@@ -1,10 +1,12 @@
 //! From the rows of `--links` to the links of a model, with what must be refused of them.
 
 pub mod closed;
+mod interim;
 pub mod report;
 pub mod repurposed;
 pub mod sources;
 pub mod timing;
+mod traffic;
 
 use crate::exit::refuse;
 use anyhow::Result;

@@ -1,10 +1,12 @@
 //! A link between two areas is up while both have the same row for it. If an edit keeps that row and gives it another
 //! meaning at both ends, each area would read the other wrongly until both had changed. So neither may take that edit.
 
+use super::interim;
 use crate::exit::refuse;
 use anyhow::Result;
 use deploy::links::{Link, Links};
 use flatten::{Def, Graph, SignalId};
+use lustre::Model;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -24,25 +26,38 @@ struct Wiring<'a> {
 
 /// `next` has the links of the `new` model.
 pub fn check(
-    (old, earlier): (&Graph, &Links),
-    (new, next): (&Graph, &BTreeMap<String, Link>),
+    (old, earlier): (&Model, &Links),
+    (new, next): (&Model, &BTreeMap<String, Link>),
 ) -> Result<()> {
-    let (old, new) = (Wiring::of(old), Wiring::of(new));
-    for Link { output, input, place, .. } in
-        next.values().filter(|it| it.input.area != it.output.area)
-    {
+    let (models, graphs) = ([old, new], [flatten::flatten(old)?, flatten::flatten(new)?]);
+    let [old, new] = graphs.each_ref().map(Wiring::of);
+    let stays = |Link { output, input, .. }: &&Link| {
         let is_same =
             |it: &Link| (&it.output.signal, &it.output.area) == (&output.signal, &output.area);
-        let stays = earlier.by_input.get(&input.signal).is_some_and(is_same);
+        input.area != output.area && earlier.by_input.get(&input.signal).is_some_and(is_same)
+    };
+    let staying = Vec::from_iter(next.values().filter(stays));
+    let mut misread = None;
+    for Link { output, input, place, .. } in &staying {
         let (output, input) = (&*output.signal, &*input.signal);
-        if !stays || old.recipes.get(output) == new.recipes.get(output) {
+        if old.recipes.get(output) == new.recipes.get(output) {
             continue;
         }
-        let now = new.served_by(input);
-        let has_left = |(name, delays): &(&str, u32)| {
+        let (then, now) = (old.served_by(input), new.served_by(input));
+        let has_left = |&(name, delays): &(&&str, &u32)| {
             new.recipes.contains_key(name) && now.get(name).is_none_or(|it| it > delays)
         };
-        if let Some((reader, _)) = old.served_by(input).into_iter().find(has_left) {
+        let mut reader = then.iter().find(has_left).map(|it| it.0);
+        // The name has passed to another output.
+        let is_usurped =
+            staying.iter().any(|it| old.recipes.get(&*it.output.signal) == new.recipes.get(output));
+        let is_edited = |name: &&&str| old.recipes.get(*name) != new.recipes.get(*name);
+        reader = reader.or_else(|| then.keys().filter(|_| is_usurped).find(is_edited));
+        if reader.is_none() && then.keys().any(|it| is_edited(&it)) {
+            let all = misread.take().map_or_else(|| interim::misread(models, &staying), Ok)?;
+            reader = misread.insert(all).iter().find_map(|it| Some(then.get_key_value(&**it)?.0));
+        }
+        if let Some(reader) = reader {
             refuse!(
                 "{place}: `{output}` is computed otherwise, and `{reader}` no longer reads `{input}` as it did, so the two areas \
                  could mean different things by this link until both have changed. Give `{output}` a name that is not in use, or \

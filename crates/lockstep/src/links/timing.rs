@@ -44,6 +44,7 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
             }
         }
     }
+    parts.iter().try_for_each(super::traffic::check)?;
     parts.iter_mut().try_for_each(|part| part.check_trunks().and_then(|()| part.set_limit()))
 }
 

@@ -68,6 +68,39 @@ fn an_outage_that_takes_the_leader_and_the_quorum_keeps_its_span_and_cause_throu
 }
 
 #[test]
+fn an_outage_is_seen_by_a_host_whose_recorder_has_restarted_in_it() {
+    let mut it = deployment();
+    let recorders = it.status_of("client").unwrap()["nodes"].as_array().unwrap().clone();
+    let on_h4 = recorders.iter().find(|it| it["role"] == "recorder" && it["host"] == "h4").unwrap();
+    let pid = it.pid("client", on_h4["name"].as_str().unwrap()).unwrap();
+    signal(pid, Signal::STOP);
+    crate::files::cut_power(&mut it, [1, 2, 3]);
+    signal(pid, Signal::KILL);
+    it.await_event("client", "stall", &["1 stream stalled until now, after host h1 fell silent"]);
+}
+
+#[test]
+fn a_stall_ends_although_the_hosts_cells_were_deleted_in_it() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(a: int) returns (sum: int); let sum = a; tel");
+    site.write("m.csv", "signal,controller\na,post\nsum,post\n");
+    let _run = site.start(PLAN);
+    site.await_more("run", 50);
+    let pid = site.pid("run", "post").unwrap();
+    let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    let cells = maps.split_whitespace().find(|it| it.starts_with("/dev/shm/")).unwrap();
+    signal(pid, Signal::STOP);
+    site.await_event("run", "stall", &["until now"]);
+    std::fs::remove_dir_all(std::path::Path::new(cells).parent().unwrap()).unwrap();
+    site.await_more("run", 25);
+    eventually("the stall has ended", || {
+        let stalls =
+            Vec::from_iter(site.events("run").into_iter().filter(|it| it["kind"] == "stall"));
+        stalls.iter().all(|it| it["duration_ms"].is_u64()).then_some(())
+    });
+}
+
+#[test]
 fn a_frozen_host_is_named_as_the_cause_of_its_stall() {
     let mut it = deployment();
     crate::files::cut_power(&mut it, [2]);

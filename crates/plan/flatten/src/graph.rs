@@ -28,6 +28,19 @@ pub struct Graph {
     pub link_depths: Vec<(usize, u32)>,
 }
 
+impl Graph {
+    /// Whether the two have the same columns and the same signals, wherever their texts have those.
+    pub fn computes_as(&self, other: &Self) -> bool {
+        fn parts(it: &Graph) -> impl PartialEq {
+            let defs = Vec::from_iter(it.signals.iter().map(|it| it.def));
+            let inputs = Vec::from_iter(it.inputs.iter().map(|it| (&it.column, it.signal)));
+            let outputs = Vec::from_iter(it.outputs.iter().map(|it| (&it.column, it.signal)));
+            (defs, inputs, outputs, &it.names, &it.tables)
+        }
+        parts(self) == parts(other)
+    }
+}
+
 /// What one row of a placement puts on a controller.
 #[derive(Clone, Debug)]
 pub struct Block {

@@ -66,6 +66,13 @@ impl Engine {
                 Some(StopCause::Undefined(fault)) => i64::from(fault),
             });
         }
+        // Each follows its stream's number, plus twice the number of buffers.
+        for (number, stream) in (2 * self.sources.len()..).zip(&self.streams) {
+            if let Some(recent) = &stream.recent {
+                out.put(number);
+                put_queue(out, recent);
+            }
+        }
         self.put_ledgers(out);
     }
 
@@ -110,6 +117,14 @@ impl Engine {
                 -1 => Some(StopCause::Differs),
                 fault => Some(StopCause::Undefined(fault.try_into().ok()?)),
             };
+        }
+        for (number, stream) in (2 * self.sources.len()..).zip(&mut self.streams) {
+            let mut rest = *bytes;
+            if rest.number() == Some(number) {
+                *bytes = rest;
+                stream.recent =
+                    Some(take_queue(bytes).filter(|it| it.len() as Tick <= stream.next)?);
+            }
         }
         self.take_ledgers(bytes)?;
         for (flow, ring) in self.flows.iter_mut().zip(self.rings.iter()) {

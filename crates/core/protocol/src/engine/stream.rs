@@ -8,10 +8,11 @@ use crate::ring::Tick;
 use alloc::collections::VecDeque;
 use core::time::Duration;
 use machine::program;
+use port::bytes::MAX_VARINT;
 
 /// The most values of a stream that wait for their commit to be shown to drivers. Any more are late.
 const MAX_UNCOMMITTED: usize = 64;
-/// How many of the last values that it finds in the log a new leader shows again.
+/// How many of the last values that it finds in the log, or in its snapshot, a new leader shows again.
 const REPLAYS_SHOWN: usize = 8;
 
 /// A committed value of a stream.
@@ -38,6 +39,8 @@ pub struct Stream {
     /// The values that drivers have not been given as committed, each with how many entries it needs.
     uncommitted: VecDeque<(u64, Saved)>,
     has_drivers: bool,
+    /// If a link carries it: its last values before `next`.
+    pub recent: Option<VecDeque<u64>>,
 }
 
 impl Stream {
@@ -51,6 +54,7 @@ impl Stream {
             given: 0,
             uncommitted,
             has_drivers: false,
+            recent: None,
         }
     }
 
@@ -88,6 +92,29 @@ impl Engine {
     /// Keeps the ages of the first trigger's values too, for drivers that have asked before the start.
     pub fn expect_drivers(&mut self) {
         self.streams.iter_mut().for_each(|stream| stream.has_drivers = true);
+    }
+
+    /// Has snapshots keep the last values of these streams, which links carry. Those that the restored snapshot has
+    /// are shown again, since the last leader may have died before it showed them.
+    pub fn keep_recent(&mut self, linked: &[usize]) {
+        for &number in linked {
+            let stream = &mut self.streams[number];
+            let mut recent = stream.recent.take().unwrap_or_default();
+            let shown =
+                recent.iter().rev().take(REPLAYS_SHOWN.saturating_sub(stream.expected.len()));
+            for (tick, &bits) in (stream.next as u64 - shown.len() as u64..).zip(shown.rev()) {
+                stream.keep_for_drivers(0, Saved { tick, bits, ..Saved::default() });
+            }
+            recent.reserve(REPLAYS_SHOWN + 1);
+            stream.recent = Some(recent);
+        }
+    }
+
+    /// The most that those values add to a snapshot.
+    pub fn recent_bytes(&self) -> usize {
+        self.streams.iter().filter(|it| it.recent.is_some()).count()
+            * (2 + REPLAYS_SHOWN)
+            * MAX_VARINT
     }
 
     /// Hands over each value of a stream that has been logged since the first call, once it is committed.
@@ -149,6 +176,11 @@ impl Engine {
                 };
                 if let Some(cause) = stream.stopped {
                     log.record(Record::Stop { output, tick, cause });
+                }
+                if let Some(recent) = &mut stream.recent {
+                    recent.push_back(value.bits);
+                    let kept = if stream.stopped.is_none() { REPLAYS_SHOWN } else { 0 };
+                    recent.drain(..recent.len().saturating_sub(kept));
                 }
                 stream.next += 1;
                 moved = true;

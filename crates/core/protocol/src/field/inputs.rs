@@ -306,6 +306,9 @@ impl Inputs {
         let reader = if lead.loan.is_taken { other } else { own };
         let mut verdict = sources.judge(&mut ledger, lives, reader, patience);
         if is_link {
+            if sources.count_own_train(&mut ledger, verdict, own) {
+                verdict = sources.judge(&mut ledger, lives, own, patience);
+            }
             let is_after = |it: Point| {
                 lead.passage.is_after(&ledger, ledger.tally(own, it.watch), (it.taken, now))
             };

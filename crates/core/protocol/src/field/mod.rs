@@ -36,6 +36,7 @@ pub use findings::{Finding, sample_findings};
 pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub use ledger::{Ledger, MOST_OWED, Mark, SOURCES};
+pub use linker::{DATES_BYTES, REQUEST_BYTES_PER_SECOND, most_bytes_of_values};
 pub use linker::{LinkId, LinkLimit, LinkedInput, Linker, Producer, Relayed, SourceTick, Telling};
 pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;

@@ -243,6 +243,18 @@ impl Sources {
         differs
     }
 
+    /// For a link, whose last pulse has ended only once the `own` source was past all trains. So a train that this
+    /// source shows now is a new one, even if it has missed so many that its tally does not say so. Returns whether it
+    /// has marked that source anew.
+    #[inline]
+    pub fn count_own_train(&self, ledger: &mut Ledger, verdict: Verdict, own: usize) -> bool {
+        let is_uncounted = verdict.own == Some(true) && !ledger.is_safe && ledger.owed == 0;
+        let mark =
+            self.watch(own).filter(|_| is_uncounted).map(|it| Mark::new(it, ledger.total + 1));
+        ledger.marks[own] = mark.or(ledger.marks[own]);
+        mark.is_some()
+    }
+
     /// Every sound sensor has shown all trains so far, so all are marked with one total. Returns
     /// whether some sensor is not sound.
     #[inline]

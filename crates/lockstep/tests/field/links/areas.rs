@@ -254,3 +254,23 @@ fn one_token_holds_in_every_area_of_a_railways_console_until_it_is_revoked() {
     site.ok("revoke desk --bundles bundles");
     assert_eq!(["east", "west"].map(|it| order("desk", it, "heal")), ["403"; 2]);
 }
+
+#[test]
+fn an_edit_in_one_area_does_not_keep_another_from_going_round_a_dead_controller() {
+    let site = sandbox();
+    site.write("placement.csv", &PLACEMENT.replace("aspect_w,west", "aspect_w,lamp"));
+    let hosts = |west: &str| host(&site, "west", 1, west) + &host(&site, "east", 2, "east");
+    let doomed = host(&site, "west", 3, "lamp") + "recorders = false\n";
+    site.write("hosts.toml", &(hosts("west") + &doomed));
+    site.ok(&format!("bundle {FILES} {DECLARED} --hosts hosts.toml --out bundles"));
+    let [_west, _east, doomed] =
+        [("west", 1), ("east", 2), ("west", 3)].map(|(area, at)| start_host(&site, area, at));
+    site.ok("begin --bundles bundles");
+    [WEST, EAST].into_iter().for_each(|area| site.await_more(area, 5));
+    site.write("model.lus", &MODEL.replace("if beyond_e then", "if beyond_e or key_e then"));
+    site.ok(&change("east"));
+    drop(doomed);
+    site.write("hosts.toml", &hosts("west lamp"));
+    site.ok(&change("west"));
+    site.await_more(WEST, 25);
+}

@@ -180,3 +180,21 @@ fn a_loop_in_which_each_late_train_sends_a_train_back_is_refused() {
     site.write("links.csv", "output,input\nbusy,back\n");
     site.expect(2, "is_back", &format!("plan model.lus --controllers 1 {DECLARED}"));
 }
+
+#[test]
+fn links_that_a_declared_network_cannot_carry_are_refused() {
+    let site = sandbox();
+    let model = "node main(key: int; heard: int^100) returns (said: int^100; first: int);
+      let said = key^100; first = heard[0]; tel";
+    site.write("placement.csv", "signal,controller\nkey,west\nsaid,west\nheard,east\nfirst,east\n");
+    site.write("links.csv", "output,input\nsaid,heard\n");
+    let hosts = [("west", 1), ("east", 2)].map(|(name, at)| host(&site, name, at, name));
+    site.write("hosts.toml", &(hosts.join("mbit_s = 5\n") + "mbit_s = 5\n"));
+    let plan = format!("plan {FILES} {DECLARED} {AREAS}");
+    site.write("model.lus", model);
+    site.write("safe.csv", "signal,value\nheard,0\n");
+    site.expect(2, "has 5 Mbit/s, but its links need", &plan);
+    site.write("model.lus", &model.replace("int", "bool"));
+    site.write("safe.csv", "signal,value\nheard,true\n");
+    site.ok(&plan);
+}

@@ -131,14 +131,39 @@ fn the_railways_secret_of_the_last_release_gains_a_root_and_still_links_its_area
 }
 
 #[test]
-#[ignore = "expected to fail: an edit that keeps a link's names and readers is taken to keep its meaning"]
 fn a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way() {
     let site = sandbox();
     write_pair(&site, ["one", "two"], ["first", "second"], "west");
     let _hosts = start(&site, 1_500);
     let model = std::fs::read_to_string(site.path("model.lus")).unwrap();
-    site.write("model.lus", &model.replace("not key_w", "key_w").replace("not first", "first"));
-    if site.output(&change("west")).status.code() != Some(2) {
-        await_pair(&site, "fallen");
+    let edits = |edits: &[(&str, &str)]| {
+        let edited = edits.iter().fold(model.clone(), |text, it| text.replace(it.0, it.1));
+        site.write("model.lus", &edited);
+    };
+    let (output, reader) = ("busy_w = key_w", "if beyond_e then");
+    for (inverted, name) in [
+        ([("not key_w", "key_w"), ("not first", "first")], "`wrong_e` no longer reads `first`"),
+        (
+            [(output, "busy_w = not key_w"), (reader, "if not beyond_e or key_e and second then")],
+            "`aspect_e`",
+        ),
+    ] {
+        edits(&inverted);
+        ["west", "east"].into_iter().for_each(|area| site.expect(2, name, &change(area)));
     }
+    // A junction signal reads both links, which trade their numbers.
+    let junction = |[up, down]: [&str; 2], [first, second]: [&str; 2]| {
+        write_pair(&site, [up, down], [first, second], "west");
+        let model = std::fs::read_to_string(site.path("model.lus")).unwrap();
+        let reader = format!("wrong_e = if key_e then {second} else not");
+        site.write("model.lus", &model.replace("wrong_e = not", &reader));
+    };
+    junction(["one", "two"], ["first", "second"]);
+    ["west", "east"].into_iter().for_each(|area| drop(site.ok(&change(area))));
+    junction(["two", "one"], ["second", "first"]);
+    ["west", "east"].into_iter().for_each(|area| site.expect(2, "`wrong_e`", &change(area)));
+    // Each end gains a condition, and the link means what it did.
+    edits(&[(output, "busy_w = key_w or beyond_w"), (reader, "if beyond_e or key_e then")]);
+    ["west", "east"].into_iter().for_each(|area| drop(site.ok(&change(area))));
+    await_pair(&site, "live");
 }

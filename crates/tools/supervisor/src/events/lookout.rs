@@ -22,6 +22,8 @@ pub struct Lookout {
     /// In the order of the reports. They are made at the first look, which no change of plan waits for.
     instances: Vec<(Instance, Option<Lamps>)>,
     inputs: BTreeMap<u32, String>,
+    /// Until the first look. Under the same plan they have only been started again, and their stalls go on.
+    former: Vec<Instance>,
 }
 
 /// One instance, as it was last seen.
@@ -48,9 +50,11 @@ struct Lamps {
 
 impl Lookout {
     /// For the instances that follow these, whose ports are in `memory`.
-    pub fn next(&self, memory: &Path, now: u64) -> Self {
+    pub fn next(&mut self, memory: &Path, now: u64) -> Self {
         let relieved = (!self.instances.is_empty()).then_some(now);
-        Self { memory: memory.into(), relieved, ..Self::default() }
+        let mut former = std::mem::take(&mut self.former);
+        former.extend(self.instances.iter_mut().map(|it| std::mem::take(&mut it.0)));
+        Self { memory: memory.into(), relieved, former, ..Self::default() }
     }
 
     pub fn look(
@@ -75,6 +79,8 @@ impl Lookout {
         let (share, plan) = (&bundle.share, bundle.plan());
         self.inputs = share.inputs().map(|(input, it)| (*input, it.name.clone())).collect();
         let mut ports = bundle.field_ports(&self.memory);
+        let former = std::mem::take(&mut self.former).into_iter().filter(|it| it.plan == plan);
+        let mut former = BTreeMap::from_iter(former.map(|it| (it.node.clone(), it)));
         for member in &share.members {
             let Job::Controller { image, outputs } = &member.job else { continue };
             let node = member.node.name.clone();
@@ -94,7 +100,11 @@ impl Lookout {
             let term = due.map(|_| Term::new(plan, Default::default()));
             let is_alone = bundle.is_local() && image.instance().is_none();
             let instance = Instance { node, plan, is_alone, term, stalls, ..Instance::default() };
-            self.instances.push((instance, lamps));
+            // A new port counts from zero.
+            let same = former
+                .remove(&instance.node)
+                .map(|it| Instance { summary: Summary::default(), ..it });
+            self.instances.push((same.unwrap_or(instance), lamps));
         }
     }
 }
@@ -111,8 +121,10 @@ impl Instance {
             (health.summary, std::mem::replace(&mut self.summary, health.summary));
         let (node, term) = (self.node.clone(), Term::new(self.plan, summary.latest));
         let takeover = summary.took_over_ms.filter(|&it| Some(it) != last.took_over_ms);
+        let last_term = self.term;
         if summary != last && summary.running {
-            self.stalls.take_report(now, health);
+            // A supervisor that has stood still may find the last report of an instance that has long been dead.
+            self.stalls.take_report(summary.at_ms.unwrap_or(now).min(now), health);
             // The other instance may have led between two terms, although this one was never seen to stand by.
             let is_later = |it: Term| {
                 summary.is_paired
@@ -126,7 +138,10 @@ impl Instance {
             }
         }
         let lapse = summary.stood_still_ms.filter(|&it| Some(it) != last.stood_still_ms);
-        if let Some((span, term)) = lapse.zip(self.term) {
+        // Another instance may have led meanwhile, which ends only a stall of the earlier term.
+        let lapse_term =
+            last_term.filter(|_| takeover.is_none_or(|at| lapse.is_some_and(|it| it[0] < at)));
+        if let Some((span, term)) = lapse.zip(lapse_term.or(self.term)) {
             self.stalls.add_lapse(span, (&node, term), note);
         }
         if let Some(time) = takeover {
@@ -311,6 +326,22 @@ mod tests {
         assert_eq!(facts(&unseen), [(2100, stalled()), (3900, moved())]);
         let seen = [leading(1, 0), leading(1, 0), thawed(2, [2100, 5900])];
         assert_eq!(facts(&seen), [(2000, stalled()), (6000, moved())]);
+    }
+
+    #[test]
+    fn a_last_report_that_is_found_late_is_a_stall_from_its_own_time() {
+        let mut last = leading(2, 0);
+        last.summary.at_ms = Some(2100);
+        assert_eq!(facts(&[leading(1, 0), last]), [(2100, stalled(0, Awaited::Itself))]);
+    }
+
+    #[test]
+    fn a_standstill_before_a_takeover_is_of_the_earlier_term() {
+        let mut thawed = leading(2, 0);
+        thawed.summary.latest = quorum::Epoch { counter: 9, nonce: 0 };
+        (thawed.summary.stood_still_ms, thawed.summary.took_over_ms) =
+            (Some([2100, 3800]), Some(3900));
+        assert_eq!(facts(&[leading(1, 0), thawed])[0], (2100, stalled(0, Awaited::Itself)));
     }
 
     #[test]

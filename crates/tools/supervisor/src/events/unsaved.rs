@@ -51,7 +51,9 @@ async fn look(
         let answers =
             seats.into_iter().map(|seat| client.get_packed::<Status>(seat, &path, 2 * PERIOD));
         let mut statuses = Vec::from_iter(join_all(answers).await.into_iter().flatten());
-        statuses.retain(|it| it.phase == Phase::Serving);
+        // A recorder that has restarted alone does not serve, and its disk still says who led.
+        let serving = statuses.iter().filter(|it| it.phase == Phase::Serving).count();
+        statuses.retain(|it| serving == 0 || it.phase == Phase::Serving);
         let (now, open) = (now_ms(), open_streams(&statuses, bundle.settings.tick_limit));
         for (place, log) in image.logs.iter().enumerate() {
             let epoch = statuses.iter().filter_map(|it| it.epochs.get(place)).max();
@@ -78,7 +80,7 @@ async fn look(
             let began = since.max(watch.grew);
             if now >= began + STALL_MS && !std::mem::replace(&mut watch.is_noted, true) {
                 let (term, streams) = (Term::new(bundle.plan(), epoch), counts.len() as u32);
-                let is_sure = statuses.len() >= 2;
+                let is_sure = serving >= 2;
                 let fact = Fact::Unsaved { controller, term, host: name.clone(), streams, is_sure };
                 host.events.note_at(began, fact);
             }

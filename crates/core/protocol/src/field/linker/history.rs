@@ -23,10 +23,11 @@ pub(super) struct History {
     /// How often the output's run has been put back, as by a restore.
     pub restores: u64,
     /// A time by which the last tick had been saved.
-    saved_by: Duration,
+    pub saved_by: Duration,
     latest_birth: Option<Duration>,
-    /// At the input's end: when the output's own host last showed that it has no later tick.
-    pub confirmed: Duration,
+    /// At the input's end: the last tick that has come from an output's own host, and when it first did. A former
+    /// leader's host goes on sending its last tick.
+    pub confirmed: (Option<u64>, Duration),
 }
 
 impl History {
@@ -43,6 +44,17 @@ impl History {
             born.is_some_and(|born| is_young(born, lag_ms) && born + TICK >= latest)
         };
         Some(self.entries.iter().rfind(|it| is_fit(it.saved))?.saved.tick)
+    }
+
+    /// Whether its value at a tick will be too old after `time`.
+    pub fn expires_within(
+        &self,
+        tick: u64,
+        time: Duration,
+        is_young: impl Fn(Duration, u16) -> bool,
+    ) -> bool {
+        let saved = self.entries.iter().rev().map(|it| it.saved).find(|it| it.tick <= tick);
+        saved.and_then(|it| Some(is_young(it.born?.saturating_sub(time), it.lag_ms))) == Some(false)
     }
 
     /// Takes a value from another linker. After a gap, one whose readings may be older than the last tick's may be of a

@@ -14,6 +14,7 @@ mod passage;
 mod peer;
 mod trunk;
 
+pub use cells::{DATES_BYTES, REQUEST_BYTES_PER_SECOND, most_bytes_of_values};
 pub use limit::LinkLimit;
 pub(super) use passage::Passage;
 
@@ -21,7 +22,7 @@ use super::{Saved, Watch};
 use crate::age::{Dial, Echo, Stamp};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use cells::{PLEA, REQUEST, VALUES, asking, offers, seal, take_values, unseal};
+use cells::{Dates, PLEA, REQUEST, VALUES, asking, offers, seal, take_values, unseal};
 use core::time::Duration;
 use history::{Entry, History};
 use peer::Peer;
@@ -190,18 +191,19 @@ impl Linker {
             }
         }
         let may_tell = |link| may(if kind == VALUES { Telling::Own(link) } else { Telling::Heard });
+        let mut dates = Dates::default();
         while !bytes.is_empty() {
             // A time from the future shows that this clock has stood still.
             let time_of =
                 |code| dial.stamp(code, Stamp::at(now)).time().filter(|_| code <= dial.at(now));
-            let link = take_values(&mut bytes, time_of, |link, entry| {
+            let link = take_values((&mut bytes, &mut dates), time_of, |link, entry| {
                 let Some(history) = self.heard.get_mut(&link).filter(|_| may_tell(link)) else {
                     return;
                 };
                 history.hear(entry, now);
                 let last = history.entries.back().map(|it| it.saved.tick);
-                if kind == VALUES && last == Some(entry.saved.tick) {
-                    history.confirmed = now;
+                if kind == VALUES && last == Some(entry.saved.tick) && last != history.confirmed.0 {
+                    history.confirmed = (last, now);
                 }
             })?;
             if kind == VALUES
@@ -239,7 +241,7 @@ impl Linker {
             self.next_request = now + REQUEST_PERIOD;
         }
         let clock = self.dial.at(now);
-        let is_starved = |link: &&LinkId| now >= self.heard[link].confirmed + UNANSWERED;
+        let is_starved = |link: &&LinkId| now >= self.heard[link].confirmed.1 + UNANSWERED;
         for (host, peer) in self.peers.iter_mut().enumerate() {
             let mut cells = peer.values([&self.outputs, &self.heard], self.dial, now);
             if searches {

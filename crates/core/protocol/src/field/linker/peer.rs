@@ -1,6 +1,6 @@
 //! What a linker knows of another host: the links that it wants and offers, and its clock.
 
-use super::cells::{PASSED, VALUES, pack, put_values};
+use super::cells::{PASSED, VALUES, pack_values, put_dates, put_values};
 use super::history::History;
 use super::{LinkId, REQUEST_PERIOD, SEARCH_PERIOD};
 use crate::age::{Code, Dial, Echo, HORIZON_MS};
@@ -101,7 +101,7 @@ fn answer(
     date: impl Fn(Duration) -> Option<Code>,
     now: Duration,
 ) -> Vec<Vec<u8>> {
-    let (mut cells, mut item) = (Vec::new(), Vec::new());
+    let (mut cells, mut by_dates) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     wants.retain(|link, want| now < want.asked + WANTED && histories.contains_key(link));
     for (&link, want) in wants {
         let entries = &histories[&link].entries;
@@ -112,9 +112,14 @@ fn answer(
         want.sent = Some((latest, now));
         let newest = entries.iter().rev().take(LINK_TICKS).zip(0..);
         let count = newest.take_while(|(it, back)| Some(it.saved.tick + back) == latest).count();
-        item.clear();
-        put_values(link, entries.range(entries.len() - count..), &date, &mut item);
-        pack(&mut cells, &[kind], &item);
+        let (entries, mut dates, mut part) =
+            (entries.range(entries.len() - count..), Vec::new(), Vec::new());
+        put_dates(entries.clone(), &date, &mut dates);
+        put_values(link, entries, &mut part);
+        by_dates.entry(dates).or_default().push(part);
+    }
+    for (dates, parts) in by_dates {
+        pack_values(&mut cells, (kind, &dates), parts.into_iter());
     }
     cells
 }

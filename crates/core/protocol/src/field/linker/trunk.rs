@@ -9,6 +9,11 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::time::Duration;
 
+/// A link that has had no new tick for so long, while another of its trunk has, may have ended.
+const STOPPED: Duration = Duration::from_millis(100);
+/// It holds the others back until one of their values has only so long left.
+const RESERVE: Duration = Duration::from_millis(60);
+
 /// They are sorted by their producers.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Trunks(pub Vec<Counter>);
@@ -57,7 +62,8 @@ impl Trunks {
     }
 }
 
-/// Moves on to the latest tick that all sound links of a trunk have. A link that is too old holds no other back. When it
+/// Moves on to the latest tick that all sound links of a trunk have. A link that is too old holds no other back, nor does one
+/// that has stopped if another would expire. When it
 /// returns, the others wait at their tick until it has caught up. Returns whether any reading has changed.
 fn advance(
     trunk: &mut [Counter],
@@ -66,12 +72,18 @@ fn advance(
 ) -> bool {
     let young = trunk.iter().filter_map(|counter| {
         let history = &histories[&counter.input.link];
-        Some((history.last_young(&is_young)?, counter.last_tick(history)))
+        Some((history.last_young(&is_young)?, counter.last_tick(history), history))
     });
     let shown = young.clone().filter_map(|it| it.1).max();
-    let Some(tick) = young.map(|it| it.0).min().max(shown) else {
+    let Some(mut tick) = young.clone().map(|it| it.0).min().max(shown) else {
         return false;
     };
+    let held =
+        young.clone().filter(|it| it.0 > tick && it.2.expires_within(tick, RESERVE, &is_young));
+    if let Some(latest) = held.map(|it| it.2.saved_by).max() {
+        let moving = young.filter(|it| it.2.saved_by + STOPPED > latest);
+        tick = moving.map(|it| it.0).min().unwrap_or(tick).max(tick);
+    }
     trunk.iter_mut().fold(false, |has_changed, counter| {
         let before = counter.reading();
         counter.count_to(tick, &histories[&counter.input.link]);
@@ -180,6 +192,37 @@ mod tests {
             shown[1..],
             [[Some(3), None], [Some(3), None], [Some(3); 2], [Some(4); 2], [Some(5); 2]]
         );
+    }
+
+    #[test]
+    fn a_link_that_ends_lets_the_others_of_its_trunk_go_on_before_they_expire() {
+        let input =
+            |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
+        for lead_ms in [0, 30, 200] {
+            let mut trunk = Trunks([0, 1].map(|it| Counter::new(input(it), 1)).into());
+            let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
+            for tick in 50..150 {
+                // The link that ends has readings that are younger by `lead_ms`.
+                let now = Duration::from_millis(20 * tick + 220);
+                for (link, ms) in
+                    [(0, 0), (1, lead_ms)].into_iter().filter(|it| it.0 == 0 || tick < 60)
+                {
+                    let born = Some(Duration::from_millis(20 * tick + ms));
+                    let saved = Saved { tick, born, ..Saved::default() };
+                    let entry = Entry { saved, since: tick, producer: Producer(0) };
+                    histories.get_mut(&LinkId(link)).unwrap().take(entry, now);
+                }
+                let lasts =
+                    |born, ms| now + Duration::from_millis(ms) < born + Duration::from_millis(500);
+                trunk.advance(&histories, |born, _| lasts(born, 0));
+                let dated = Vec::from_iter(trunk.readings().map(|it| it.1.dated));
+                assert!(dated[0].is_some_and(|it| lasts(it.0, 20)), "{lead_ms} ms, tick {tick}");
+                assert!(
+                    dated[1]
+                        .is_none_or(|it| !lasts(it.0, 0) || it.1.tick == dated[0].unwrap().1.tick)
+                );
+            }
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ const STEP_MS: u64 = 4;
 /// Each area's sensor `clock` reads the true time, so a value of `time` says how old it really is.
 const MODELS: [&str; 2] = [
     "node main(clock: int) returns (time, count: int; train: bool);
-     let time = clock; count = (if clock < 0 then 0 else 1) + (0 -> pre count); train = count mod 50 = 0; tel",
+     let time = clock; count = (if clock < 0 then 0 else 1) + (0 -> pre count); train = count mod HEADWAY = 0; tel",
     "node main(time, count: int; train: bool; clock: int; time_valid, count_valid, train_valid: bool)
      returns (shown: int); let shown = time; tel",
 ];
@@ -92,9 +92,14 @@ fn new_linker(area: usize, nonce: u64) -> Linker {
 impl Boundary {
     /// It has run for two seconds.
     pub fn new(seed: u64) -> Self {
+        Self::with_a_train_every(50, seed)
+    }
+
+    pub fn with_a_train_every(ticks: u64, seed: u64) -> Self {
         let areas = [SOURCE, READER].map(|area| {
+            let model = MODELS[area].replace("HEADWAY", &ticks.to_string());
             let graph =
-                flatten::flatten(&lustre::load_text("m.lus", MODELS[area], None).unwrap()).unwrap();
+                flatten::flatten(&lustre::load_text("m.lus", &model, None).unwrap()).unwrap();
             let plan = planner::plan(
                 &graph,
                 &Placement::numbered(1, vec![0; graph.blocks.len()]),

@@ -58,6 +58,30 @@ fn a_link_rides_through_a_takeover_at_either_end() {
 }
 
 #[test]
+fn a_link_rides_through_the_death_of_a_leader_whose_last_ticks_are_in_a_snapshot_and_were_never_sent()
+ {
+    for seed in 0..24 {
+        assert_rides_through(seed, |it| {
+            it.hosts[2 * SOURCE].is_paused = true;
+            it.run(80);
+            it.areas[SOURCE].kill(HOME);
+        });
+    }
+}
+
+#[test]
+fn a_link_is_passed_on_although_its_former_leaders_linker_still_answers() {
+    for seed in 0..12 {
+        assert_rides_through(seed, |it| {
+            it.hosts[2 * READER].deaf_to = Some(2 * SOURCE + 1);
+            it.run(200);
+            it.areas[SOURCE].kill(HOME);
+            it.run(2_000);
+        });
+    }
+}
+
+#[test]
 fn a_link_rides_through_a_takeover_by_an_instance_that_has_led_before() {
     for seed in 0..seeds() {
         assert_rides_through(seed, |it| {
@@ -183,6 +207,22 @@ fn a_train_that_the_standbys_linker_tells_of_first_is_followed_by_no_value_from_
             }
             it.run(4_000);
         });
+    }
+}
+
+#[test]
+fn a_busy_link_latches_each_train_once_again_after_its_leaders_linker_has_missed_some() {
+    for seed in 0..12 {
+        let headway = 6 + seed % 4;
+        let mut boundary = Boundary::with_a_train_every(headway, seed);
+        boundary.hosts[2 * READER + 1].delay_ms = 10 * (seed / 4)..10 * (seed / 4) + 20;
+        boundary.hosts[2 * READER].loss = 1.0;
+        boundary.run(1_000 + 12 * seed);
+        boundary.hosts[2 * READER].loss = 0.0;
+        boundary.run(10_000);
+        let rows = boundary.rows(boundary.now_ms() - 6_000);
+        let passed = (rows.last().unwrap().count.unwrap() - rows[0].count.unwrap()) / headway;
+        assert!(trains(&rows).abs_diff(passed) <= 1, "seed {seed}: {} for {passed}", trains(&rows));
     }
 }
 
