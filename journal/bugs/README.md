@@ -515,6 +515,23 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 
 ### Recovery
 
+- [K160: a repeated `upgrade --stop` restarted no driver](k160-repeated-stop-skips-drivers.md)
+- [K161: an upgrade on a full disk locked the drivers out](k161-full-disk-locks-drivers-out.md)
+- [K162: a slow restart of drivers dropped a lamp](k162-slow-drivers-restart-under-a-leader.md)
+- [K163: `upgrade` handed over across a cut link](k163-handover-across-a-cut-link.md)
+- [K164: a wiped host refused its bundle of `18f93c1f`](k164-wiped-host-refuses-its-bundle.md)
+- [K167: `upgrade` skipped a binary that it could not read](k167-unreadable-binary.md)
+- [K168: `upgrade` gave leads back to a host that was out of service](k168-upgrade-undoes-switch.md)
+- [K169: `upgrade --stop` always exited 1 with unwired standbys](k169-stop-waits-for-redundancy.md)
+- [K40: a fault during an upgrade's restart stalled the zone until it was over](k40-fault-during-an-upgrade.md)
+- [`switch` handed over to a host whose feeder was paused, and a refused `switch` kept a home away](q-switch-to-a-paused-feeder.md)
+- [`upgrade` took a sound recorder from a zone with a slow or hung disk](q-upgrade-beside-a-slow-disk.md)
+- [An order to restart whose connection broke was never sent again](q-lost-order-to-upgrade.md)
+- [A SIGTERM was lost while a host ended its nodes for an upgrade](q-sigterm-in-an-upgrade.md)
+- [K165: `repair` said "repaired" although the spare had taken nothing](k165-repair-onto-a-full-spare.md)
+- [K166: `repair` took another area's ports](k166-repair-takes-another-areas-ports.md)
+- [A spare, or a retired host, never heard of a change that had retired all hosts that it knew](q-spare-and-retired-host-miss-a-change.md)
+- [K42, open: `repair` cannot mend a death before a zone's first era](k42-death-before-the-first-era.md)
 - [A recorder that had missed an era left a standby unheard](p-stale-recorder-gives-standby-an-old-era.md)
 - [A recorder with flipped bits falls silent for good](p-flipped-recorder-falls-silent.md)
 

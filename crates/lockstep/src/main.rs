@@ -6,6 +6,7 @@ mod commands;
 mod cursor_file;
 mod declarations;
 mod exit;
+mod handover;
 mod launch;
 mod links;
 mod migration;

@@ -126,6 +126,38 @@ fn switch_hands_nothing_over_if_one_standby_is_cut_off() {
     site.expect(1, "nothing was handed over", "switch --dir run c0 c1");
 }
 
+#[test]
+fn switch_hands_nothing_over_to_a_paused_feeder_and_then_keeps_no_home_away() {
+    let site = sandbox();
+    write_hosts(&site, "standby = true\n");
+    site.ok("bundle model.lus --placement placement.csv --hosts hosts.toml --out b");
+    let _hosts = [0, 1, 2, 3].map(|host| site.spawn(&format!("host b/hosts/h{host}")));
+    site.ok("begin --bundles b");
+    await_state(&site, "b/client", "healthy");
+    let cluster = deploy::Cluster::open(&site.path("b/client")).unwrap();
+    let (manifest, runtime) = (&cluster.manifest, net::runtime().unwrap());
+    let fed = manifest.inputs[0].controller;
+    let standby = manifest.standbys.iter().find(|it| it.controller == fed).unwrap();
+    let home = cluster.network.directory.find(manifest.nodes[fed as usize].host).unwrap().name;
+    eventually("the home leads", || {
+        site.output("switch --dir b/client --home").status.success().then_some(())
+    });
+    site.order("b/client", Action::Pause, &manifest.feeders[standby.feeder as usize].name);
+    // A standby that has taken over by itself gives the lead up, for want of its feeder.
+    support::until_met("the switch is refused", || {
+        let output = site.output(&format!("switch --dir b/client --away --host {home}"));
+        let is_refused = String::from_utf8_lossy(&output.stderr)
+            .contains("has a feeder that is down, paused or cut off, so nothing");
+        if !is_refused {
+            site.output("switch --dir b/client --home");
+        }
+        is_refused
+    });
+    assert!(
+        runtime.block_on(monitor::Surveyor::new(&cluster).unwrap().patient().marks()).is_empty()
+    );
+}
+
 /// Four hosts.
 fn write_hosts(site: &Sandbox, head: &str) {
     let host = |it| format!("[[host]]\nname = 'h{it}'\naddress = '{}.1{it}'\n", site.subnet());

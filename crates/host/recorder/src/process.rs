@@ -21,6 +21,9 @@ const IDLE: Duration = Duration::from_millis(30);
 /// Longer than the time between two notices of a change.
 const ALERT: Duration = Duration::from_millis(1500);
 
+/// Both peers served a moment before an upgrade. If one is silent now, the zone stands still until this has passed.
+const THIRD_PEER_IN_AN_UPGRADE: Duration = Duration::from_millis(150);
+
 /// Has what follows the plan of the present store, if that has seen it end.
 pub(crate) const SUCCESSOR: &str = "successor";
 
@@ -39,7 +42,11 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut store = open_when_free(&config)?;
     store.forget_lone_ends();
     store.reader().hear_prune(config.pruned);
-    let mut core = Recorder::new(&config.image.wiring, config.tuning, rand::random(), &mut store)?
+    let mut tuning = config.tuning;
+    if store::take_handed(&config.port) {
+        tuning.third_peer = THIRD_PEER_IN_AN_UPGRADE;
+    }
+    let mut core = Recorder::new(&config.image.wiring, tuning, rand::random(), &mut store)?
         .on(config.machine())
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);

@@ -5,11 +5,14 @@ use deploy::faults::Fault;
 use deploy::{DirLock, HostBundle, names};
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 use supervisor::{End, Launch, Policy, Sequel};
 
 /// The supervisor's connection each way, and as many again for its clients and its files.
 const FILES_PER_NEIGHBOUR: usize = 4;
 const NODES_PER_THREAD: usize = 32;
+/// Between two questions for a later plan.
+const ASKING: Duration = Duration::from_millis(500);
 
 /// Run one host's share of a deployment, until `stop`. Hosts may start in any order.
 #[derive(clap::Args)]
@@ -35,7 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn supervise(args: &Args) -> anyhow::Result<()> {
-    let mut launch = Launch::new(open(args)?);
+    let mut launch = Launch::first(open(args)?);
     let _lock = DirLock::take(&launch.bundle.data).map_err(|error| match error {
         // Its holder may be about to end, so a service manager is to try again.
         deploy::Error::InUse(_) => anyhow::anyhow!("{error}"),
@@ -45,10 +48,10 @@ fn supervise(args: &Args) -> anyhow::Result<()> {
         launch = match run_plan(args, launch) {
             Ok(Sequel::Exit) => return Ok(()),
             Ok(Sequel::Next(launch)) => *launch,
-            Ok(Sequel::Upgrade) => {
+            Ok(Sequel::Upgrade(bequest)) => {
                 tracing::info!("starting again, on the installed binary");
                 notice::flush();
-                return Err(supervisor::upgrade::become_installed());
+                return Err(supervisor::upgrade::become_installed(&bequest));
             }
             Ok(Sequel::Reopen) => Launch::new(open(args)?),
             Err(error) if error.is::<Fault>() => {
@@ -67,7 +70,6 @@ fn open(args: &Args) -> anyhow::Result<HostBundle> {
     {
         refuse!("{} holds a local run or a client bundle, not a host's files", dir.display());
     }
-    bundle.check_report_cells()?;
     bundle.listen = args.listen.unwrap_or(bundle.listen);
     if let Some(cause) = &bundle.discarded {
         tracing::warn!("the last change's plan will be fetched again, as {cause}");
@@ -78,8 +80,27 @@ fn open(args: &Args) -> anyhow::Result<HostBundle> {
     Ok(bundle)
 }
 
+/// A plan of an earlier release may be unfit to run. That is no matter if the railway has left it.
+fn check_plan(bundle: &HostBundle) -> anyhow::Result<()> {
+    let Err(refusal) = bundle.check_report_cells() else { return Ok(()) };
+    // A wiped host has nothing but its bundle to go by, and hosts may start in any order.
+    let (is_wiped, mut has_told) = (!bundle.data.join(names::DISK).exists(), false);
+    loop {
+        match bundle.is_superseded()? {
+            Some(true) => return Ok(()),
+            None if is_wiped => {}
+            _ => return Err(refusal.into()),
+        }
+        if !std::mem::replace(&mut has_told, true) {
+            tracing::warn!("waiting for a neighbour that knows of a later plan, since {refusal}");
+        }
+        std::thread::sleep(ASKING);
+    }
+}
+
 fn run_plan(args: &Args, launch: Launch) -> anyhow::Result<Sequel> {
     let bundle = &launch.bundle;
+    check_plan(bundle)?;
     let (needed, allowed) = (FILES_PER_NEIGHBOUR * bundle.neighbours().len(), net::open_files());
     if needed > allowed {
         refuse!("this host's neighbours need {needed} open files, and the limit is {allowed}");

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 
 /// Between two roll calls.
 const PERIOD: Duration = Duration::from_millis(500);
+/// For the spares' nodes to start, after which they raise an alarm.
+const STARTING: Duration = Duration::from_secs(10);
 
 /// Watch a deployment, and move a dead host's recorders and unwired standbys onto spare hosts.
 ///
@@ -42,7 +44,9 @@ pub fn run(Args { bundles, after }: Args) -> Result<()> {
     std::thread::scope(|scope| {
         for (label, root) in &all {
             let (warden, began, alarms) = (Warden::new(after), Instant::now(), BTreeSet::new());
-            scope.spawn(move || Service { label, root, warden, began, alarms }.run());
+            scope.spawn(move || {
+                Service { label, root, warden, began, alarms, unproven: None }.run()
+            });
         }
     });
     Ok(())
@@ -57,6 +61,15 @@ struct Service<'a> {
     began: Instant,
     /// Those that it has printed, and that still hold.
     alarms: BTreeSet<String>,
+    unproven: Option<Made>,
+}
+
+/// A repair whose spares have not yet been seen to serve.
+struct Made {
+    tick: u64,
+    spares: BTreeSet<u32>,
+    at: Instant,
+    alarm: Option<String>,
 }
 
 impl Service<'_> {
@@ -78,6 +91,24 @@ impl Service<'_> {
         let (mut surveyor, runtime) =
             (Surveyor::new(&cluster)?, net::runtime_for(running.numbers.len())?);
         while !cluster.has_changed() {
+            if let Some(Made { tick, spares, at, alarm }) = &mut self.unproven {
+                match runtime.block_on(surveyor.look()).why_unready(spares) {
+                    Some(_) if at.elapsed() < STARTING => {
+                        std::thread::sleep(PERIOD);
+                        continue;
+                    }
+                    Some(cause) => {
+                        alarm.get_or_insert(format!(
+                            "the repair at tick {tick} has not taken effect: {cause}"
+                        ));
+                    }
+                    None => {
+                        let line = format!("repaired at tick {tick}");
+                        self.unproven = None;
+                        self.say(&line);
+                    }
+                }
+            }
             let presences = runtime.block_on(surveyor.call_roll());
             let roll = Vec::from_iter(running.numbers.iter().map(|it| presences[it]));
             let decision = self.warden.step((&running, &wired), &roll, self.began.elapsed());
@@ -89,7 +120,8 @@ impl Service<'_> {
                     self.say(watched);
                 }
             }
-            self.show(decision.alarms);
+            let unproven = self.unproven.as_ref().and_then(|it| it.alarm.clone());
+            self.show(decision.alarms.into_iter().chain(unproven).collect());
             if let Some(repair) = &decision.repair {
                 self.repair(&cluster, repair);
             }
@@ -103,14 +135,22 @@ impl Service<'_> {
         Ok(())
     }
 
-    fn repair(&mut self, cluster: &Cluster, Repair { arrangement, moves }: &Repair) {
-        moves.iter().for_each(|it| self.say(&format!("moving {it}")));
-        let outcome = change(self.root, cluster, arrangement);
+    fn repair(&mut self, cluster: &Cluster, repair: &Repair) {
+        repair.moves.iter().for_each(|it| self.say(&format!("moving {it}")));
+        let outcome = change(self.root, cluster, repair);
         let rest = self.warden.note_outcome(outcome.is_ok(), self.began.elapsed()).as_secs();
-        self.say(&match outcome {
-            Ok(tick) => format!("repaired at tick {tick}"),
-            Err(error) => format!("ALARM the repair has failed, and waits {rest} s: {error:#}"),
-        });
+        match outcome {
+            Ok(tick) => {
+                let (spares, at) = (repair.spares.clone(), Instant::now());
+                self.unproven = Some(Made { tick, spares, at, alarm: None });
+            }
+            Err(error) => {
+                let (hosts, name) = (cluster.network.directory.all(), culprit(&error));
+                let culprits = hosts.iter().filter(|it| Some(&it.1.name) == name);
+                culprits.for_each(|it| self.warden.blame(*it.0));
+                self.say(&format!("ALARM the repair has failed, and waits {rest} s: {error:#}"));
+            }
+        }
     }
 
     fn show(&mut self, alarms: BTreeSet<String>) {
@@ -126,8 +166,21 @@ impl Service<'_> {
     }
 }
 
+/// The host that has made a change fail.
+fn culprit(error: &anyhow::Error) -> Option<&String> {
+    let service::Error::Abandoned(cause) = error.downcast_ref()? else { return None };
+    match &**cause {
+        service::Error::Host { name, .. } | service::Error::NoPort { name, .. } => Some(name),
+        _ => None,
+    }
+}
+
 /// Changes to the running model, placement and settings in another arrangement. Returns the new plan's first tick.
-fn change(root: &Path, cluster: &Cluster, arrangement: &Arrangement) -> Result<u64> {
+fn change(
+    root: &Path,
+    cluster: &Cluster,
+    Repair { arrangement, spares, .. }: &Repair,
+) -> Result<u64> {
     let (text, settings) = (cluster.model()?, &cluster.settings);
     ensure!(
         !matches!(settings.inputs, InputMode::File { .. }),
@@ -153,7 +206,8 @@ fn change(root: &Path, cluster: &Cluster, arrangement: &Arrangement) -> Result<u
     let planned = arrangement.plan((text, graph), placement)?;
     let mut run_options = RunOptions::of(settings, planned.options.conditions);
     plan_ages(&mut run_options, &planned)?;
-    let next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
+    let mut next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
+    next.required.clone_from(spares);
     crate::operator::OperatorArgs::default().announce_change(cluster, next.manifest.run)?;
     change.make((&planned, &rows), next, &tell).map_err(blame)
 }

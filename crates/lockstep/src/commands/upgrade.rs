@@ -1,16 +1,17 @@
 //! Carries out the actions of [`control::upgrade`].
 
-use super::switch;
 use crate::arguments::DirArgs;
 use crate::exit::{BadInput, refuse};
+use crate::handover::{self, Goals, Handover};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::upgrade::{Action, Event, Group, Layout, Member, Options, Upgrade};
+use deploy::api::Away;
 use deploy::upgrade::{Build, Builds, ROUTE, Restart};
 use deploy::{Cluster, Role, api};
 use futures_util::future::join_all;
 use monitor::Surveyor;
 use provision::Deployment;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -126,9 +127,13 @@ impl Area<'_> {
         self.announce(&builds, upgrade.groups().len());
         if args.dry_run {
             upgrade.groups().iter().for_each(|it| eprintln!("would restart {}", self.names(it)));
+            if options.is_stop && options.has_drivers {
+                eprintln!("would restart the drivers of {}", self.names(builds.keys()));
+            }
             return Ok(());
         }
         let (mut surveyor, mut action) = (Surveyor::new(self.cluster)?.patient(), Action::Look);
+        let mut handed = BTreeSet::new();
         let ended = |outcome: Result<()>| match outcome {
             Ok(()) => Event::Done,
             Err(error) => {
@@ -140,21 +145,31 @@ impl Area<'_> {
             let event = match action {
                 Action::Look => {
                     tokio::time::sleep(PAUSE).await;
-                    Event::Looked(surveyor.look().await.redundancy())
+                    Event::Looked(surveyor.look().await.redundancy(&self.cluster.settings))
                 }
                 Action::HandOver(goals) => {
-                    eprintln!("handing over {}", counted(goals.len(), "controller"));
-                    ended(switch::hand_over(self.cluster, &goals).await)
+                    handed.extend(goals.keys());
+                    ended(self.hand_over(goals).await)
                 }
                 Action::RestartDrivers(group) => ended(self.restart_drivers(&group)),
                 Action::Restart(builds) => ended(self.restart(builds).await),
-                Action::Finish => {
-                    eprintln!("every host runs its installed binary, with full redundancy");
+                Action::Finish(troubles) => {
+                    match troubles.first() {
+                        None => {
+                            eprintln!("every host runs its installed binary, with full redundancy")
+                        }
+                        Some(first) => {
+                            eprintln!("every host runs its installed binary, but {first}")
+                        }
+                    }
                     return Ok(());
                 }
-                Action::Halt(cause) => bail!(
-                    "the upgrade has halted, since {cause}\n`status` has each host's version. Give the same command to go on, or to go back once the earlier binary is installed again"
-                ),
+                Action::Halt(cause) => {
+                    handover::release(self.cluster, handed, Away::Upgrade).await;
+                    bail!(
+                        "the upgrade has halted, since {cause}\n`status` has each host's version. Give the same command to go on, or to go back once the earlier binary is installed again"
+                    )
+                }
             };
             action = upgrade.step(event, began.elapsed());
         }
@@ -198,6 +213,13 @@ impl Area<'_> {
         Vec::from_iter(hosts.into_iter().map(|&it| self.layout.name(it))).join(", ")
     }
 
+    async fn hand_over(&self, goals: Goals) -> Result<()> {
+        let count = counted(goals.len(), "controller");
+        let handover = Handover::check(self.cluster, goals).await?.require_all()?;
+        eprintln!("handing over {count}");
+        handover.make(Away::Upgrade).await.map(drop)
+    }
+
     fn restart_drivers(&self, group: &Group) -> Result<()> {
         eprintln!("restarting the drivers of {}", self.names(group));
         let mut hosts = self.cluster.network.directory.all();
@@ -225,8 +247,11 @@ impl Area<'_> {
         let order = async |(host, build)| {
             let order = Restart { build, is_stop: self.args.stop };
             match self.client.post_json(api::supervisor(host), ROUTE, &order, ANSWER).await {
-                // It may have ended before its answer was out. The next surveys tell.
-                Ok(()) | Err(net::Error::Broken(_)) => Ok(()),
+                Ok(()) => Ok(()),
+                // It may have ended before its answer was out. If the next surveys do not show that, it is asked again.
+                Err(net::Error::Broken(cause)) => {
+                    bail!("host {} may not have had its order: {cause}", self.layout.name(host))
+                }
                 Err(error) => bail!("host {} has not restarted: {error}", self.layout.name(host)),
             }
         };

@@ -1,7 +1,8 @@
 //! `lockstep upgrade`, on three hosts that each have a binary of their own.
 
-use crate::support::{Background, Sandbox, eventually, is_alive, signal};
+use crate::support::{Background, PATIENCE, Sandbox, eventually, is_alive, signal};
 use crate::{CLEAR, DECLARED, Field, is_live, is_safe, sandbox};
+use deploy::api::{self, Away, HostStatus};
 use deploy::upgrade::{Build, Builds, ROUTE, Restart};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -87,6 +88,26 @@ impl Railway {
     fn restarted(&self) -> Vec<usize> {
         let names = fs::read_to_string(self.site.path("restarted")).unwrap_or_default();
         names.lines().filter_map(|name| HOSTS.iter().position(|it| *it == name)).collect()
+    }
+
+    /// What main's supervisor says of its two homes.
+    fn marks(&self) -> Vec<Option<Away>> {
+        let client = deploy::Cluster::open(&self.site.path("b/client")).unwrap().client().unwrap();
+        let ask = client.get_json(api::supervisor(0), api::NODES, PATIENCE);
+        let HostStatus { nodes, .. } = net::runtime().unwrap().block_on(ask).unwrap();
+        nodes.iter().filter(|it| it.role.fires()).map(|it| it.away).collect()
+    }
+
+    /// Begins an upgrade, and returns as soon as it has ended one of main's nodes.
+    fn catch_restart(&self) -> Background {
+        let old_nodes = self.hosts[0].children();
+        self.shell("ln -sf new main.bin");
+        let upgrade = self.site.spawn(UPGRADE);
+        while old_nodes.iter().all(|&it| is_alive(it)) {
+            assert!(is_alive(upgrade.pid()), "{}", upgrade.stderr());
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        upgrade
     }
 
     fn assert_runs(&self, builds: [&str; 3]) {
@@ -184,7 +205,7 @@ fn what_would_drop_a_lamp_is_refused_by_name_and_a_stop_restarts_all_hosts() {
     // A host looks for itself too, since an order may come late.
     let client = deploy::Cluster::open(&site.path("b/client")).unwrap().client().unwrap();
     net::runtime().unwrap().block_on(async {
-        let (main, limit) = (deploy::api::supervisor(0), crate::support::PATIENCE);
+        let (main, limit) = (api::supervisor(0), PATIENCE);
         let Builds { installed, .. } = client.get_json(main, ROUTE, limit).await.unwrap();
         let order = Restart { build: installed, is_stop: false };
         let refusal = client.post_json::<()>(main, ROUTE, &order, limit).await.unwrap_err();
@@ -200,20 +221,13 @@ fn what_would_drop_a_lamp_is_refused_by_name_and_a_stop_restarts_all_hosts() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-fault-during-an-upgrade.md"]
 fn a_host_that_falls_silent_while_another_restarts_stalls_no_stream_for_a_second() {
     let railway = Railway::with_standbys();
     let (site, _drivers) = (&railway.site, ["main", "spare"].map(|it| railway.drive(it)));
     railway.await_redundancy();
     let (first_tick, third) = (site.count("b/client"), &railway.hosts[2]);
     let processes = [vec![third.pid()], third.children()].concat();
-    let old_nodes = railway.hosts[0].children();
-    railway.shell("ln -sf new main.bin");
-    let upgrade = site.spawn(UPGRADE);
-    while old_nodes.iter().all(|&it| is_alive(it)) {
-        assert!(is_alive(upgrade.pid()), "{}", upgrade.stderr());
-        std::thread::sleep(std::time::Duration::from_millis(1));
-    }
+    let _upgrade = railway.catch_restart();
     processes.iter().for_each(|&it| signal(it, Signal::STOP));
     std::thread::sleep(std::time::Duration::from_secs(6));
     processes.iter().for_each(|&it| signal(it, Signal::CONT));
@@ -224,4 +238,106 @@ fn a_host_that_falls_silent_while_another_restarts_stalls_no_stream_for_a_second
         Vec::from_iter(times).windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap();
     site.ok("verify --dir b/client");
     assert!(gap_ms < 1_000, "{gap_ms} ms");
+}
+
+#[test]
+fn no_lead_goes_home_while_the_drivers_restart_and_none_to_a_host_that_was_switched_away() {
+    let railway = Railway::with_standbys();
+    let (site, _drivers) = (&railway.site, ["main", "spare"].map(|it| railway.drive(it)));
+    railway.await_redundancy();
+    railway.shell("ln -sf new main.bin");
+    let mut upgrade = site.command(UPGRADE);
+    let hook = "echo main > restarted; timeout 120 sh -c 'until [ -e go ]; do sleep 0.05; done'";
+    upgrade.args(["--restart-drivers", hook]);
+    let upgrade = Background::spawn(upgrade);
+    while railway.restarted().is_empty() && is_alive(upgrade.pid()) {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    assert_eq!(railway.marks(), [Some(Away::Upgrade); 2]);
+    site.write("go", "");
+    finish(upgrade).expect(0, "with full redundancy");
+    assert_eq!(railway.marks(), [None; 2]);
+
+    let switch = || site.output("switch --dir b/client --away --host main").status.success();
+    eventually("main is switched away", || switch().then_some(()));
+    railway.install("old");
+    finish(site.spawn(UPGRADE)).expect(0, "restarting main");
+    assert_eq!(railway.marks(), [Some(Away::Switch); 2]);
+}
+
+#[test]
+fn a_stop_that_is_given_again_restarts_the_drivers_and_succeeds_only_if_they_have_joined() {
+    let railway = Railway::with_standbys();
+    // The standbys are not wired.
+    let (site, driver) = (&railway.site, railway.drive("main"));
+    driver.until(is_live("Green"));
+    railway.install("new");
+    let stop = |hook: &str, timeout: u32| {
+        let mut upgrade =
+            site.command(&format!("upgrade --dir b/client --stop --timeout {timeout}"));
+        upgrade.args(["--restart-drivers", hook]);
+        finish(Background::spawn(upgrade))
+    };
+    stop("exit 255", 300).expect(1, "the command for the drivers of host main");
+    stop("echo $LOCKSTEP_HOST >> restarted", 300).expect(0, "its installed binary, but ");
+    assert_eq!(railway.restarted().len(), 3);
+
+    drop(driver);
+    crate::support::until_met("the driver is missed", || {
+        let halted = stop("true", 2);
+        let is_named = halted.stderr().contains("has no driver for any of its sensors");
+        halted.expect(1, "");
+        is_named
+    });
+}
+
+#[test]
+fn an_order_whose_connection_breaks_is_sent_again() {
+    let mut railway = Railway::start("controllers = ['hut', 'post']");
+    let _driver = railway.drive("main");
+    railway.await_redundancy();
+    // The second question for its build comes with the order.
+    railway.site.write("fatal.txt", "#!/bin/sh\nmkdir asked && exec ./new \"$@\"\nkill -9 $PPID\n");
+    railway.shell("install -m 755 fatal.txt fatal && ln -sf fatal main.bin");
+    let upgrade = railway.site.spawn("upgrade --dir b/client --stop --timeout 60");
+    railway.hosts[0].exit_code();
+    railway.install("old");
+    railway.hosts[0] = railway.start_host("main");
+    railway.shell("ln -sf new main.bin");
+    finish(upgrade).expect(0, "host main may not have had its order");
+    railway.assert_runs(["new", "old", "old"]);
+}
+
+#[test]
+fn a_sigterm_ends_a_host_that_is_ending_its_nodes_for_an_upgrade() {
+    let mut railway = Railway::with_standbys();
+    let _drivers = ["main", "spare"].map(|it| railway.drive(it));
+    railway.await_redundancy();
+    let _upgrade = railway.catch_restart();
+    signal(railway.hosts[0].pid(), Signal::TERM);
+    assert!(matches!(railway.hosts[0].exit_code(), Some(0) | None));
+}
+
+#[test]
+fn drivers_join_a_host_that_starts_on_a_full_disk() {
+    let site = sandbox("track,true\ntrain,0\n");
+    let entry =
+        |number| format!("[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\n", site.subnet());
+    let wired = "controllers = ['hut', 'post']\nrecorders = false\n";
+    site.write("hosts.toml", &(String::from_iter((1..=4).map(entry)) + wired));
+    site.ok(&format!(
+        "bundle model.lus --placement placement.csv --hosts hosts.toml --out b {DECLARED}"
+    ));
+    let script = r#"
+        start() { "$0" host b/hosts/h4 --data small/data & }
+        await() { timeout 60 sh -c "until $1; do sleep 0.05; done"; }
+        trap 'kill $! || true' EXIT
+        start; await 'test -e small/data/field.json'; old=$(cksum < small/data/field.json)
+        kill $!; wait
+        cat /dev/zero > small/filler || true
+        start; await "test -e small/data/field.json -a \"\$(cksum < small/data/field.json)\" != '$old'"
+        echo '{"track": false}' | "$0" field --dir small/data"#;
+    let Some(mut shell) = site.with_a_small_disk(script) else { return };
+    let output = shell.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

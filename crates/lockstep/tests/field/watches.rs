@@ -221,3 +221,40 @@ fn a_host_refuses_a_plan_in_which_a_leader_could_not_hear_its_standbys_drivers()
     }
     assert!(bundle.check_report_cells().unwrap_err().to_string().contains("bundle --from"));
 }
+
+#[test]
+fn a_wiped_host_whose_bundle_has_such_a_plan_fetches_a_later_one() {
+    let site = Sandbox::new();
+    let [first, second, third, fourth] = tracks::start(&site, "['hut']\nstandby = 'h2'");
+    site.await_more("b/client", 10);
+    drop(fourth);
+    std::fs::rename(site.path("b/hosts/h4/data"), site.path("data")).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.current_dir(site.path("."))
+            .args(["-a", "b/hosts/h4", "old"])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut bundle = deploy::HostBundle::open(&site.path("old"), &site.path("wiped")).unwrap();
+    for member in &mut bundle.share.members {
+        if let deploy::share::Job::Controller { image, .. } = &mut member.job {
+            let other = image.other_node();
+            image.layout.outgoing.retain(|cell| cell.peer != other);
+        }
+    }
+    bundle.share.write(&site.path("old")).unwrap();
+    site.list_files_anew("old");
+    site.expect(2, "bundle --from", "host old --data wiped");
+
+    let fourth = site.spawn("host b/hosts/h4 --data data");
+    site.await_more("b/client", 10);
+    site.ok(&format!("change --bundles b {} --yes", tracks::PLAN));
+    drop(fourth);
+    let fourth = site.spawn("host old --data wiped");
+    eventually("it has the later plan", || {
+        site.pid("b/client", "hut").and(site.pid("b/client", "hut+standby"))
+    });
+    drop([first, second, third, fourth]);
+}

@@ -1,24 +1,30 @@
 //! Repair with nobody on duty.
 
 use crate::change::{NEW, OLD, assert_sums, site_with_new_model};
-use crate::hosts::Deployment;
+use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, eventually, signal};
 use rustix::process::Signal;
 use std::collections::BTreeMap;
+use std::net::TcpListener;
 
 const REPAIR: &str = "repair --bundles bundles --after 1s";
 
 /// Each of h1 to h3 has a recorder, a controller, and the standby of another. h4 is a spare.
 fn deployment(model: &str) -> Deployment {
+    with_spares(model, 1)
+}
+
+fn with_spares(model: &str, spares: usize) -> Deployment {
     let site = site_with_new_model();
-    let keys = ["controllers = ['west']", "controllers = ['east']", "", "spare = true"];
+    let keys = ["controllers = ['west']", "controllers = ['east']", ""];
+    let keys = keys.into_iter().chain(std::iter::repeat_n("spare = true", spares));
     let host = |(number, keys)| {
         format!("[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\n{keys}\n", site.subnet())
     };
     let hosts = String::from_iter((1..).zip(keys).map(host));
     site.write("hosts.toml", &format!("standby = true\n{hosts}"));
     site.write("safe.csv", "signal,value\nsum,0\n");
-    Deployment::begin(site, 4, &format!("{model} --random-inputs"))
+    Deployment::begin(site, 3 + spares, &format!("{model} --random-inputs"))
 }
 
 fn await_line(service: &Background, words: &str) {
@@ -111,4 +117,69 @@ fn a_repair_does_not_let_a_stream_go_on_that_has_ended() {
     it.kill(1);
     await_line(&it.spawn(REPAIR), "broken has ended");
     assert_eq!(places(&it), before);
+}
+
+#[test]
+fn a_repair_fails_on_a_spare_whose_disk_or_ports_it_cannot_use_and_takes_another() {
+    let mut it = with_spares(NEW, 3);
+    // No directory can be made for a recorder of h4, and h5 has no room above its own ports.
+    it.write("data-h4/recorders", "");
+    let address = format!("{}.5", it.subnet());
+    let taken = Vec::from_iter((7401..7432).map(|port| TcpListener::bind((&*address, port))));
+    it.wipe(1);
+    let service = it.spawn(REPAIR);
+    let mut said = String::new();
+    while !said.contains("repaired at tick") {
+        said += &service.line().expect("the service runs");
+    }
+    drop(taken);
+    assert!(said.contains("the new plan needs host h4"), "{said}");
+    assert!(said.contains("the new plan gives host h5 port 74"), "{said}");
+    assert!(it.seats().contains(&6), "{said}");
+}
+
+#[test]
+fn a_spare_and_a_retired_host_hear_of_a_change_that_has_retired_all_whom_they_know() {
+    let mut it = with_spares(NEW, 2);
+    it.hosts.resize_with(8, || None);
+    [4, 5].into_iter().for_each(|host| it.kill(host));
+    let host = |(number, keys)| {
+        format!("[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\n{keys}\n", it.subnet())
+    };
+    it.write(
+        "hosts.toml",
+        &String::from_iter([(6, ""), (7, ""), (8, ""), (4, "spare = true")].map(host)),
+    );
+    let change = it.spawn(CHANGE);
+    eventually("it waits", || change.stderr().contains("waiting for host").then_some(()));
+    (6..=8).for_each(|host| it.install(host));
+    change.expect(0, "going on without host h4");
+    (0..3).for_each(|host| drop(it.hosts[host].take().unwrap().expect(2, "retired")));
+
+    [4, 5].into_iter().for_each(|host| it.start(host));
+    it.hosts[4].take().unwrap().expect(2, "retired");
+    await_line(&it.spawn(REPAIR), "spares that are ready: h4");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k42-death-before-the-first-era.md"]
+fn a_host_that_dies_before_its_zones_first_era_is_repaired() {
+    let site = site_with_new_model();
+    let host = |number| {
+        let (subnet, is_spare) = (site.subnet(), number == 4);
+        format!("[[host]]\nname = 'h{number}'\naddress = '{subnet}.{number}'\nspare = {is_spare}\n")
+    };
+    site.write("hosts.toml", &format!("standby = true\n{}", String::from_iter((1..=4).map(host))));
+    site.ok(&format!("bundle {NEW} --random-inputs --hosts hosts.toml --out bundles"));
+    let start = |host| site.spawn(&format!("host bundles/hosts/h{host} --data data-h{host}"));
+    let [first, _second, _third, _spare] = [1, 2, 3, 4].map(start);
+    // So its recorder cannot start before it dies.
+    let address = format!("{}.1", site.subnet());
+    let _taken = Vec::from_iter((7401..7432).map(|port| TcpListener::bind((&*address, port))));
+    site.ok("begin --bundles bundles");
+    drop(first);
+    assert_eq!(site.saved("bundles/client"), None, "the zone has started");
+    let service = site.spawn(REPAIR);
+    await_line(&service, "moving a recorder");
+    await_line(&service, "repaired at tick");
 }

@@ -27,6 +27,9 @@ const REMINDER: Duration = Duration::from_secs(3);
 /// While the streams stand still, a third recorder gets this much longer than the other two.
 const STRAGGLERS: Duration = Duration::from_millis(20);
 
+/// What [needs](Outcome::Needs) a host that is [required](Proposal::required).
+const THE_PLAN: &str = "the new plan";
+
 /// The hosts' parts in the plan that runs and in the plan that is to take over.
 #[derive(Clone)]
 pub struct Proposal {
@@ -40,6 +43,8 @@ pub struct Proposal {
     pub hosts: BTreeMap<u32, net::Host>,
     /// The hosts that only the next plan has.
     pub newcomers: BTreeSet<u32>,
+    /// The hosts that the change is made for, and so does not go on without.
+    pub required: BTreeSet<u32>,
     pub old_zones: Vec<[Service; SEATS]>,
     pub zones: Vec<[Service; SEATS]>,
     /// Each controller of the next plan, with the hosts of its home and of any standby.
@@ -156,6 +161,8 @@ pub enum Outcome {
     Rejected(String),
     /// This host's gateway could not run under the next plan.
     Unfit(u32, String),
+    /// This host's machine does not have a port free that the next plan gives it.
+    NoPort(u32, String),
 }
 
 enum Phase {
@@ -344,6 +351,9 @@ impl Coordinator {
             (_, Err(Failure::Refused(Refusal::Unfit(cause)))) => {
                 self.release(Outcome::Unfit(host, cause))
             }
+            (_, Err(Failure::Refused(Refusal::NoPort(cause)))) => {
+                self.release(Outcome::NoPort(host, cause))
+            }
             (Phase::Gather, Err(failure)) if is_repeat => {
                 let before = self.pending.len();
                 self.pending.retain(|_, it| it.0 != host || matches!(it.1, Purpose::Repeat(_)));
@@ -421,7 +431,9 @@ impl Coordinator {
         let controllers = controllers.iter().filter_map(|(name, hosts)| {
             lacks(hosts, 1).map(|it| (format!("controller {name}"), it))
         });
-        let (what, (&host, cause)) = zones.chain(controllers).next()?;
+        let required = self.down.iter().filter(|it| self.proposal.required.contains(it.0));
+        let required = required.map(|it| (THE_PLAN.into(), it));
+        let (what, (&host, cause)) = required.chain(zones).chain(controllers).next()?;
         (!without!(EnoughHosts)).then(|| Outcome::Needs { what, host, cause: cause.clone() })
     }
 

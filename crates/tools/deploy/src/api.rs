@@ -122,6 +122,17 @@ pub struct NodeStatus {
     /// Why its host does not let it start yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held: Option<String>,
+    /// What keeps a home from asking for the lead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub away: Option<Away>,
+}
+
+/// The command that keeps a home away. An upgrade never undoes a switch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Away {
+    Upgrade,
+    Switch,
 }
 
 impl NodeStatus {
@@ -138,6 +149,7 @@ impl NodeStatus {
             restarts: 0,
             last_exit: None,
             held: None,
+            away: None,
         }
     }
 }
@@ -210,8 +222,9 @@ pub enum Action {
     Heal,
     /// A controller that leads asks for its other instance to be elected.
     Resign,
-    /// Whether a home is kept from asking for the lead. It lasts until the host restarts, or the plan changes.
-    KeepAway(bool),
+    /// Whether this command keeps a home from asking for the lead. It lasts until the host restarts, or the plan
+    /// changes. A switch outlasts an upgrade's restart.
+    KeepAway(Away, bool),
 }
 
 /// The hosts that are replacements, by number.

@@ -1,7 +1,11 @@
 //! Which build a host runs, and what `lockstep upgrade` and the hosts say to each other.
 
+use crate::Settings;
+use crate::api::Away;
+use quorum::{Lacks, SEATS};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::sync::OnceLock;
 use std::{fmt, fs, io};
 
@@ -22,16 +26,40 @@ impl Build {
     pub fn running() -> &'static Self {
         static OWN: OnceLock<Build> = OnceLock::new();
         OWN.get_or_init(|| {
-            let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-            let read = fs::File::open("/proc/self/exe").and_then(|it| {
-                io::copy(&mut io::BufReader::with_capacity(1 << 16, it), &mut hasher)
-            });
-            // A binary may be installed with the right to run it, and no right to read it.
-            let build = read.map(|_| format!("+{:08x}", hasher.digest() as u32));
+            let own = "/proc/self/exe";
+            let build = checksum(own).or_else(|_| stamp(own));
             let version = env!("CARGO_PKG_VERSION").to_owned() + &build.unwrap_or_default();
             Self { version, protocol: port::PROTOCOL }
         })
     }
+}
+
+fn checksum(path: &str) -> io::Result<String> {
+    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+    io::copy(&mut io::BufReader::with_capacity(1 << 16, fs::File::open(path)?), &mut hasher)?;
+    Ok(format!("+{:08x}", hasher.digest() as u32))
+}
+
+/// For a binary that is installed with the right to run it, and no right to read it. This tells it from any other
+/// file on its machine.
+fn stamp(path: &str) -> io::Result<String> {
+    let file = fs::metadata(path)?;
+    let text = format!("{:?}", (file.dev(), file.ino(), file.len(), file.modified()?));
+    Ok(format!("+unread.{:08x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()) as u32))
+}
+
+/// The seat of a recorder whose disk is so slow that lamps would fall if its zone had to wait for it. That is so
+/// only while the two others are quicker.
+pub fn laggard(commit_ms: [Option<u32>; SEATS], settings: &Settings) -> Option<usize> {
+    /// A reading waits for several commits on its way to a lamp.
+    const COMMITS: u64 = 5;
+    /// Any plan allows for the first. With the second, streams stall whatever the lamps bear.
+    const BEARABLE_MS: [u64; 2] = [100, 1_000];
+    let limit = (settings.field.max_age_ms / COMMITS).clamp(BEARABLE_MS[0], BEARABLE_MS[1]);
+    (0..SEATS).find(|&seat| {
+        let Some(own) = commit_ms[seat].filter(|&it| u64::from(it) > limit) else { return false };
+        (0..SEATS).all(|it| it == seat || commit_ms[it].is_some_and(|other| other < own / 2))
+    })
 }
 
 impl fmt::Display for Build {
@@ -62,7 +90,9 @@ pub struct Look {
     pub hosts: BTreeMap<u32, Vitals>,
     /// The controllers that their standbys lead.
     pub away: BTreeSet<u32>,
-    /// There are none while the deployment is fully redundant.
+    /// The controllers whose homes are kept away.
+    pub marks: BTreeMap<u32, Away>,
+    /// While the deployment is fully redundant, these are of [`Loss::Sensors`] at most.
     pub troubles: Vec<Trouble>,
 }
 
@@ -75,11 +105,43 @@ pub struct Vitals {
     pub restarts: u64,
     /// How often the lamps of its drivers have fallen, in this boot.
     pub falls: u64,
+    /// What each of its instances has no driver for, by controller.
+    pub lacks: BTreeMap<u32, Lacks>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Trouble {
     /// Losing one of these hosts would take nothing more away: that of a failed node, or either end of a link.
     pub hosts: BTreeSet<u32>,
+    pub loss: Loss,
     pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// A stream waits, or its values are in doubt.
+    Service,
+    /// A node or a link is missing.
+    Part,
+    /// All parts run, and could not bear the loss of another: as with an unwired standby, or a slow disk.
+    Margin,
+    /// A leader has no reading of any sensor, or of one that its streams wait for. It takes no redundancy away.
+    Sensors,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_installed_anew_has_another_stamp_even_if_it_is_as_long() {
+        let dir = tempfile::tempdir().unwrap();
+        let [installed, draft] = ["lockstep", "draft"].map(|it| dir.path().join(it));
+        let stamp = || stamp(installed.to_str().unwrap()).unwrap();
+        fs::write(&installed, "old").unwrap();
+        let old = stamp();
+        assert_eq!(stamp(), old);
+        fs::write(&draft, "new").and_then(|()| fs::rename(&draft, &installed)).unwrap();
+        assert_ne!(stamp(), old);
+    }
 }

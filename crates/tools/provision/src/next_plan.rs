@@ -9,7 +9,7 @@ use deploy::share::Share;
 use deploy::{At, Cluster, Error, HostBundle, Manifest, names, stored};
 use net::{Authority, Directory, Host, Network};
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use volumes::Name;
@@ -26,6 +26,8 @@ pub struct NextPlan {
     /// By host, for those of the new plan.
     pub hosts: BTreeMap<u32, Files>,
     pub client: Files,
+    /// The hosts that the change is made for, and so does not go on without.
+    pub required: BTreeSet<u32>,
     pub(crate) layout: Layout,
     /// The directory of a deployment's bundles, and its authority.
     bundles: Option<(PathBuf, Authority)>,
@@ -81,6 +83,7 @@ impl NextPlan {
             sites: [(0, site)].into(),
             hosts: [(0, files)].into(),
             client: Files::new(),
+            required: BTreeSet::new(),
             layout: Layout::OneMachine { has_standbys: run_options.standby },
             bundles: None,
         })
@@ -151,6 +154,10 @@ impl NextPlan {
         let retirement = Some(net::linking::Retirement::of(&roster.retired, last, &authority)?);
         let directory = Directory { retired: roster.retired, retirement, ..Directory::of(hosts) };
         let mut client = bundles::client_files(&manifest, planned, &settings);
+        let is_linked = BTreeSet::from_iter(shares.iter().flat_map(Share::neighbours));
+        let mut outliers = known.clone();
+        outliers.extend(directory.hosts.clone());
+        outliers.retain(|it, _| !is_linked.contains(it));
         let of_host = |(dir, share): (&Path, &Share)| {
             let mut files = files_in(dir)?;
             files.insert(names::SHARE.into(), stored::encode(share));
@@ -159,6 +166,9 @@ impl NextPlan {
                 names::DIRECTORY.into(),
                 stored::json(&directory.part(share.acquaintances())),
             );
+            if share.first_zone_seat().is_some() {
+                files.insert(names::OUTLIERS.into(), stored::json(&outliers));
+            }
             let kept = client.iter().filter(|_| share.first_zone_seat().is_some());
             files.extend(
                 kept.map(|(name, bytes)| (format!("{}/{name}", names::CLIENT), bytes.clone())),
@@ -187,6 +197,7 @@ impl NextPlan {
             sites,
             hosts: files,
             client,
+            required: BTreeSet::new(),
             layout,
             bundles,
         })

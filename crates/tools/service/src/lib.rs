@@ -106,6 +106,10 @@ pub enum Error {
         "the map of a Modbus gateway that runs on host {name} does not fit the new plan: {cause}"
     )]
     Unfit { name: String, cause: String },
+    #[error(
+        "the new plan gives host {name} {cause}. Free that port, or leave more room above the host's base port"
+    )]
+    NoPort { name: String, cause: String },
     #[error("the recorders could not end the plan at tick {tick}: {cause}")]
     NotEnded { tick: u64, cause: String },
     #[error(

@@ -14,6 +14,7 @@ use deploy::change::{self, Arrival, Files, LEASE, MAX_STEP_BYTES, Refusal, Step,
 use deploy::{HostBundle, api};
 use net::files::pin;
 use quorum::Setback;
+use std::net::{TcpListener, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::spawn_blocking;
@@ -88,6 +89,9 @@ pub async fn serve(host: Arc<Host>, request: RequestId, chore: Chore) {
 }
 
 fn refusal(error: anyhow::Error) -> Refusal {
+    if let Some(refusal) = error.downcast_ref::<Refusal>() {
+        return refusal.clone();
+    }
     let cause = format!("{error:#}");
     match error.downcast_ref() {
         Some(modbus::Error::Map(_)) => Refusal::Unfit(cause),
@@ -191,11 +195,25 @@ pub async fn run(host: Arc<Host>, job: Job) -> Event {
     Event::Done(outcome)
 }
 
+/// Those above the running plan's may be another area's, or another program's. A node would find out only once the
+/// old plan had ended.
+fn check_ports(next: &HostBundle, in_use: u16) -> Result<(), Refusal> {
+    (in_use..next.share.ports).map(|port| next.socket(port)).try_for_each(|address| {
+        let bound = TcpListener::bind(address).and_then(|_| UdpSocket::bind(address));
+        bound.map(drop).map_err(|it| {
+            Refusal::NoPort(format!("port {}, which it cannot bind: {it}", address.port()))
+        })
+    })
+}
+
 impl Host {
     fn stage(&self, files: Files, stores: &Stores, is_ahead: bool) -> Result<()> {
         let staging = &self.driver.staging;
         *lock(&staging.room) = None;
         let bundle = self.bundle.stage(files)?;
+        if is_ahead && !bundle.is_local() {
+            check_ports(&bundle, self.bundle.share.ports)?;
+        }
         match stores {
             Stores::Without { absent, away } => {
                 for gone in absent.iter().filter_map(|&it| self.bundle.network.directory.find(it)) {

@@ -162,6 +162,11 @@ impl Host {
                 Action::TakeLeave(number, keeper, hello) => {
                     tokio::spawn(greetings::take_leave(host, (number, keeper), hello));
                 }
+                Action::Inform(number, to, hello) => {
+                    tokio::spawn(async move {
+                        greetings::greet_stranger(&host, (number, to), hello).await
+                    });
+                }
                 Action::CheckLinks => self.step_after(async move { greetings::check_links(&host) }),
                 Action::AskRecorders => self.step_after(greetings::ask_recorders(host)),
                 Action::Tell(Notice::LaterPlan(name)) => {

@@ -93,15 +93,22 @@ pub async fn greet(host: Arc<Host>, neighbour: u32, mut hello: Box<Hello>) -> Ev
     Event::Answer(neighbour, answer)
 }
 
-pub async fn take_leave(host: Arc<Host>, keeper: (u32, net::Host), mut hello: Box<Hello>) {
-    hello.moves = host.bundle.network.directory.replacements();
-    let to = api::supervisor(keeper.0);
-    let network = deploy::change::reaching(&host.bundle.network, &[keeper].into());
-    if let Ok(client) = net::Client::new(&network)
-        && is_gone(&client.post_json(to, api::HELLO, &hello, ROUND).await)
-    {
+pub async fn take_leave(host: Arc<Host>, keeper: (u32, net::Host), hello: Box<Hello>) {
+    if is_gone(&greet_stranger(&host, keeper, hello).await) {
         host.step(Event::Replaced);
     }
+}
+
+/// For a host that may not be in this one's directory.
+pub async fn greet_stranger(
+    host: &Host,
+    stranger: (u32, net::Host),
+    mut hello: Box<Hello>,
+) -> Result<Welcome, net::Error> {
+    hello.moves = host.bundle.network.directory.replacements();
+    let to = api::supervisor(stranger.0);
+    let network = deploy::change::reaching(&host.bundle.network, &[stranger].into());
+    net::Client::new(&network)?.post_json(to, api::HELLO, &hello, ROUND).await
 }
 
 fn is_gone(answer: &Result<Welcome, net::Error>) -> bool {

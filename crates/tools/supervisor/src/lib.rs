@@ -21,6 +21,7 @@ mod linker;
 pub mod memory;
 mod mute_recorders;
 pub mod node_files;
+mod outliers;
 mod prestart;
 mod processes;
 mod quota;
@@ -53,6 +54,7 @@ use std::time::{Duration, Instant};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
+use upgrade::Bequest;
 use witness::WitnessWriter;
 
 /// Long enough for what the controllers last showed to be committed.
@@ -68,6 +70,10 @@ const UPGRADING: Duration = Duration::from_millis(250);
 
 /// For the answer to an order that ends the host.
 const ANSWERING: Duration = Duration::from_millis(20);
+
+const INTERRUPTS: [SignalKind; 2] = [SignalKind::interrupt(), SignalKind::terminate()];
+/// For the runtime to pass on a signal that has come.
+const DELIVERY: Duration = Duration::from_millis(1);
 
 /// Dropping it ends every node and removes their ports.
 pub struct Supervisor {
@@ -97,12 +103,24 @@ pub struct Launch {
     pub bundle: HostBundle,
     origin: Origin,
     prestart: Prestart,
+    bequest: Bequest,
 }
 
 impl Launch {
     /// For the plan that the host has found on its disk.
     pub fn new(bundle: HostBundle) -> Self {
-        Self { bundle, origin: Origin::Boot, prestart: Prestart::default() }
+        Self {
+            bundle,
+            origin: Origin::Boot,
+            prestart: Prestart::default(),
+            bequest: Bequest::default(),
+        }
+    }
+
+    /// The same, at most once in a process, which an upgrade may just have replaced.
+    pub fn first(bundle: HostBundle) -> Self {
+        let bequest = Bequest::find(&bundle);
+        Self { origin: bequest.origin(), bequest, ..Self::new(bundle) }
     }
 
     /// Ends the nodes that were started ahead, since the bundle has been altered.
@@ -118,7 +136,7 @@ pub enum Sequel {
     /// The host has given up its plan, and is to read its files again.
     Reopen,
     /// The host is to call [`upgrade::become_installed`].
-    Upgrade,
+    Upgrade(Bequest),
 }
 
 /// Supervises one plan for as long as `work` does, which calls [`Supervisor::during`]. The caller has locked the
@@ -149,7 +167,7 @@ pub fn run(
                 return Ok(Sequel::Reopen);
             }
             End::Run => supervisor.finish().await,
-            End::Upgrade => return Ok(Sequel::Upgrade),
+            End::Upgrade => return supervisor.make_way().await,
             End::Host => {}
         }
         Ok(Sequel::Exit)
@@ -263,11 +281,11 @@ impl Host {
 
 impl Supervisor {
     fn new(
-        Launch { bundle, origin, mut prestart }: Launch,
+        Launch { bundle, origin, mut prestart, bequest }: Launch,
         policy: Policy,
     ) -> anyhow::Result<Self> {
         let driver = Driver::start(&bundle, origin)?;
-        let interrupts = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        let interrupts = interrupts()?;
         let deaths = signal(SignalKind::child())?;
         let server = net::Server::bind(
             &bundle.network,
@@ -294,6 +312,7 @@ impl Supervisor {
             ended: watch::Sender::new(0),
         });
         host.create_ports(node_files).inspect_err(|error| faults::own_up(&host, error))?;
+        bequest.give_to(&host)?;
         // Only now: any nodes that wait from here on are the next plan's.
         host.processes().adopt();
         let (doubts, resolve_doubts) = doubts::service(host.clone());
@@ -322,6 +341,7 @@ impl Supervisor {
         tasks.spawn(addressing::keep_following_names(host.clone()));
         if !host.bundle.is_local() {
             tasks.spawn(access::keep_asking(host.clone()));
+            tasks.spawn(outliers::keep_telling(host.clone()));
         }
         tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
@@ -329,7 +349,9 @@ impl Supervisor {
         tasks.spawn(mute_recorders::keep_watching(host.clone()));
         tasks.spawn(watchdog::keep_watching(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;
-        host.release(|node| node.role != Role::Recorder);
+        // A host gets this far with a plan that it must not run only in order to fetch a later one.
+        let may_fire = host.bundle.is_local() || host.bundle.check_report_cells().is_ok();
+        host.release(|node| node.role != Role::Recorder && (may_fire || !node.role.fires()));
         host.step(control::host::Event::Timer);
         Ok(Self { host, tasks, interrupts, _witness_writer })
     }
@@ -368,7 +390,29 @@ impl Supervisor {
         let mut prestart = std::mem::take(&mut self.host.processes().prestart);
         prestart.keep(self.host.clone());
         self.host.is_succeeded.store(true, Relaxed);
-        Launch { bundle: bundle.expect("only a staged plan is switched to"), origin, prestart }
+        Launch {
+            origin,
+            prestart,
+            ..Launch::new(bundle.expect("only a staged plan is switched to"))
+        }
+    }
+
+    /// Ends every node for an upgrade. No handler outlasts that, so from here on an interrupt ends the process.
+    async fn make_way(mut self) -> anyhow::Result<Sequel> {
+        self.host.processes().end_all();
+        let bequest = Bequest::of(&self.host);
+        let mut interrupts = std::mem::replace(&mut self.interrupts, interrupts()?);
+        drop(self);
+        for kind in INTERRUPTS {
+            signal_hook::flag::register_conditional_default(
+                kind.as_raw_value(),
+                Arc::new(true.into()),
+            )?;
+        }
+        Ok(match tokio::time::timeout(DELIVERY, interrupted(&mut interrupts)).await {
+            Ok(()) => Sequel::Exit,
+            Err(_) => Sequel::Upgrade(bequest),
+        })
     }
 
     /// Ends the controllers, so that what is saved no longer changes.
@@ -425,6 +469,10 @@ pub fn discard(value: impl Send + 'static) {
 async fn part(host: &Host, limit: Duration) {
     host.close_logbook();
     let _ = tokio::time::timeout(limit, events::copy(host)).await;
+}
+
+fn interrupts() -> std::io::Result<[Signal; 2]> {
+    Ok([signal(INTERRUPTS[0])?, signal(INTERRUPTS[1])?])
 }
 
 async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {

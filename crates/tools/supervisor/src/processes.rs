@@ -8,7 +8,7 @@ use crate::crowding;
 use crate::spawn;
 use anyhow::bail;
 use deploy::Role;
-use deploy::api::NodeStatus;
+use deploy::api::{Away, NodeStatus};
 use deploy::events::{Fact, Mishap, unix_ms};
 use deploy::faults::{Fault, Found};
 use deploy::share::{Job, Member};
@@ -106,6 +106,11 @@ impl Processes {
         if let Some(index) = self.find(&node.name) {
             let process = &mut self.all[index];
             process.file = file;
+            // Its mark has gone with the old ports.
+            process
+                .status
+                .away
+                .take_if(|_| node::mark::Mark::away(&process.file).write(true).is_err());
             if process.pid.is_some() && process.desired == DesiredState::FollowPolicy {
                 self.restart(index);
             }
@@ -212,9 +217,14 @@ impl Processes {
         let _ = self.all[index].pid.map(|pid| kill_process(pid, signal));
     }
 
-    /// Tells a controller and its later boots whether `switch` keeps it away.
-    pub fn keep_away(&self, index: usize, is_away: bool) -> std::io::Result<()> {
-        node::mark::Mark::away(&self.all[index].file).write(is_away)?;
+    /// Tells a controller and its later boots whether a command keeps it away.
+    pub fn keep_away(&mut self, index: usize, by: Away, is_away: bool) -> std::io::Result<()> {
+        let Process { status, file, .. } = &mut self.all[index];
+        if by == Away::Upgrade && status.away == Some(Away::Switch) {
+            return Ok(());
+        }
+        node::mark::Mark::away(file).write(is_away)?;
+        status.away = is_away.then_some(by);
         self.signal(index, node::hold::LOOK);
         Ok(())
     }

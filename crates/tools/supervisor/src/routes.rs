@@ -161,11 +161,11 @@ async fn carry_out(
                 host.events.note(Fact::mishap(name.clone(), Mishap::Resigned));
                 host.processes().signal(index, node::controller::RESIGN)
             }
-            Action::KeepAway(is_away) if host.processes().status(index).role.fires() => {
-                let marked = host.processes().keep_away(index, is_away);
+            Action::KeepAway(by, is_away) if host.processes().status(index).role.fires() => {
+                let marked = host.processes().keep_away(index, by, is_away);
                 marked.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
             }
-            Action::Resign | Action::KeepAway(_) => {
+            Action::Resign | Action::KeepAway(..) => {
                 return Err((StatusCode::BAD_REQUEST, format!("{name} is no controller")));
             }
         }
@@ -198,7 +198,7 @@ fn verb(action: Action) -> Option<&'static str> {
         Action::Resume => "resume",
         Action::Cut { .. } => "cut",
         Action::Heal => "heal",
-        Action::Resign | Action::KeepAway(_) => return None,
+        Action::Resign | Action::KeepAway(..) => return None,
     })
 }
 
@@ -209,6 +209,6 @@ fn is_done(action: Action, before: &NodeStatus, now: &NodeStatus) -> bool {
         Action::Kill | Action::Hold => gone,
         Action::Pause => gone || now.paused,
         Action::Resume => gone || !now.paused,
-        Action::Cut { .. } | Action::Heal | Action::Resign | Action::KeepAway(_) => true,
+        Action::Cut { .. } | Action::Heal | Action::Resign | Action::KeepAway(..) => true,
     }
 }

@@ -2,13 +2,19 @@
 //!
 //! No request names a file or carries code. The binary is the one at the path by which this process was started.
 
-use super::{Host, greetings};
+mod bequest;
+
+pub use bequest::Bequest;
+
+use super::Host;
 use anyhow::{Context, Result, bail, ensure};
 use axum::extract::State;
 use axum::{Extension, Json, Router, http::StatusCode, routing::get};
-use control::host::Event;
 use deploy::events::Command as Order;
-use deploy::upgrade::{Build, Builds, ROUTE, Restart};
+use deploy::share::Job;
+use deploy::upgrade::{Build, Builds, ROUTE, Restart, laggard};
+use futures_util::future::join_all;
+use recorder::api::{FOR_HOSTS, PACKED_STATUS, Phase, Status};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -22,6 +28,8 @@ use tokio::net::unix::pipe::Receiver;
 
 /// For the installed binary to say which build it is.
 const PROBE: Duration = Duration::from_secs(20);
+/// For a recorder to say whether it serves.
+const RECORDER_LIMIT: Duration = Duration::from_secs(3);
 const MAX_ANSWER: u64 = 4096;
 
 pub(crate) fn routes(host: Arc<Host>) -> Router {
@@ -91,19 +99,36 @@ async fn restart(
     Ok(())
 }
 
+/// Each recorder of a zone says for itself whether it serves, and how long its commits take.
+async fn check_zone(host: &Host, zone: u32, seats: [net::Endpoint; quorum::SEATS]) -> Result<()> {
+    let path = format!("{FOR_HOSTS}{PACKED_STATUS}");
+    let ask = async |seat| {
+        let status: Status =
+            host.driver.client.get_packed(seat, &path, RECORDER_LIMIT).await.ok()?;
+        (status.phase == Phase::Serving).then_some(status.disk.commit_ms)
+    };
+    let commit_ms = join_all(seats.map(ask)).await.try_into().expect("each seat has an answer");
+    let slow = laggard(commit_ms, &host.bundle.settings);
+    let remains = |&seat: &usize| {
+        seats[seat].host != host.bundle.number() && commit_ms[seat].is_some() && slow != Some(seat)
+    };
+    ensure!(
+        (0..seats.len()).filter(remains).count() == 2,
+        "zone {zone} cannot do without its recorder now"
+    );
+    Ok(())
+}
+
 /// The order may be late, or one of two operators', so the host looks for itself.
 async fn check_is_spare(host: &Arc<Host>) -> Result<()> {
-    let Event::Recorders(zones) = greetings::ask_recorders(host.clone()).await else {
-        unreachable!("the recorders were asked");
-    };
-    for (zone, seats) in host.bundle.seats() {
-        let others = seats.iter().zip(&zones[&zone]).filter(|it| *it.0 != host.bundle.number());
-        let serving = others.filter(|(_, answer)| answer.is_some()).count();
-        ensure!(serving == 2, "zone {zone} cannot do without its recorder now");
-    }
+    let zones = host.bundle.share.members.iter().filter_map(|member| match &member.job {
+        Job::Recorder { zone, zones, .. } => Some(check_zone(host, *zone, zones[zone])),
+        _ => None,
+    });
+    join_all(zones).await.into_iter().collect::<Result<()>>()?;
     let reports = host.instruments().health();
     for member in &host.bundle.share.members {
-        let deploy::share::Job::Controller { image, .. } = &member.job else { continue };
+        let Job::Controller { image, .. } = &member.job else { continue };
         let report = reports.iter().find(|it| it.controller == image.controller);
         let summary = report.and_then(|it| it.health.as_ref()).map(|it| it.summary);
         let processes = host.processes();
@@ -125,9 +150,10 @@ impl Host {
 }
 
 /// Replaces this process, which has ended its nodes. It keeps its id, so a service manager sees no restart.
-pub fn become_installed() -> anyhow::Error {
+pub fn become_installed(bequest: &Bequest) -> anyhow::Error {
     let (path, mut arguments) = (installed_path(), std::env::args_os());
-    let error =
-        Command::new(&path).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    let mut command = Command::new(&path);
+    bequest.leave_to(&mut command);
+    let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
     anyhow::Error::new(error).context(format!("cannot start {}", path.display()))
 }

@@ -1,7 +1,8 @@
 //! Tells a recorder that restarts whether its store is the very one that it left.
 //!
 //! The store's digest is kept beside the ports, in a directory that ends with the supervisor. So no
-//! backup of a disk has it, and after a power cut there is none.
+//! backup of a disk has it, and after a power cut there is none. An upgrade replaces the supervisor's process with no
+//! reboot, and hands the footprint over.
 //!
 //! A supervisor that ends in order leaves a copy of it in the store. That tells a reader only that the store
 //! is as some boot left it, and no recorder goes by it.
@@ -14,8 +15,31 @@ use std::path::{Path, PathBuf};
 
 /// Of a file beside the port.
 const EXTENSION: &str = "footprint";
+/// Of such a file until the recorder has taken it over. Only then does it say that the store was opened.
+const HANDED: &str = "handed";
 /// In the store.
 const LEFT: &str = "left";
+
+/// The contents of a footprint.
+pub type Digests = [u8; 16];
+
+/// For the host of a recorder that it has ended, and that the next supervisor is to start.
+pub fn read_footprint(port: &Path) -> Option<Digests> {
+    fs::read(beside(port)).ok()?.try_into().ok()
+}
+
+/// For that supervisor, once.
+pub fn hand_footprint(port: &Path, digests: Digests) -> std::io::Result<()> {
+    std::io::Write::write_all(
+        &mut net::files::create_private(&port.with_extension(HANDED))?,
+        &digests,
+    )
+}
+
+/// For a recorder that has opened its store. Returns whether it had been handed a footprint.
+pub fn take_handed(port: &Path) -> bool {
+    fs::rename(port.with_extension(HANDED), beside(port)).is_ok()
+}
 
 pub fn beside(port: &Path) -> PathBuf {
     port.with_extension(EXTENSION)

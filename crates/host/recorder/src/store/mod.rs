@@ -36,8 +36,8 @@ mod usage;
 
 pub(crate) use directory::LOCK;
 pub use directory::{Identity, Stamp};
-pub use footprint::note_stop;
-pub(crate) use footprint::was_opened;
+pub use footprint::{Digests, hand_footprint, note_stop, read_footprint};
+pub(crate) use footprint::{take_handed, was_opened};
 pub use journal::Journal;
 pub use lone_ends::SureLengths;
 pub use mirror::{Reach, Readiness};

@@ -363,6 +363,11 @@ impl Host {
         }
     }
 
+    pub(super) fn inform(&mut self, number: u32, host: net::Host, storage: &mut dyn Storage) {
+        let hello = Hello { disk: None, ..self.hello(number, storage) };
+        self.actions.push(Action::Inform(number, host, hello.into()));
+    }
+
     /// Draws the conclusions from all that it has heard.
     fn review(&mut self, storage: &mut dyn Storage) -> Result<(), End> {
         let is_first =

@@ -60,6 +60,8 @@ impl Profile {
 pub enum Origin {
     /// It has found the plan on its disk.
     Boot,
+    /// It ran this plan until a moment ago, when an upgrade replaced its process. So it has missed no change.
+    Upgraded,
     /// It has just heard of the change from a recorder or from a neighbour.
     Followed,
     /// The coordinator has brought the news, and brings it to the other hosts too.
@@ -90,6 +92,8 @@ pub enum Event {
     Silent(BTreeSet<u32>),
     /// The outcome of an [`Action::AskRecorders`].
     Recorders(BTreeMap<u32, [Option<Serving>; SEATS]>),
+    /// This host, which is no neighbour, runs an earlier plan.
+    Behind(u32, net::Host),
     /// It has learnt that another host has been replaced.
     PeerReplaced,
     /// It has itself been replaced, or a keeper has answered a [`Action::TakeLeave`] from the next plan.
@@ -122,12 +126,14 @@ pub enum Action {
     StartRecorders(BTreeSet<String>),
     /// End the recorders for good.
     EndRecorders,
-    /// The caller adds the replacements that it knows of, here and in the next two.
+    /// The caller adds the replacements that it knows of, here and in the next three.
     Greet(u32, Box<Hello>),
     /// The caller also adds the zones that it knows to have begun.
     Welcome(Result<Box<Welcome>, Error>),
     /// Greet a keeper of the plan that has left this host out.
     TakeLeave(u32, net::Host, Box<Hello>),
+    /// Greet a host that is no neighbour. Its answer does not count.
+    Inform(u32, net::Host, Box<Hello>),
     /// Find the neighbours that no medium has heard for a [`ROUND`].
     CheckLinks,
     /// Ask the recorders of the host's zones whether they serve.
@@ -233,6 +239,7 @@ impl Host {
             Event::Invitation(number) => self.take_invitation(number, storage)?,
             Event::Silent(neighbours) => self.greet_again(&neighbours, storage),
             Event::Recorders(zones) => self.take_recorders(&zones, storage)?,
+            Event::Behind(number, host) => self.inform(number, host, storage),
             Event::PeerReplaced => self.greet_all(storage),
             Event::Replaced => return Err(self.disk.retire(storage)),
         }

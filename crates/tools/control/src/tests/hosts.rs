@@ -331,6 +331,7 @@ impl World {
             Action::Greet(to, hello) => {
                 self.greet(host, to, hello, move |it| Some(Event::Answer(to, it)))
             }
+            Action::Inform(..) => unreachable!("no host is found to be behind"),
             Action::TakeLeave(to, _, hello) => self.greet(host, to, hello, |it| {
                 matches!(it, Answer::Retired).then_some(Event::Replaced)
             }),

@@ -1,10 +1,12 @@
 //! Which hosts of a deployment can be away together.
 
 use super::Group;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
+use deploy::api::Away;
+use deploy::upgrade::Look;
 use quorum::{Instance, SEATS};
 
 #[derive(Clone, Debug, Default)]
@@ -59,12 +61,35 @@ impl Layout {
         group
     }
 
-    /// The instances that must take over before `group` can restart, while the standbys of those `away` lead.
-    pub(super) fn leaving(&self, group: &Group, away: &BTreeSet<u32>) -> BTreeMap<u32, Instance> {
-        let goal = |(controller, hosts): (&u32, &[u32; 2])| {
-            let leader = if away.contains(controller) { Instance::Standby } else { Instance::Home };
-            group.contains(&hosts[leader as usize]).then_some((*controller, leader.other()))
+    pub(super) fn leads(&self, group: &Group, look: &Look) -> bool {
+        self.pairs
+            .iter()
+            .any(|(it, hosts)| group.contains(&hosts[usize::from(look.away.contains(it))]))
+    }
+
+    /// Who is to lead while `group` restarts, where that is not so yet. A home in the group is kept away, or it might
+    /// take the lead back while its drivers restart. A home that was switched away leads only while its standby cannot.
+    pub(super) fn leaving(&self, group: &Group, look: &Look) -> BTreeMap<u32, Instance> {
+        let goal = |(controller, [home, standby]): (&u32, &[u32; 2])| {
+            let (is_away, mark) = (look.away.contains(controller), look.marks.get(controller));
+            let (goal, is_reached) = if group.contains(home) {
+                (Instance::Standby, is_away && mark.is_some())
+            } else if group.contains(standby) {
+                (Instance::Home, !is_away)
+            } else {
+                (Instance::Standby, is_away || mark != Some(&Away::Switch))
+            };
+            (!is_reached).then_some((*controller, goal))
         };
         self.pairs.iter().filter_map(goal).collect()
+    }
+
+    /// The same for the end, when every home leads that was not switched away.
+    pub(super) fn returning(&self, look: &Look) -> BTreeMap<u32, Instance> {
+        let mut goals = self.leaving(&Group::new(), look);
+        let displaced = look.away.iter().chain(look.marks.keys());
+        let free = displaced.filter(|it| look.marks.get(it) != Some(&Away::Switch));
+        goals.extend(free.map(|&it| (it, Instance::Home)));
+        goals
     }
 }

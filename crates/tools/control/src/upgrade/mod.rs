@@ -14,7 +14,7 @@ use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::time::Duration;
-use deploy::upgrade::{Build, Builds, Look, Vitals};
+use deploy::upgrade::{Build, Builds, Look, Loss, Trouble, Vitals};
 use quorum::Instance;
 
 /// How long the deployment must be fully redundant before each step. In this time a returning driver's count of
@@ -40,12 +40,13 @@ pub struct Options {
 pub enum Action {
     /// Survey the deployment.
     Look,
-    /// Have these instances lead their controllers.
+    /// Have these instances lead their controllers, and keep the homes of any standbys among them away.
     HandOver(BTreeMap<u32, Instance>),
     RestartDrivers(Group),
     /// Have each host start again on this build.
     Restart(BTreeMap<u32, Build>),
-    Finish,
+    /// With what keeps the deployment from full redundancy or from its sensors, and has not held the upgrade up.
+    Finish(Vec<String>),
     Halt(String),
 }
 
@@ -71,6 +72,10 @@ pub struct Upgrade {
     known: BTreeMap<u32, Vitals>,
     /// The hosts that have been part of a calm deployment since their start. A fall on any other may be an old one.
     settled: Group,
+    /// The pending hosts as they were before the first step. Those of another protocol cannot be seen.
+    before: BTreeMap<u32, Vitals>,
+    /// What was wrong with those hosts then.
+    old_troubles: Vec<(u32, Loss)>,
     last: Option<Action>,
     /// When the last action ended, or else the upgrade began.
     acted_at: Duration,
@@ -119,7 +124,7 @@ impl Upgrade {
             return Err(format!("{why}; `--stop` accepts that, and restarts all hosts at once"));
         }
         Ok(Self {
-            group: if options.is_stop { pending.keys().copied().collect() } else { Group::new() },
+            group: if options.is_stop { builds.keys().copied().collect() } else { Group::new() },
             layout,
             options,
             pending,
@@ -128,6 +133,8 @@ impl Upgrade {
             has_restarted: false,
             known: BTreeMap::new(),
             settled: Group::new(),
+            before: BTreeMap::new(),
+            old_troubles: Vec::new(),
             last: None,
             acted_at: now,
             calm_since: None,
@@ -189,6 +196,9 @@ impl Upgrade {
     }
 
     fn judge(&mut self, look: &Look, now: Duration) -> Result<Action, String> {
+        if self.last.is_none() {
+            self.remember(look);
+        }
         look.hosts.iter().try_for_each(|(&host, vitals)| self.compare(host, vitals))?;
         if self.options.is_stop
             && let Some(action) = self.step_of_stop(now)
@@ -216,9 +226,23 @@ impl Upgrade {
         self.advance(look, now)
     }
 
+    fn remember(&mut self, look: &Look) {
+        self.before.clone_from(&look.hosts);
+        self.before.retain(|host, it| self.pending.get(host).is_some_and(|new| *new != it.build));
+        for Trouble { hosts, loss, .. } in &look.troubles {
+            for &host in hosts.iter().filter(|it| self.before.contains_key(it)) {
+                if !self.old_troubles.contains(&(host, *loss)) {
+                    self.old_troubles.push((host, *loss));
+                }
+            }
+        }
+    }
+
     /// Notes a host's vitals. Fails if they show a mishap since the upgrade's first step.
     fn compare(&mut self, host: u32, now: &Vitals) -> Result<(), String> {
-        let is_watched = self.last.is_some() && !self.options.is_stop && !self.is_excused(host);
+        let was_sound = self.old_troubles.iter().all(|it| it.0 != host || it.1 == Loss::Sensors);
+        let (is_watched, is_excused) =
+            (self.last.is_some() && !self.options.is_stop, self.is_excused(host));
         let (name, mut before) = (self.layout.name(host), self.known.get(&host).cloned());
         if self.pending.get(&host) == Some(&now.build) {
             self.pending.remove(&host);
@@ -231,11 +255,11 @@ impl Upgrade {
         // A count is lower for a moment while one of the host's instances has not reported.
         let falls = if before.boot == now.boot { now.falls.max(before.falls) } else { now.falls };
         self.known.insert(host, Vitals { falls, ..now.clone() });
-        if !is_watched {
+        if !is_watched || is_excused && !was_sound {
             Ok(())
-        } else if before.boot != now.boot {
+        } else if before.boot != now.boot && !is_excused {
             Err(format!("host {name} has started again unasked, on {}", now.build))
-        } else if now.restarts > before.restarts {
+        } else if now.restarts > before.restarts && !is_excused {
             Err(format!("a node of host {name} has ended, and was started again"))
         } else if now.falls > before.falls && self.settled.contains(&host) {
             Err(format!("a lamp of host {name} has fallen"))
@@ -252,8 +276,7 @@ impl Upgrade {
 
     /// What keeps the upgrade from its next step.
     fn trouble(&self, look: &Look) -> Option<String> {
-        let found =
-            look.troubles.iter().find(|it| !it.hosts.iter().any(|&host| self.is_excused(host)));
+        let found = look.troubles.iter().find(|it| self.holds_up(it, look));
         let silent = self.layout.hosts.keys().find(|it| !look.hosts.contains_key(it));
         let late = self.ordered.first().filter(|_| self.progress.is_restarting);
         let say = |&host: &u32, what| format!("host {} {what}", self.layout.name(host));
@@ -261,6 +284,40 @@ impl Upgrade {
             .map(|it| it.text.clone())
             .or_else(|| silent.map(|it| say(it, "does not answer")))
             .or_else(|| late.map(|it| say(it, "has not restarted")))
+            .or_else(|| {
+                self.host_without_its_drivers(look)
+                    .map(|it| say(&it, "lacks a driver that it had before"))
+            })
+    }
+
+    fn holds_up(&self, Trouble { hosts, loss, .. }: &Trouble, look: &Look) -> bool {
+        let is_old = || hosts.iter().any(|&host| self.old_troubles.contains(&(host, *loss)));
+        match (self.options.is_stop, loss) {
+            (false, Loss::Sensors) | (true, Loss::Margin) => false,
+            // A link that leads out of the group may be the way to its successors.
+            (false, Loss::Part)
+                if !hosts.is_subset(&self.group) && self.layout.leads(&self.group, look) =>
+            {
+                true
+            }
+            (false, _) => !hosts.iter().any(|&host| self.is_excused(host)),
+            (true, Loss::Service) => true,
+            (true, Loss::Part | Loss::Sensors) => !is_old(),
+        }
+    }
+
+    /// After a stop. Otherwise each instance is compared with the other, which has kept its drivers.
+    fn host_without_its_drivers(&self, look: &Look) -> Option<u32> {
+        let has_lost = |(host, before): &(&u32, &Vitals)| {
+            let mut lacks = look.hosts.get(host).into_iter().flat_map(|it| &it.lacks);
+            lacks.any(|(controller, now)| {
+                before
+                    .lacks
+                    .get(controller)
+                    .is_some_and(|it| now.inputs > it.inputs || now.lamps > it.lamps)
+            })
+        };
+        self.before.iter().filter(|_| self.options.is_stop).find(has_lost).map(|it| *it.0)
     }
 
     /// Hosts in trouble come first.
@@ -270,7 +327,8 @@ impl Upgrade {
         }
         let pending = Group::from_iter(self.pending.keys().copied());
         // A failed link or a stalled stream names a sound host too, so the troubles with the fewest hosts decide.
-        let troubled = look.troubles.iter().map(|it| &it.hosts & &pending);
+        let troubles = look.troubles.iter().filter(|it| it.loss != Loss::Sensors);
+        let troubled = troubles.map(|it| &it.hosts & &pending);
         let fewest = troubled.clone().map(|it| it.len()).filter(|&it| it > 0).min();
         let urgent = troubled.filter(|it| Some(it.len()) == fewest).flatten().collect();
         let group = self.layout.group(&pending, &urgent);
@@ -279,7 +337,8 @@ impl Upgrade {
         }
     }
 
-    /// A stop waits for no redundancy until the hosts and their drivers have restarted.
+    /// A stop waits for nothing until the hosts and their drivers have restarted. No survey tells whether an earlier
+    /// command has got as far as the drivers, so they restart even if no host does.
     fn step_of_stop(&mut self, now: Duration) -> Option<Action> {
         if self.pending.is_empty() {
             self.restart_drivers()
@@ -290,10 +349,12 @@ impl Upgrade {
 
     /// The deployment is calm.
     fn advance(&mut self, look: &Look, now: Duration) -> Result<Action, String> {
+        let finish = || Action::Finish(look.troubles.iter().map(|it| it.text.clone()).collect());
+        let is_redundant = look.troubles.iter().all(|it| it.loss == Loss::Sensors);
         let goals = match self.pending.is_empty() {
-            true if self.progress.is_home => return Ok(Action::Finish),
-            true => look.away.iter().map(|&it| (it, Instance::Home)).collect(),
-            false => self.layout.leaving(&self.group, &look.away),
+            true if self.progress.is_home || !is_redundant => return Ok(finish()),
+            true => self.layout.returning(look),
+            false => self.layout.leaving(&self.group, look),
         };
         if !goals.is_empty() {
             let first = *self.progress.first_hand_over.get_or_insert(now);
@@ -306,7 +367,7 @@ impl Upgrade {
             };
         }
         if self.pending.is_empty() {
-            return Ok(Action::Finish);
+            return Ok(finish());
         }
         // Drivers go first, so that a host on its new build is known to have had its drivers restarted.
         Ok(self.restart_drivers().unwrap_or_else(|| self.restart(now)))

@@ -1,7 +1,8 @@
 //! Runs the machine over a model of a deployment, in virtual time. The model checks each action against the truth.
 
 use super::*;
-use deploy::upgrade::Trouble;
+use deploy::api::Away;
+use quorum::Lacks;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -28,6 +29,9 @@ struct World {
     layout: Layout,
     hosts: BTreeMap<u32, Machine>,
     away: BTreeSet<u32>,
+    marks: BTreeMap<u32, Away>,
+    /// Besides those of unsound hosts. No restart ends them.
+    troubles: Vec<Trouble>,
     /// The chance of a fault before each survey, and of each order's failure.
     fault_rate: f64,
     /// When a survey last showed a trouble, once a group has restarted.
@@ -62,6 +66,8 @@ impl World {
         Self {
             hosts: (0..count).map(|it| (it, machine(it.into()))).collect(),
             away: (0..6).filter(|_| dice.random_bool(0.2)).collect(),
+            marks: BTreeMap::new(),
+            troubles: Vec::new(),
             now: Duration::ZERO,
             fault_rate: 0.0,
             troubled_at: None,
@@ -97,6 +103,7 @@ impl World {
         it.vitals = Vitals { build: it.installed.clone(), boot, ..Vitals::default() };
         it.silent_until = self.now + silence;
         it.starting_until = it.silent_until + Duration::from_millis(start);
+        self.marks.retain(|it, by| *by == Away::Switch || self.layout.pairs[it][0] != host);
     }
 
     /// Kills a host, or cuts it off. Its standbys take over.
@@ -118,13 +125,18 @@ impl World {
         }
         let answering = self.hosts.iter().filter(|(_, it)| it.silent_until <= self.now);
         let unsound = self.hosts.keys().filter(|&&it| !self.is_sound(it));
-        let trouble = |&it| Trouble { hosts: [it].into(), text: format!("h{it} is not sound") };
+        let trouble = |&it| Trouble {
+            hosts: [it].into(),
+            loss: Loss::Part,
+            text: format!("h{it} is not sound"),
+        };
         let look = Look {
             hosts: answering.map(|(&host, it)| (host, it.vitals.clone())).collect(),
             away: self.away.clone(),
-            troubles: unsound.map(trouble).collect(),
+            marks: self.marks.clone(),
+            troubles: unsound.map(trouble).chain(self.troubles.clone()).collect(),
         };
-        if !look.troubles.is_empty() && !self.restarted.is_empty() {
+        if look.troubles.len() > self.troubles.len() && !self.restarted.is_empty() {
             self.troubled_at = Some(self.now);
         }
         look
@@ -139,7 +151,41 @@ impl World {
             self.layout.pairs.keys().all(|&it| is_left(&&self.leader(it))),
             "a leader restarts"
         );
+        for (controller, [home, _]) in &self.layout.pairs {
+            assert!(
+                !group.contains(home) || self.marks.contains_key(controller),
+                "a lead may go home"
+            );
+        }
         assert!(self.troubled_at.is_none_or(|it| self.now >= it + CALM), "it was not calm");
+    }
+
+    fn hand_over(&mut self, controller: u32, goal: Instance) {
+        if goal == Instance::Home {
+            self.away.remove(&controller);
+            self.marks.retain(|&it, by| it != controller || *by == Away::Switch);
+        } else {
+            self.away.insert(controller);
+            self.marks.entry(controller).or_insert(Away::Upgrade);
+        }
+    }
+
+    /// Takes the steps of a calm upgrade, up to and with the first that is `chosen`.
+    fn until(&mut self, upgrade: &mut Upgrade, chosen: impl Fn(&Action) -> bool) {
+        loop {
+            let action = upgrade.step(Event::Looked(self.look()), self.now);
+            match &action {
+                Action::Look => continue,
+                Action::HandOver(goals) => {
+                    goals.iter().for_each(|(&it, &goal)| self.hand_over(it, goal))
+                }
+                _ => {}
+            }
+            upgrade.step(Event::Done, self.now);
+            if chosen(&action) {
+                return;
+            }
+        }
     }
 
     /// None if the command is killed after `steps`.
@@ -154,11 +200,8 @@ impl World {
                 Action::HandOver(goals) => {
                     for (controller, goal) in goals {
                         assert!(self.is_sound(self.layout.pairs[&controller][goal as usize]));
-                        let moves = !fails || self.dice.random_bool(0.5);
-                        if moves && goal == Instance::Home {
-                            self.away.remove(&controller);
-                        } else if moves {
-                            self.away.insert(controller);
+                        if !fails || self.dice.random_bool(0.5) {
+                            self.hand_over(controller, goal);
                         }
                     }
                     outcome
@@ -186,7 +229,7 @@ impl World {
                     self.restarted.push(group);
                     outcome
                 }
-                Action::Finish => return Some(Ok(())),
+                Action::Finish(_) => return Some(Ok(())),
                 Action::Halt(cause) => return Some(Err(cause)),
             };
             action = upgrade.step(event, self.now);
@@ -202,7 +245,8 @@ impl World {
         assert!(
             self.hosts.iter().all(|(&n, it)| it.vitals.build == it.installed && self.is_sound(n))
         );
-        assert_eq!(self.away, BTreeSet::new());
+        assert!(self.marks.values().all(|it| *it == Away::Switch));
+        assert!(self.away.iter().eq(self.marks.keys()));
     }
 }
 
@@ -272,16 +316,7 @@ fn a_crash_or_a_fall_after_the_first_restart_halts_the_upgrade_at_once() {
         let mut world = World::new(1);
         world.layout.hosts.values_mut().for_each(|it| it.domain = it.name.clone());
         let mut upgrade = world.begin(ROLLING).unwrap();
-        loop {
-            match upgrade.step(Event::Looked(world.look()), world.now) {
-                Action::Look => continue,
-                Action::HandOver(goals) => world.away = &world.away ^ &goals.into_keys().collect(),
-                Action::Restart(_) => break,
-                _ => {}
-            }
-            upgrade.step(Event::Done, world.now);
-        }
-        upgrade.step(Event::Done, world.now);
+        world.until(&mut upgrade, |it| matches!(it, Action::Restart(_)));
         mishap(&mut world.hosts.get_mut(&2).unwrap().vitals);
         let action = upgrade.step(Event::Looked(world.look()), world.now);
         assert!(matches!(&action, Action::Halt(cause) if cause.contains(text)), "{action:?}");
@@ -313,4 +348,105 @@ fn a_host_that_the_streams_cannot_do_without_is_refused() {
     assert!(world.begin(ROLLING).is_ok());
     world.layout.zones[1] = [0, 2, 2];
     assert!(world.begin(ROLLING).err().unwrap().contains("two recorders of zone 1"));
+}
+
+const STOP: Options = Options { is_stop: true, ..ROLLING };
+
+#[test]
+fn a_fall_in_the_first_group_halts_the_upgrade_if_that_group_was_sound() {
+    let mut world = World::new(1);
+    let mut upgrade = world.begin(ROLLING).unwrap();
+    world.until(&mut upgrade, |it| matches!(it, Action::RestartDrivers(_)));
+    world.hosts.get_mut(&0).unwrap().vitals.falls += 1;
+    let action = upgrade.step(Event::Looked(world.look()), world.now);
+    assert_eq!(action, Action::Halt("a lamp of host h0 has fallen".into()));
+}
+
+#[test]
+fn homes_that_were_switched_away_are_away_after_an_upgrade_that_was_interrupted_or_has_no_steps() {
+    for seed in 0..SEEDS {
+        let mut world = World::new(seed);
+        world.marks = world.away.iter().map(|&it| (it, Away::Switch)).collect();
+        let (switched, steps) = (world.away.clone(), world.dice.random_range(0..200));
+        world.run(ROLLING, steps);
+        world.now += Duration::from_secs(60);
+        for _ in 0..2 {
+            assert_eq!(world.finish(ROLLING), Ok(()), "seed {seed}");
+            assert_eq!(world.away, switched);
+        }
+        world.assert_is_upgraded();
+    }
+}
+
+#[test]
+fn a_stop_that_is_killed_or_fails_at_any_step_restarts_every_driver_when_given_again() {
+    for seed in 0..SEEDS {
+        let mut world = World::new(seed);
+        world.fault_rate = 0.15;
+        world.run(STOP, seed as usize % 10);
+        (world.fault_rate, world.now) = (0.0, world.now + Duration::from_secs(60));
+        assert_eq!(world.finish(STOP), Ok(()), "seed {seed}");
+        assert!(world.hosts.values().all(|it| it.has_new_drivers), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_stop_waits_only_for_what_it_may_have_broken() {
+    let trouble = |loss| Trouble { hosts: [1].into(), loss, text: "h1 is in trouble".into() };
+    // Whether the command succeeds that has seen the trouble before its first step, and then one that has not.
+    let cases = [
+        (Loss::Margin, [true, true]),
+        (Loss::Part, [true, false]),
+        (Loss::Sensors, [true, false]),
+        (Loss::Service, [false, false]),
+    ];
+    for (loss, outcomes) in cases {
+        let mut world = World::new(1);
+        world.troubles.push(trouble(loss));
+        assert_eq!(outcomes.map(|_| world.finish(STOP).is_ok()), outcomes, "{loss:?}");
+    }
+}
+
+#[test]
+fn a_stop_halts_if_a_driver_does_not_come_back() {
+    let mut world = World::new(1);
+    let lack = |world: &mut World, lamps| {
+        world.hosts.get_mut(&1).unwrap().vitals.lacks = [(0, Lacks { inputs: 0, lamps })].into();
+    };
+    lack(&mut world, 1);
+    let mut upgrade = world.begin(STOP).unwrap();
+    world.until(&mut upgrade, |it| matches!(it, Action::Restart(_)));
+    (0..world.hosts.len()).for_each(|host| world.boot(host as u32, LOOK));
+    lack(&mut world, 2);
+    world.until(&mut upgrade, |it| matches!(it, Action::RestartDrivers(_)));
+    let mut actions =
+        core::iter::repeat_with(|| upgrade.step(Event::Looked(world.look()), world.now));
+    let halt = Action::Halt("host h1 lacks a driver that it had before".into());
+    assert_eq!(actions.find(|it| *it != Action::Look), Some(halt));
+}
+
+#[test]
+fn a_dead_sensor_does_not_hold_up_a_rolling_upgrade() {
+    let mut world = World::new(1);
+    world.troubles.push(Trouble {
+        hosts: [2].into(),
+        loss: Loss::Sensors,
+        text: "no reading".into(),
+    });
+    assert_eq!(world.finish(ROLLING), Ok(()));
+    world.assert_is_upgraded();
+}
+
+#[test]
+fn no_step_is_taken_while_a_link_of_a_host_that_leads_is_cut() {
+    let mut world = World::new(1);
+    world.layout.hosts.values_mut().for_each(|it| it.domain = it.name.clone());
+    (world.layout.pairs, world.away) = ([(0, [0, 1]), (1, [1, 2])].into(), BTreeSet::new());
+    world.troubles.push(Trouble {
+        hosts: [0, 1].into(),
+        loss: Loss::Part,
+        text: "it is cut".into(),
+    });
+    assert_eq!(world.finish(ROLLING), Err("it is cut".into()));
+    assert!(world.away.is_empty() && world.restarted.is_empty());
 }

@@ -6,6 +6,7 @@ use crate::notes::fingerprints::Fingerprints;
 use crate::past::Past;
 use crate::share::Share;
 use crate::{DirLock, HostBundle, api, handover, inventory, names, stored};
+use futures_util::future::join_all;
 use net::{Directory, Network};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -131,6 +132,20 @@ impl HostBundle {
             }
         }
         Ok(())
+    }
+
+    /// Whether a later plan has taken over from its own. None while no neighbour answers.
+    pub fn is_superseded(&self) -> Result<Option<bool>, Error> {
+        if self.to_fetch.is_some() {
+            return Ok(Some(true));
+        }
+        let (client, runtime) = (net::Client::new(&self.network)?, net::runtime().at(&self.data)?);
+        let ask = |host| client.get_json::<usize>(api::supervisor(host), api::TURN, PATIENCE);
+        let turns =
+            runtime.block_on(async { join_all(self.neighbours().into_iter().map(ask)).await });
+        // A name look-up that hangs must not hold up the start.
+        runtime.shutdown_background();
+        Ok(turns.into_iter().flatten().max().map(|it| it > self.turn()))
     }
 
     /// Makes this staged bundle the host's, in one durable step.

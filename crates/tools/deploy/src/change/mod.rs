@@ -51,6 +51,9 @@ pub enum Refusal {
     /// The plan of a [`Step::Stage`] would break the deadlines of a gateway on the host.
     #[error("{0}")]
     Unfit(String),
+    /// That plan gives the host a port that it cannot bind.
+    #[error("{0}")]
+    NoPort(String),
     #[error("{0}")]
     Failed(String),
 }

@@ -33,7 +33,8 @@ fn is_of_client(name: &str) -> bool {
 /// that has not begun. A backup has volumes besides, and a run has its events.
 pub(crate) fn holds_a_plan(dir: &Path) -> bool {
     use names::*;
-    let others = [NETWORK, SHARE, ORIGIN, OPENING, CREATING, BACKUP, FEED, RECORDERS, CLIENT];
+    let others =
+        [NETWORK, SHARE, ORIGIN, OPENING, OUTLIERS, CREATING, BACKUP, FEED, RECORDERS, CLIENT];
     let is_backup = is_backup_mark(dir);
     let is_of_plan = |name: &str| {
         is_of_client(name)

@@ -75,6 +75,8 @@ pub const CLIENT: &str = "client";
 /// Among the files of a change: the hosts, which go into the network's file.
 pub const DIRECTORY: &str = "hosts.json";
 /// Holds a bundle for each host.
+/// On a host with a recorder of the first zone: the hosts that the last change has retired, or left with no neighbour.
+pub const OUTLIERS: &str = "outliers.json";
 pub const HOSTS: &str = "hosts";
 /// These two are of a railway in [several areas](crate::areas).
 pub const AREAS: &str = "areas";

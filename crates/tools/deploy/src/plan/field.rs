@@ -51,7 +51,7 @@ impl FieldSettings {
         self.links.by_input.contains_key(input)
     }
 
-    fn has_driver(&self, input: &str) -> bool {
+    pub fn has_driver(&self, input: &str) -> bool {
         !self.inputs.is_empty() && trace::patterns_of(input).any(|it| self.inputs.contains(&it))
     }
 
@@ -376,7 +376,9 @@ impl HostBundle {
     pub fn publish_field(&self, json: &[u8]) -> Result<catalogue::Joining, Error> {
         let path = self.data.join(catalogue::FILE);
         let text = catalogue::text(&self.data, json).at(&self.data)?;
-        catalogue::publish(&path, || net::files::write_private(&path, &text)).at(&path)
+        let write = |error| link_from_memory(&path, json, &text).map_err(|_| error);
+        catalogue::publish(&path, || net::files::write_private(&path, &text).or_else(write))
+            .at(&path)
     }
 
     /// Gives it to them again, if it has been deleted, damaged or put back.
@@ -384,6 +386,20 @@ impl HostBundle {
         let text = catalogue::text(&self.data, json).at(&self.data)?;
         if catalogue::is_lost(&self.data, &text) { self.open_field(json) } else { Ok(()) }
     }
+}
+
+/// For a full disk: keeps the `text` of a catalogue beside its ports, and puts a symbolic link at `path`, which takes no block.
+fn link_from_memory(path: &Path, json: &[u8], text: &[u8]) -> std::io::Result<()> {
+    let Catalogue { ports, .. } = serde_json::from_slice(json)?;
+    let port = ports.first().ok_or(std::io::ErrorKind::NotFound)?;
+    let (file, draft) = (port.path.with_file_name(catalogue::FILE), path.with_extension("link"));
+    // In place, since a supervisor takes a replaced file for the loss of its ports.
+    if !std::fs::read(&file).is_ok_and(|it| it == text) {
+        std::io::Write::write_all(&mut net::files::create_private(&file)?, text)?;
+    }
+    let _ = std::fs::remove_file(&draft);
+    std::os::unix::fs::symlink(file, &draft)?;
+    std::fs::rename(draft, path)
 }
 
 /// A catalogue's signals, each once however many instances have it.

@@ -5,6 +5,7 @@ mod history;
 mod leaders;
 mod patience;
 mod saved;
+mod successors;
 
 pub use saved::Saved;
 pub(crate) use saved::recorder_name;
@@ -166,18 +167,6 @@ impl Surveyor {
         // A name look-up that hangs must not hold up the answer.
         runtime.shutdown_background();
         Ok(survey)
-    }
-
-    /// The controllers whose instance that does not lead is cut off from its recorders, and the faulty hosts.
-    pub async fn cut_off_standbys_and_faulty_hosts(&mut self) -> (Vec<u32>, BTreeSet<u32>) {
-        let survey = self.look().await;
-        let faults = crate::diagnosis::Faults::new(&survey);
-        let is_cut_off = |it: &&deploy::StandbyNode| faults.is_cut_off(it.node as usize);
-        let cut_off = survey.manifest.standbys.iter().filter(is_cut_off).map(|it| it.controller);
-        let hosts = self.cluster.network.directory.hosts.keys().zip(&survey.hosts);
-        let faulty =
-            hosts.filter(|(_, it)| it.faults.why_faulty().is_some()).map(|(&number, _)| number);
-        (cut_off.collect(), faulty.collect())
     }
 
     /// By the hosts' numbers.

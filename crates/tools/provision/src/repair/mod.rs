@@ -32,6 +32,8 @@ pub struct Warden {
     blind_since: Option<Duration>,
     failures: u32,
     resting_until: Duration,
+    /// By hosts' numbers: how many repairs in a row each spare has made fail.
+    blame: BTreeMap<u32, u32>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -50,12 +52,23 @@ pub struct Repair {
     pub arrangement: Arrangement,
     /// A sentence for each thing that moves.
     pub moves: Vec<String>,
+    /// The numbers of the hosts that they move to.
+    pub spares: BTreeSet<u32>,
 }
 
 impl Warden {
     pub fn new(patience: Duration) -> Self {
-        let (silent_since, called, alarms, blind_since, resting_until) = Default::default();
-        Self { patience, silent_since, called, alarms, blind_since, failures: 0, resting_until }
+        let (silent_since, called, alarms, blind_since, resting_until, blame) = Default::default();
+        Self {
+            patience,
+            silent_since,
+            called,
+            alarms,
+            blind_since,
+            failures: 0,
+            resting_until,
+            blame,
+        }
     }
 
     /// `roll` has each host of `running`, by its place there. The `wired` controllers stay where they are.
@@ -78,7 +91,8 @@ impl Warden {
         (self.called, self.blind_since) = (now, None);
         silent.into_iter().for_each(|it| _ = self.silent_since.entry(it).or_insert(now));
 
-        let (mut moves, mut alarms) = (Moves::new(running, wired, roll), BTreeSet::new());
+        let (mut moves, mut alarms) =
+            (Moves::new(running, wired, roll, &self.blame), BTreeSet::new());
         let spares = Some(moves.spares());
         for (host, number) in (0..).zip(&running.numbers) {
             let Some(&since) = self.silent_since.get(number) else { continue };
@@ -93,12 +107,18 @@ impl Warden {
                 format!("nothing is repaired while no host of controller {name} answers")
             }),
         );
+        let repair = moves.finish().filter(|_| stalled.is_none() && now >= self.resting_until);
         if alarms.is_empty() {
             self.failures = 0;
+            self.blame.clear();
         }
-        let repair = moves.finish().filter(|_| stalled.is_none() && now >= self.resting_until);
         self.alarms.clone_from(&alarms);
         Decision { alarms, spares, repair }
+    }
+
+    /// This host has made a repair fail, so any other spare comes before it.
+    pub fn blame(&mut self, host: u32) {
+        *self.blame.entry(host).or_default() += 1;
     }
 
     /// The change of its last decision has ended. Returns how long it will rest after a failure.

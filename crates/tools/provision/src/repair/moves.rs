@@ -4,7 +4,7 @@ use super::Repair;
 use crate::Arrangement;
 use deploy::api::Presence;
 use planner::topology::{SEATS, Segment, Topology};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use trace::counted;
 
 pub(super) struct Moves<'a> {
@@ -12,7 +12,10 @@ pub(super) struct Moves<'a> {
     wired: &'a BTreeSet<u32>,
     /// The spares that answer and hold nothing.
     free: Vec<u32>,
+    /// As in the warden.
+    blame: &'a BTreeMap<u32, u32>,
     moves: Vec<String>,
+    spares: BTreeSet<u32>,
 }
 
 fn host_of(topology: &Topology, segment: u32) -> u32 {
@@ -61,10 +64,22 @@ pub(super) fn stalled<'a>(running: &'a Arrangement, roll: &[Presence]) -> Option
 }
 
 impl<'a> Moves<'a> {
-    pub fn new(running: &Arrangement, wired: &'a BTreeSet<u32>, roll: &[Presence]) -> Self {
+    pub fn new(
+        running: &Arrangement,
+        wired: &'a BTreeSet<u32>,
+        roll: &[Presence],
+        blame: &'a BTreeMap<u32, u32>,
+    ) -> Self {
         let sound = (0..roll.len() as u32).filter(|&it| roll[it as usize] == Presence::Sound);
         let free = sound.filter(|&it| is_free(running, it)).collect();
-        Self { next: running.clone(), wired, free, moves: Vec::new() }
+        Self {
+            next: running.clone(),
+            wired,
+            free,
+            blame,
+            moves: Vec::new(),
+            spares: BTreeSet::new(),
+        }
     }
 
     pub fn spares(&self) -> Vec<String> {
@@ -95,7 +110,11 @@ impl<'a> Moves<'a> {
     }
 
     pub fn finish(self) -> Option<Repair> {
-        (!self.moves.is_empty()).then_some(Repair { arrangement: self.next, moves: self.moves })
+        (!self.moves.is_empty()).then_some(Repair {
+            arrangement: self.next,
+            moves: self.moves,
+            spares: self.spares,
+        })
     }
 
     fn move_recorder(
@@ -169,7 +188,10 @@ impl<'a> Moves<'a> {
                 && (!needs_disk || host(spare).disk_mb_s > 0.0)
         };
         // The plan's delays stay the same in the dead host's domain.
-        let rank = |&it: &u32| (!taken.contains(&it), host(it).domain != host(dead).domain);
+        let rank = |&it: &u32| {
+            let blame = self.blame.get(&self.next.numbers[it as usize]);
+            (!taken.contains(&it), blame, host(it).domain != host(dead).domain)
+        };
         let Some(spare) = self.free.iter().copied().filter(is_fit).min_by_key(rank) else {
             let partners = Vec::from_iter(partners.iter().map(|&it| self.name(it))).join(" and ");
             return Err(format!(
@@ -178,6 +200,7 @@ impl<'a> Moves<'a> {
             ));
         };
         taken.push(spare);
+        self.spares.insert(self.next.numbers[spare as usize]);
         self.moves.push(format!("{what}, from {} to {}", self.name(dead), self.name(spare)));
         let segment = self.next.topology.segments.iter().position(|it| it.host == spare);
         Ok(segment.expect("every host has a segment") as u32)

@@ -197,6 +197,16 @@ fn the_rest_after_a_failed_change_doubles() {
     }
 }
 
+#[test]
+fn a_spare_that_has_made_a_repair_fail_waits_for_the_others() {
+    let mut rig = Rig::new(&[0, 1, 2], &[0, 3]);
+    for spare in [13, 14, 13] {
+        let repair = rig.run(PATIENCE + 1, &[Silent, Sound, Sound, Sound, Sound]).repair.unwrap();
+        assert_eq!(repair.spares, [spare].into());
+        rig.warden.blame(spare);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 

@@ -153,6 +153,9 @@ impl Attempts<'_, '_> {
             Outcome::Unfit(host, cause) => {
                 Error::Unfit { name: next.sites[&host].name.clone(), cause }
             }
+            Outcome::NoPort(host, cause) => {
+                Error::NoPort { name: next.sites[&host].name.clone(), cause }
+            }
             Outcome::Needs { what, host, cause } => {
                 Error::Host { what, name: next.sites[&host].name.clone(), cause }
             }

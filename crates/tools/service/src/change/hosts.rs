@@ -128,6 +128,7 @@ impl<'a> Hosts<'a> {
                 .map(|host| (*host, network.directory.hosts[host].clone()))
                 .collect(),
             newcomers: sites.iter().filter(|it| it.1.is_new).map(|it| *it.0).collect(),
+            required: self.next.required.clone(),
             old_zones: cluster.manifest.zones.clone(),
             zones: manifest.zones.clone(),
             controllers: controllers.collect(),

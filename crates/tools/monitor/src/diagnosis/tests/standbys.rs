@@ -74,3 +74,40 @@ fn a_lost_recorder_is_an_alarm_and_recorders_that_start_together_are_none() {
     }
     assert_eq!(alarms(&survey), [""; 0]);
 }
+
+/// Why the standby of c0, on segment 1, cannot take over from segment 0.
+fn hindrance(survey: &Survey, field: &[&str]) -> Option<&'static str> {
+    let inputs = field.iter().map(|it| it.to_string()).collect();
+    let field = deploy::FieldSettings { inputs, ..Default::default() };
+    survey.hindrances((&survey.manifest, &field), &[(0, Instance::Standby)].into()).remove(&0)
+}
+
+#[test]
+fn a_successor_needs_its_links_to_the_leader_and_to_its_neighbours() {
+    assert_eq!(hindrance(&paired(), &[]), None);
+    assert_eq!(hindrance(&paired().deaf(1, 0), &[]), Some("has no link to the leader"));
+    let mut survey = paired().deaf(2, 1);
+    assert_eq!(hindrance(&survey, &[]), None);
+    Arc::make_mut(&mut survey.plan_info).controllers[2].hears.push(0);
+    assert!(hindrance(&survey, &[]).unwrap().contains("no link to a controller"));
+}
+
+#[test]
+fn a_successor_needs_its_feeder_unless_drivers_supply_all_its_inputs() {
+    let survey = paired().killed("feed-0");
+    assert!(hindrance(&survey, &[]).unwrap().contains("has a feeder that is down"));
+    assert_eq!(hindrance(&survey, &["track"]), None);
+}
+
+#[test]
+fn one_slow_disk_leaves_an_upgrade_no_margin_and_equally_slow_disks_lose_nothing_by_it() {
+    let settings =
+        r#"{"inputs": "manual", "seed": 0, "drift_ppm": 0, "jitter_ms": 0, "medium_ms": 1}"#;
+    let settings = serde_json::from_str(settings).unwrap();
+    let troubles = |times_ms| {
+        let troubles = paired().committing_in(times_ms).redundancy(&settings).troubles;
+        Vec::from_iter(troubles.into_iter().map(|it| it.text))
+    };
+    assert!(troubles([2, 3, 700])[0].starts_with("rec-2 on host east takes 700 ms to commit"));
+    assert_eq!([[2, 3, 90], [150, 140, 160]].map(troubles), [[""; 0]; 2]);
+}

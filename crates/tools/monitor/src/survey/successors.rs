@@ -1,0 +1,90 @@
+//! What an instance needs around it in order to take the lead with no gap.
+
+use super::{Survey, Surveyor};
+use crate::diagnosis::{Cause, Faults};
+use deploy::api::Away;
+use deploy::{FieldSettings, Instance, Manifest};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Surveyor {
+    /// Why each of these instances could not take over from the other, as far as that lies outside of it.
+    pub async fn hindrances(
+        &mut self,
+        goals: &BTreeMap<u32, Instance>,
+    ) -> BTreeMap<u32, &'static str> {
+        self.look().await.hindrances((&self.manifest, &self.cluster.settings.field), goals)
+    }
+
+    /// The controllers whose homes are kept away.
+    pub async fn marks(&mut self) -> BTreeMap<u32, Away> {
+        self.look().await.marks()
+    }
+}
+
+impl Survey {
+    /// In that `manifest`, each home has its controller's place, whoever leads.
+    pub(crate) fn hindrances(
+        &self,
+        (manifest, field): (&Manifest, &FieldSettings),
+        goals: &BTreeMap<u32, Instance>,
+    ) -> BTreeMap<u32, &'static str> {
+        let faults = Faults::new(self);
+        let flags = BTreeSet::from_iter(field.valid.values());
+        let fed = manifest
+            .inputs
+            .iter()
+            .filter(|it| !field.is_field(&it.column.name) && !flags.contains(&it.column.name));
+        let feeders = BTreeMap::from_iter(fed.map(|it| (it.controller, it.feeder)));
+        let mut neighbours = BTreeMap::<usize, BTreeSet<usize>>::new();
+        for (reader, it) in self.plan_info.controllers.iter().enumerate() {
+            for &writer in &it.hears {
+                neighbours.entry(reader).or_default().insert(writer as usize);
+                neighbours.entry(writer as usize).or_default().insert(reader);
+            }
+        }
+
+        let hindrance = |standby: &deploy::StandbyNode| {
+            let goal = *goals.get(&standby.controller)?;
+            let is_faulty = |instance: Instance| {
+                let node = [standby.controller, standby.node][instance as usize];
+                self.hosts[manifest.nodes[node as usize].host as usize]
+                    .faults
+                    .why_faulty()
+                    .is_some()
+            };
+            // In a survey, whichever instance leads has the controller's place.
+            let (leader, successor) = (standby.controller as usize, standby.node as usize);
+            let has_cut_link =
+                |to| matches!(faults.of_path(successor, to), Some(Cause::LinkDown(..)));
+            let loses = |&it: &usize| has_cut_link(it) && faults.of_path(leader, it).is_none();
+            let lacks_feeder = |&of_home: &u32| {
+                let feeder = &manifest.feeders[[of_home, standby.feeder][goal as usize] as usize];
+                faults.of_node(self.node_named(&feeder.name)).is_some()
+            };
+            Some(if is_faulty(goal) && !is_faulty(goal.other()) {
+                "is on a faulty host, until `lockstep clear`"
+            } else if faults.is_cut_off(successor) {
+                "is down, paused or cut off"
+            } else if has_cut_link(leader) {
+                // The leader's drivers would not hear that their lamps are served, and would write safe values.
+                "has no link to the leader"
+            } else if neighbours.get(&leader).is_some_and(|it| it.iter().any(loses)) {
+                "has no link to a controller that it exchanges values with"
+            } else {
+                feeders
+                    .get(&standby.controller)
+                    .is_some_and(lacks_feeder)
+                    .then_some("has a feeder that is down, paused or cut off")?
+            })
+        };
+        manifest.standbys.iter().filter_map(|it| Some((it.controller, hindrance(it)?))).collect()
+    }
+
+    pub(crate) fn marks(&self) -> BTreeMap<u32, Away> {
+        let mark = |it: &deploy::StandbyNode| {
+            let [one, other] = [it.controller, it.node].map(|node| self.nodes[node as usize].away);
+            Some((it.controller, one.or(other)?))
+        };
+        self.manifest.standbys.iter().filter_map(mark).collect()
+    }
+}
