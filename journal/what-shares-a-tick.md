@@ -10,9 +10,9 @@ So they began tied columns at different ticks, and those ahead stood still for t
 Two columns share a tick if a chain of *wires* and *ties* leads from one to the other. Wires are the plan's rows (`planner::regions`). Ties follow from the placement and the field's declarations (`deploy::Ties`):
 
 1. a controller's inputs that drivers supply
-2. a controller's inputs that links supply
+2. a controller's inputs that links from one other controller supply
 3. a `valid` flag and its input
-4. the outputs that are linked from one controller to another
+4. the outputs that are linked from one controller to another, which their controller [holds within 8 ticks](bugs/k87-trunk-drifts-apart.md)
 
 No plan says which driver has which input, so the first tie is the most that the engine may do. An operation must therefore honour the ties that it *adds*: those whose columns were not all in one tie before. Any other tie is at one tick already,
 or has several drivers. A change brings the columns of an added tie to one tick. A restore cannot, so it refuses.
@@ -44,5 +44,5 @@ Both are only forecasts, for the checks before the change. The state at the chan
 ## Not done
 
 - Regions are brought together at half the rate, and not at 80% of it, which would take five times the lead.
-- Inputs of one driver that are already apart [still wait](bugs/n-crossed-drivers-and-long-waits.md). To slow those ahead, and not stop them, would take their ticks from other scans for five times as long.
-- `plan --down` and the check of trunks do not read `Ties` yet.
+- One driver's inputs that a mix of safe values has parted [still wait](bugs/k14-wait-after-an-outage.md). Those that an earlier release has parted [go on](bugs/k84-upgrade-stalls-the-input-ahead.md).
+- The refusal of unjoined links does not read `Ties`. It still takes all links of a controller to be joined, since a stricter check would refuse railways that run, and the hold on a trunk's outputs keeps those together anyway.

@@ -402,13 +402,17 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K81: a new sensor stalls the station that is ahead](k81-new-sensor-stalls-a-station.md)
 - [K82: a new link stalls another region](k82-new-link-stalls-a-region.md)
 - [K83: a restore on another placement stalls a station](k83-restore-stalls-a-station.md)
-- [K84, K86 to K88: ties that still stall a stream or drop a link (open)](k84-ties-that-still-stall.md)
+- [K84: an upgrade stalled the input that was ahead](k84-upgrade-stalls-the-input-ahead.md)
+- [K86: all links of a controller stalled together](k86-links-stall-together.md)
+- [K87 and K88: a trunk's outputs drifted apart, and a link stayed down](k87-trunk-drifts-apart.md)
+- [K14, open: after a driver's outage, streams stall for as long again](k14-wait-after-an-outage.md)
 - [K90: a change of the reader's area joins links that `plan` refuses](k90-readers-change-joins-links.md)
 - [K91: an input file that ends too soon stops the region that is ahead](k91-short-file-ends-a-region.md)
 - [K92: an ended stream blocks every change](k92-ended-stream-blocks-changes.md)
 - [K93: `change` calls a sound history unfounded](k93-sound-history-called-unfounded.md)
 - [K94: a rename is refused after a change at two ticks](k94-rename-drops-timers.md)
 - [K95: a rename joins unrelated stations](k95-rename-joins-stations.md)
+- [A property that 0.5.0 had skipped was called broken after a change at several ticks](p-old-change-breaks-a-property.md)
 - [A rehearsal tried the old inputs of the region that is ahead](p-rehearsal-tries-old-inputs.md)
 
 ### Changes and properties
@@ -427,6 +431,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K107: a property beside an imported node vanished](k107-property-vanishes.md)
 - [K108: a named block property was not evaluated](k108-named-block-property.md)
 - [K109: the prover's file dropped a subrange](k109-prover-file-drops-a-subrange.md)
+- [Regression: a renumbering gave a property the past of another variable](p-renumbered-locks.md)
+- [Regression: a rename was refused while a sensor broke an `assert`](p-failed-sensor-blocks-a-rename.md)
 - [A change that ended a live stream only warned](p-change-ends-a-stream.md)
 - [A scenario passed although its stream had ended](p-scenario-passes-on-an-ended-stream.md)
 

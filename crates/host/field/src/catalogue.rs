@@ -167,6 +167,15 @@ pub fn is_lost(dir: &Path, own: &[u8]) -> bool {
     !fs::read(dir.join(FILE)).is_ok_and(|it| it == own || parse(dir, &it).is_ok_and(is_live))
 }
 
+/// What a standby's name has after its controller's.
+pub const STANDBY_SUFFIX: &str = "+standby";
+
+/// What [stands for](protocol::field::Producer) a controller of an area, whichever `instance` of it sends.
+pub fn describe_producer(area: &str, instance: &str) -> Vec<u8> {
+    let controller = instance.strip_suffix(STANDBY_SUFFIX).unwrap_or(instance);
+    serde_json::to_vec(&(area, controller)).expect("names serialize")
+}
+
 impl Port {
     pub fn shape(&self) -> Shape {
         Shape { inputs: self.inputs.len(), streams: self.streams.len(), links: self.linked.len() }

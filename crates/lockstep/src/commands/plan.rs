@@ -6,7 +6,7 @@ use crate::declarations::{self, FieldArgs};
 use crate::exit::{BadInput, refuse};
 use crate::links::{report::RailwayReport, timing};
 use anyhow::{Context, Result};
-use deploy::FieldSettings;
+use deploy::{FieldSettings, Ties};
 use flatten::Graph;
 use planner::report::{Drawing, Report, Subject};
 use planner::{Conditions, Options, Placement, Plan, Windows};
@@ -140,8 +140,13 @@ fn report<'a>(drafts: &'a [Draft], down: Option<&'a str>) -> Result<RailwayRepor
     for draft @ Draft { graph, plan, options, .. } in drafts {
         let mut field = draft.field.clone();
         let ages = declarations::ages(&mut field, graph, plan, &options.conditions)?;
-        let down =
-            down.and_then(|name| Some(draft.subject().outage(name, &draft.stopped_by(name)?)));
+        let inputs = graph
+            .inputs
+            .iter()
+            .map(|it| (&*it.column.name, draft.placement.of_signal(graph, it.signal)));
+        let ties = Ties::new(&field, inputs).with_leads(&field);
+        let down = down
+            .and_then(|name| Some(draft.subject().outage(name, &draft.stopped_by(name)?, &ties)));
         reports.push((Report { ages, down, ..draft.subject().report(None) }, field));
     }
     if let Some(name) = down.filter(|_| reports.iter().all(|it| it.0.down.is_none())) {

@@ -311,7 +311,7 @@ fn leave_unanswerable(site: &Sandbox, is_delivered: bool, value: &str) {
     let host = &cluster.network.directory.hosts[&0];
     let target = host.authority(std::mem::replace(feeder, UNUSED_PORT));
     let listener = TcpListener::bind(host.authority(UNUSED_PORT)).unwrap();
-    thread::spawn(move || crate::far::slow_way(listener, target, [Duration::ZERO; 2]));
+    thread::spawn(move || crate::support::slow_way(listener, target, [Duration::ZERO; 2]));
     leave_in_doubt(&cluster, value);
 }
 

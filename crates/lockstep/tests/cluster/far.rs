@@ -1,37 +1,14 @@
 //! Clients behind slow links.
 
 use crate::hosts::Deployment;
-use crate::support::{PATIENCE, Sandbox, eventually};
+use crate::support::{PATIENCE, Sandbox, eventually, slow_way};
 use client::Setter;
 use deploy::Cluster;
 use deploy::moves::{Whom, follow};
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::thread;
+use std::net::TcpListener;
 use std::time::Duration;
 
 const DELAY: Duration = Duration::from_millis(300);
-
-/// Passes on connections to `target`, each after the first delay, and each request in them after the second.
-pub fn slow_way(listener: TcpListener, target: String, [to_connect, to_send]: [Duration; 2]) {
-    let pass = move |near: TcpStream| {
-        thread::sleep(to_connect);
-        let (far, mut bytes) = (TcpStream::connect(&target)?, [0; 4096]);
-        thread::scope(|scope| {
-            scope.spawn(|| io::copy(&mut &far, &mut &near));
-            while let Ok(count @ 1..) = (&near).read(&mut bytes) {
-                thread::sleep(to_send);
-                (&far).write_all(&bytes[..count])?;
-            }
-            far.shutdown(std::net::Shutdown::Both)
-        })
-    };
-    thread::spawn(move || {
-        thread::scope(|scope| {
-            listener.incoming().flatten().for_each(|near| drop(scope.spawn(|| pass(near))))
-        })
-    });
-}
 
 /// The client's bundle, with each supervisor behind a way that takes `delay` to connect.
 fn far_client(site: &Sandbox, delay: Duration) -> Cluster {

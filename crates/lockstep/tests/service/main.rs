@@ -38,6 +38,7 @@ mod stopping;
 #[path = "../support/mod.rs"]
 mod support;
 mod tuples;
+mod walk;
 mod watch;
 mod windows;
 mod wrong_values;

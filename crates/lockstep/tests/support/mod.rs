@@ -6,11 +6,13 @@ mod full_disk;
 mod hold;
 mod migration;
 mod process;
+mod slow_way;
 
 #[allow(unused_imports, reason = "each test file uses a part of this")]
 pub use {
     hold::{await_hold, await_last_tick, await_limit},
     process::{Background, birth, is_alive, signal},
+    slow_way::slow_way,
 };
 
 use deploy::api::Action;

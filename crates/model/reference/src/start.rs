@@ -32,6 +32,8 @@ pub struct Before<'a> {
     pub inputs: &'a [Option<u64>],
     /// Gives the second interpreter what its properties go on remembering of the first.
     pub inherit: &'a dyn Fn(&Interpreter, &mut Interpreter),
+    /// Gives each new assertion that is proved to be an old one in other words, with that one.
+    pub reworded: &'a dyn Fn() -> Vec<(Span, Span)>,
 }
 
 pub struct Judgement {
@@ -94,9 +96,9 @@ impl StartJudge {
             if !void.is_empty() {
                 let excuses =
                     excuses.get_or_insert_with(|| Excuses::new(before.as_mut(), interpreter, held));
-                let counts = count_by_spelling(judged, void.iter().map(|it| it.1.span));
+                let counts = count(void.iter().map(|it| excuses.spelling(judged, it.1.span)));
                 void.retain(|&(number, it)| {
-                    let spelling = spelling(judged, it.span);
+                    let spelling = excuses.spelling(judged, it.span);
                     let blame = excuses.blame(number, (&spelling, counts[&spelling]), at == tick);
                     objections
                         .extend((blame == Blame::Change && at == tick).then(|| it.unmet(None)));
@@ -190,6 +192,8 @@ enum Blame {
 struct Excuses {
     /// Those of the old model, by their spelling.
     old: FxHashMap<String, Breaches>,
+    /// The old spelling of each new one that has only other words.
+    reworded: FxHashMap<Span, String>,
     /// For each of the new model, whether inputs that stand still come to break it from any state.
     is_restless: Vec<bool>,
 }
@@ -213,7 +217,16 @@ impl Excuses {
             }
             first_broken.into_iter().map(|it| it > Some(0)).collect()
         });
-        Self { old: before.map(Before::breaches).unwrap_or_default(), is_restless }
+        let reworded = before.iter().flat_map(|before| {
+            (before.reworded)().into_iter().map(|(new, old)| (new, spelling(before.model, old)))
+        });
+        let reworded = reworded.collect();
+        Self { old: before.map(Before::breaches).unwrap_or_default(), reworded, is_restless }
+    }
+
+    /// That by which the old model would know an assertion of the new `model`.
+    fn spelling(&self, model: &Model, span: Span) -> String {
+        self.reworded.get(&span).cloned().unwrap_or_else(|| spelling(model, span))
     }
 
     /// The new model breaks an assumption of this spelling in `count` instances.
@@ -260,8 +273,12 @@ fn spelling(model: &Model, span: Span) -> String {
 }
 
 fn count_by_spelling(model: &Model, spans: impl Iterator<Item = Span>) -> FxHashMap<String, usize> {
+    count(spans.map(|it| spelling(model, it)))
+}
+
+fn count(spellings: impl Iterator<Item = String>) -> FxHashMap<String, usize> {
     let mut counts = FxHashMap::default();
-    spans.for_each(|it| *counts.entry(spelling(model, it)).or_default() += 1);
+    spellings.for_each(|it| *counts.entry(it).or_default() += 1);
     counts
 }
 

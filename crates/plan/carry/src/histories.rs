@@ -8,6 +8,7 @@ use crate::classes::{Class, atoms, classes};
 use crate::graph::{Graph, Renames};
 use crate::mapping::{Mapping, Source};
 use crate::numbered::{Both, Numbered};
+use crate::renamed::Renamed;
 use lustre::{Model, Span};
 use reference::rule::{Leaf, Rule};
 use reference::unfold::Assert;
@@ -86,10 +87,11 @@ impl Histories {
     fn add_memories(&mut self, both: Both<&Judged>, mapping: &Mapping, sources: &Numbered<Source>) {
         let (Both { old, new }, graphs) = (both, both.map(|it| &it.graph));
         let calls = mapping.earlier_calls(sources);
+        let renamed = Renamed::new(mapping, sources, &calls);
         let calls =
             calls.numbered().filter_map(|(now, was)| Some((new.calls[now], old.calls[(*was)?])));
         let calls = BTreeMap::from_iter(calls);
-        let observed = observed(graphs, &calls, mapping);
+        let observed = observed(graphs, &calls, (mapping, &renamed));
         let classes = classes(graphs, atoms(graphs, observed.into_iter()).each_ref(), None);
 
         let mut earlier = FxHashMap::<_, FxHashMap<Class, Vec<u32>>>::default();
@@ -153,7 +155,7 @@ impl Histories {
 fn observed(
     Both { old, new }: Both<&Graph>,
     calls: &BTreeMap<u32, u32>,
-    mapping: &Mapping,
+    (mapping, variables): (&Mapping, &Renamed),
 ) -> Vec<(Leaf, Leaf)> {
     let sides = mapping.sides.each_ref();
     let renamed = mapping.answers.renamed_columns(sides).into_iter().filter_map(|(now, was)| {
@@ -168,10 +170,8 @@ fn observed(
         for it in new.variables_in(now) {
             let renamed_argument =
                 arguments.next().filter(|was| it.is_input && !names.contains(was.split_path().1));
-            let name = renamed.get(&*it.path).copied().unwrap_or(it.split_path().1);
-            let earlier = by_name
-                .get(name)
-                .copied()
+            let earlier = (renamed.get(&*it.path))
+                .map_or_else(|| variables.earlier(it, &by_name), |name| by_name.get(name).copied())
                 .or(renamed_argument.filter(|was| mapping.are_proved_equal(&it.path, &was.path)));
             if let Some(was) =
                 earlier.filter(|was| discriminant(&was.kind) == discriminant(&it.kind))

@@ -16,7 +16,9 @@
 //! values        the new state from the old
 //! inputs        the new inputs from the old, after the change
 //! calls         which old call goes on as each new call
+//! renamed       which variables go on under other names
 //! histories     what the properties go on remembering
+//! reworded      which assertions are old ones in other words
 //! regions       the parts that can be carried at different ticks
 //! rehearsal     the new model beside the old, on past inputs
 //! ```
@@ -41,6 +43,8 @@ mod proof;
 mod refusal;
 mod regions;
 mod rehearsal;
+mod renamed;
+mod reworded;
 mod suggestions;
 mod values;
 
@@ -69,6 +73,7 @@ pub struct Carry {
     sources: Numbered<Source>,
     dropped: Vec<StateId>,
     histories: Histories,
+    renames: graph::Renames,
     /// Whether the old model has run a tick, so that each `->` with no clock has had its first.
     has_run: bool,
     /// What each new input would hold after a change at the state that this was made from.
@@ -185,7 +190,15 @@ impl Carry {
         let held = |input| mapping.held(&present, input).ok().flatten();
         let held = (0..mapping.sides.new.input_count).map(held).collect();
         Ok((
-            Self { mapping, sources, dropped, histories, has_run: now.last_inputs.is_some(), held },
+            Self {
+                mapping,
+                sources,
+                dropped,
+                histories,
+                renames,
+                has_run: now.last_inputs.is_some(),
+                held,
+            },
             draft,
         ))
     }

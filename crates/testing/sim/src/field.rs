@@ -168,10 +168,20 @@ impl Cluster {
 
     /// The same, if links carry the streams in these places of each controller.
     pub fn declare_links(&mut self, declared: impl Fn(u32) -> Declared, linked: &[usize]) {
+        self.declare_with(declared, |_, image| image.linked = linked.into());
+    }
+
+    /// The same, if `amend` adds to each instance's image.
+    pub fn declare_with(
+        &mut self,
+        declared: impl Fn(u32) -> Declared,
+        amend: impl Fn(NodeId, &mut FieldImage),
+    ) {
         assert_eq!(self.now_ns(), 0);
         for node in self.nodes() {
             let (NodeId::Controller(_) | NodeId::Standby(_)) = node else { continue };
-            let image = FieldImage { linked: linked.into(), ..self.field_image(node, &declared) };
+            let mut image = self.field_image(node, &declared);
+            amend(node, &mut image);
             let Some(Boot { schedule, machine: Machine::Controller(controller), field, .. }) =
                 &mut self.boots[self.newest[&node]]
             else {
@@ -191,6 +201,11 @@ impl Cluster {
     pub fn declare_anew(&mut self, instance: NodeId, declared: impl Fn(u32) -> Declared) {
         let image = self.field_image(instance, declared);
         self.field_cells.get_mut(&instance).expect("its field is declared").image = image;
+    }
+
+    /// Likewise for the rest of its image.
+    pub fn amend_field(&mut self, instance: NodeId, amend: impl FnOnce(&mut FieldImage)) {
+        amend(&mut self.field_cells.get_mut(&instance).expect("its field is declared").image);
     }
 
     /// What the clock of a node's machine reads. Without a boot or a driver, nothing looks at that.

@@ -15,11 +15,16 @@ use alloc::boxed::Box;
 use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::ops::Range;
 use machine::program::{self, BufferRef, Pacing, Program};
 use port::cache::warm;
 use smallvec::SmallVec;
 
 const FEW_NEIGHBOURS: usize = 16;
+/// A wait for more ticks than this would drop lamps.
+pub const FAR_APART: Tick = 15;
+/// A buffer that is to fall back skips a tick's time after so many rows. That leaves it over four fifths of its rate.
+const ROWS_A_SKIP: Tick = 6;
 
 /// A controller that reads many others is often late for one of them, so its sensors always take their spare rows.
 pub fn reads_few_neighbours(program: &Program) -> bool {
@@ -67,6 +72,8 @@ pub struct Flow {
     spare: Spare,
     /// Tokens that a sensor is to go without.
     forgone: u32,
+    /// The first row for which it waits for another output of its [trunk](super::trunks), and that one's buffer.
+    pub tie: Option<(Tick, usize)>,
 }
 
 /// A local stage that reads the buffer.
@@ -154,6 +161,16 @@ impl Flow {
             true => self.tokens.min(1),
             false => self.tokens.saturating_sub(pacing.triggers_per_tick),
         };
+    }
+
+    fn skip_a_tick(&mut self, pacing: &Pacing) {
+        (self.tokens, self.forgone) = (0, pacing.triggers_per_tick);
+    }
+
+    /// For a buffer that is to fall back, and has just made these rows. Returns whether it skips a tick's time now.
+    pub fn fall_back(&mut self, rows: Range<Tick>, pacing: &Pacing) -> bool {
+        let is_due = rows.start / ROWS_A_SKIP < rows.end / ROWS_A_SKIP;
+        is_due.then(|| self.skip_a_tick(pacing)).is_some()
     }
 
     pub fn is_paced(&self) -> bool {
@@ -306,8 +323,7 @@ impl Engine {
                 && group.note(spare)
             {
                 for &sensor in &group.sensors {
-                    let flow = &mut self.flows[sensor as usize];
-                    (flow.tokens, flow.forgone) = (0, self.pacing.triggers_per_tick);
+                    self.flows[sensor as usize].skip_a_tick(&self.pacing);
                 }
             }
         }
@@ -365,7 +381,7 @@ impl Engine {
 
     /// The first row that no boot has made, as far as this one knows.
     #[inline]
-    fn made(&self, buffer: usize) -> Tick {
+    pub(super) fn made(&self, buffer: usize) -> Tick {
         self.rings[buffer].head().max(self.flows[buffer].replay_to)
     }
 
@@ -507,6 +523,9 @@ impl Engine {
             && !flow.rides_to(row, &self.pacing)
         {
             return Some(Wait::Room(consumer));
+        }
+        if let Some((_, other)) = flow.tie.filter(|it| row >= it.0 && !flow.was_made(row)) {
+            return Some(Wait::Room(self.local(other)));
         }
         let (oldest, wait) = ring.is_full().then(|| self.oldest_needed(buffer))?;
         (oldest <= ring.tail()).then_some(wait)

@@ -24,6 +24,7 @@ mod start;
 mod stream;
 mod surplus;
 mod trains;
+mod trunks;
 
 pub use base::Base;
 pub use dates::DATED_ROWS;
@@ -94,6 +95,7 @@ pub struct Engine {
     awaited: Box<[(usize, Tick)]>,
     streams: Vec<Stream>,
     scans: Scans,
+    trunks: Vec<Vec<trunks::Member>>,
     surplus: Surplus,
     reads_few_neighbours: bool,
     commands: Commands,
@@ -174,6 +176,7 @@ impl Engine {
             registers: Registers::new(routines, program.tables.clone()),
             streams: program.streams.iter().map(Stream::new).collect(),
             scans: Scans::default(),
+            trunks: Vec::new(),
             surplus: Surplus::new(program, &consumers),
             reads_few_neighbours: flow::reads_few_neighbours(program),
             commands: Commands::new(),
@@ -237,6 +240,7 @@ impl Engine {
         let excess = self.commit_time.excess().min(slowest_commit - commit);
         self.stretch = excess.div_ceil(triggers_per_tick).into();
         self.drain_surplus();
+        self.hold_trunks();
         for maker in 0..self.makers.len() {
             let buffer = self.makers[maker];
             self.flows[buffer].earn(tokens, &self.pacing);

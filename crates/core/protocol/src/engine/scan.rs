@@ -3,10 +3,14 @@
 //! Inputs that are not at one tick yet, as when one has had no reading for a while, come together
 //! because those ahead wait, however far ahead they are. That cannot deadlock, since a tick needs no input
 //! of a later tick.
+//!
+//! A linker is no one driver here: each trunk is a scan of its own. And an input that has never been level with its
+//! scan, as an earlier release may have left it, does not wait for long. It runs a little slower until it is level.
 
+use super::flow::FAR_APART;
 use super::{Engine, Source};
 use crate::appender::Appender;
-use crate::field::{LENT_SEAT, NO_SEAT};
+use crate::field::{NO_SEAT, Trunk};
 use crate::health::Wait;
 use crate::offer::Offer;
 use crate::ring::Tick;
@@ -30,7 +34,21 @@ pub struct Scans {
     inputs: Vec<Scanned>,
     /// Those that are about to latch.
     cohort: Vec<Scanned>,
+    /// Those that have something to latch.
+    present: Vec<Scan>,
 }
+
+/// What the inputs have in common that take each tick together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Scan {
+    seat: u8,
+    trunk: Option<Trunk>,
+    /// For inputs that go on ahead of the rest: their next tick.
+    ahead_at: Option<Tick>,
+}
+
+/// That of the inputs which are of no scan.
+const DRIVERLESS: Scan = Scan { seat: NO_SEAT, trunk: None, ahead_at: None };
 
 impl Engine {
     pub fn connect_field(&mut self, inputs: Vec<Scanned>) {
@@ -38,7 +56,11 @@ impl Engine {
         for group in &mut self.surplus.groups {
             group.is_scanned = group.sensors.iter().any(|it| scanned.contains(it));
         }
-        self.scans = Scans { cohort: Vec::with_capacity(inputs.len()), inputs };
+        self.scans = Scans {
+            cohort: Vec::with_capacity(inputs.len()),
+            present: Vec::with_capacity(inputs.len()),
+            inputs,
+        };
     }
 
     /// Latches one tick of each driver's inputs, where it can. Returns whether it did.
@@ -51,19 +73,67 @@ impl Engine {
         for (flag, input) in scans.inputs.iter().filter_map(|it| Some((it.buffer, it.flag_of?))) {
             self.offer_flag(flag, input);
         }
-        let places = scans.inputs.iter().filter_map(|it| self.place_in_scan(it.buffer));
-        let seats = places.fold(0u32, |seats, (seat, _)| seats | 1 << seat);
-        let mut moved = false;
-        for seat in (0..NO_SEAT).chain([LENT_SEAT]).filter(|seat| seats >> seat & 1 != 0) {
-            scans.cohort.clear();
-            moved |= self.gather(&scans.inputs, seat, &mut scans.cohort, log)
-                && self.latch_cohort(&scans.cohort, log);
+        self.find_those_ahead(&scans.inputs);
+        scans.present.clear();
+        for (scan, _) in scans.inputs.iter().filter_map(|it| self.place_in_scan(it.buffer)) {
+            if !scans.present.contains(&scan) {
+                scans.present.push(scan);
+            }
         }
-        if seats >> NO_SEAT & 1 != 0 {
+        let mut moved = false;
+        for &scan in scans.present.iter().filter(|&&it| it != DRIVERLESS) {
+            scans.cohort.clear();
+            if self.gather(&scans.inputs, scan, &mut scans.cohort, log)
+                && self.latch_cohort(&scans.cohort, log)
+            {
+                self.note_cohort(&scans, scan);
+                moved = true;
+            }
+        }
+        if scans.present.contains(&DRIVERLESS) {
             moved |= self.latch_driverless(&mut scans, log);
         }
         self.scans = scans;
         moved
+    }
+
+    /// Finds the variables that go on ahead of their scans. A record or array stays whole, and with its flags.
+    #[inline]
+    fn find_those_ahead(&mut self, inputs: &[Scanned]) {
+        for variable in inputs.chunk_by(|_, next| next.continues) {
+            let first = self.sensor(variable[0].buffer).0;
+            if !first.may_be_apart() && first.ahead_at.is_none() {
+                continue;
+            }
+            let (may_be, seat) = (first.may_be_apart(), first.seat);
+            let far = if first.ahead_at.is_some() { 0 } else { FAR_APART };
+            let least = |inputs: &[Scanned]| {
+                let places = inputs.iter().filter_map(|it| self.place_in_scan(it.buffer));
+                places.filter(|it| Some(it.0.seat) == seat).map(|it| it.1).min()
+            };
+            let own = least(variable).filter(|_| may_be && seat != Some(NO_SEAT));
+            let ahead_at = own.filter(|&own| least(inputs).is_some_and(|it| own - it > far));
+            variable.iter().for_each(|it| self.sensor(it.buffer).0.ahead_at = ahead_at);
+        }
+    }
+
+    /// For the cohort that has just latched.
+    #[inline]
+    fn note_cohort(&mut self, Scans { inputs, cohort, .. }: &Scans, scan: Scan) {
+        if let Some(tick) = scan.ahead_at {
+            for it in cohort {
+                self.flows[it.buffer].fall_back(tick..tick + 1, &self.pacing);
+            }
+        } else if cohort.iter().any(|it| self.sensor(it.buffer).0.may_be_apart()) {
+            let of_seat =
+                inputs.iter().filter(|it| self.sensor(it.buffer).0.seat == Some(scan.seat));
+            if of_seat.count() == cohort.len() {
+                for it in cohort {
+                    let sensor = self.sensor(it.buffer).0;
+                    sensor.has_been_level |= sensor.offer.is_some();
+                }
+            }
+        }
     }
 
     /// Inputs that no driver has are of no scan. Each waits only for the rest of its record or array, and its flag.
@@ -72,7 +142,7 @@ impl Engine {
         scans.cohort.clear();
         for variable in scans.inputs.chunk_by(|_, next| next.continues) {
             let others = scans.cohort.len();
-            if !self.gather(variable, NO_SEAT, &mut scans.cohort, log) {
+            if !self.gather(variable, DRIVERLESS, &mut scans.cohort, log) {
                 scans.cohort.truncate(others);
             }
         }
@@ -105,7 +175,7 @@ impl Engine {
         let tick = sensor.logged(ring);
         let (must_be_read, (input, _)) = (self.may_be_true_at(flag, tick), self.sensor(input));
         input.must_be_read = must_be_read;
-        let (seat, offered_at) = (input.seat, input.offered_at);
+        let (seat, trunk, offered_at) = (input.seat, input.trunk, input.offered_at);
         // A link's flag says that the value is young enough now, which is no older news than this trigger.
         let offered_at = offered_at.filter(|_| input.lag_ms.is_none());
         let is_true = input.reading(tick).map(|it| !it.is_substitute);
@@ -115,7 +185,7 @@ impl Engine {
             Ordering::Equal => is_true,
             Ordering::Greater => None,
         };
-        (flag.seat, flag.offered_at) = (seat, offered_at);
+        (flag.seat, flag.trunk, flag.offered_at) = (seat, trunk, offered_at);
         flag.offer = is_true.map(|it| Offer::Level(it.into()));
     }
 
@@ -131,25 +201,26 @@ impl Engine {
         })
     }
 
-    /// Its driver's seat, and the next tick to be read. None if it has neither a reading nor a substitute.
-    fn place_in_scan(&self, buffer: usize) -> Option<(u8, Tick)> {
+    /// Its scan, and the next tick to be read. None if it has neither a reading nor a substitute.
+    fn place_in_scan(&self, buffer: usize) -> Option<(Scan, Tick)> {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
         let tick = sensor.logged(&self.rings[buffer]);
-        Some((sensor.seat?, tick)).filter(|_| sensor.offer.is_some() || sensor.substitute.is_some())
+        let scan = Scan { seat: sensor.seat?, trunk: sensor.trunk, ahead_at: sensor.ahead_at };
+        Some((scan, tick)).filter(|_| sensor.offer.is_some() || sensor.substitute.is_some())
     }
 
-    /// Adds those of a seat's `inputs` that are furthest behind to the `cohort`. Returns whether they may latch.
+    /// Adds those of a scan's `inputs` that are furthest behind to the `cohort`. Returns whether they may latch.
     fn gather(
         &mut self,
         inputs: &[Scanned],
-        seat: u8,
+        scan: Scan,
         cohort: &mut Vec<Scanned>,
         log: &Appender,
     ) -> bool {
         let (others, mut least) = (cohort.len(), None);
         for &input in inputs {
             let place = self.place_in_scan(input.buffer);
-            let Some((_, tick)) = place.filter(|it| it.0 == seat) else { continue };
+            let Some((_, tick)) = place.filter(|it| it.0 == scan) else { continue };
             if least.is_none_or(|least| tick < least) {
                 least = Some(tick);
                 cohort.truncate(others);
@@ -163,7 +234,7 @@ impl Engine {
         for &Scanned { buffer, .. } in inputs {
             if members.next_if(|it| it.buffer == buffer).is_some() {
                 self.sensor(buffer).0.waits_for = waits_for.filter(|&it| it != buffer);
-            } else if self.place_in_scan(buffer).is_some_and(|it| it.0 == seat) {
+            } else if self.place_in_scan(buffer).is_some_and(|it| it.0 == scan) {
                 self.sensor(buffer).0.waits_for = waits_for.or(Some(last));
             }
         }

@@ -7,7 +7,7 @@ use crate::age::Stamp;
 use crate::appender::Appender;
 use crate::command::Command;
 use crate::entry::{MAX_RECORD, Record};
-use crate::field::{Next, Verdict};
+use crate::field::{Next, Trunk, Verdict};
 use crate::health::Wait;
 use crate::offer::{LastTwo, Offer, ROWS_STEP};
 use crate::ring::{Ring, Tick};
@@ -57,6 +57,12 @@ pub struct Sensor {
     pub(super) must_be_read: bool,
     /// For a field input, its driver's seat. Those of one seat latch together.
     pub seat: Option<u8>,
+    /// For a link. Those of one seat latch together only if they have one trunk.
+    pub trunk: Option<Trunk>,
+    /// Its variable's next tick, while that goes on ahead of the rest of its scan.
+    pub(super) ahead_at: Option<Tick>,
+    /// Whether this boot has seen what [`crate::field::Ledger::has_been_level`] says.
+    pub(super) has_been_level: bool,
     /// Another buffer of its seat, which keeps it from latching.
     pub(super) waits_for: Option<usize>,
     /// For a field input with a safe value.
@@ -91,6 +97,9 @@ impl Sensor {
             substitute: None,
             must_be_read: false,
             seat: None,
+            trunk: None,
+            ahead_at: None,
+            has_been_level: false,
             waits_for: None,
             trains: None,
         }

@@ -15,7 +15,7 @@
 use super::findings::{FINDING_BYTES, FINDINGS_PER_CELL};
 use super::pulse::{STREAMS_PER_PULSE, pulse_bytes};
 use super::role::ROLE_BYTES;
-use super::{MAX_DRIVERS, Saved, SourceTick, Watch};
+use super::{MAX_DRIVERS, Saved, SourceTick, Trunk, Watch};
 use crate::age::Leads;
 use crate::gate;
 use alloc::vec::Vec;
@@ -147,10 +147,11 @@ pub struct Point {
 }
 
 /// What a scan has of an input.
-const NOTHING: u8 = 0;
-const READ: u8 = 1;
-const PASSED_ON: u8 = 2;
-const RELAYED: u8 = 3;
+const NOTHING: u32 = 0;
+const READ: u32 = 1;
+const PASSED_ON: u32 = 2;
+/// The number of its trunk is added to this.
+const RELAYED: u32 = 3;
 
 impl Point {
     /// Whether it is no older than the `known` point, and no mere copy of it.
@@ -169,8 +170,11 @@ impl Point {
         times.into_iter().for_each(|time| put_time(out, time));
         let mut boot = 0;
         for point in points {
-            let kind =
-                |it: Self| it.bits.map_or(PASSED_ON, |_| it.source.map_or(READ, |_| RELAYED));
+            let kind = |it: Self| {
+                it.bits.map_or(PASSED_ON, |_| {
+                    it.source.map_or(READ, |it| RELAYED + u32::from(it.trunk.0))
+                })
+            };
             out.put(point.map_or(NOTHING, kind));
             let Some(Self { bits, watch, taken, written, source }) = point else { continue };
             watch.put(&mut boot, out);
@@ -178,7 +182,7 @@ impl Point {
                 Some(bits) => out.put(bits as i64),
                 None => [taken, written].into_iter().for_each(|time| put_time(out, time)),
             }
-            if let Some(SourceTick { tick, since, lag_ms }) = bits.and(source) {
+            if let Some(SourceTick { tick, since, lag_ms, .. }) = bits.and(source) {
                 put_time(out, taken);
                 [tick, tick - since, lag_ms.into()].into_iter().for_each(|it| out.put(it));
             }
@@ -197,17 +201,22 @@ impl Point {
                     let watch = Watch::take(&mut boot, bytes)?;
                     let (bits, [taken, written]) = match kind {
                         READ => (Some(bytes.number::<i64>()? as u64), times),
-                        RELAYED => {
+                        RELAYED.. => {
                             (Some(bytes.number::<i64>()? as u64), [take_time(bytes)?, times[1]])
                         }
                         _ => (None, [take_time(bytes)?, take_time(bytes)?]),
                     };
                     let mut source = None;
-                    if kind == RELAYED {
+                    if let Some(trunk) = kind.checked_sub(RELAYED) {
+                        let trunk = Trunk(trunk.try_into().ok()?);
                         let tick = bytes.number::<u64>()?;
                         let since = tick.checked_sub(bytes.number()?)?;
-                        source =
-                            Some(SourceTick { tick, since, lag_ms: bytes.number::<u32>()? as u16 });
+                        source = Some(SourceTick {
+                            tick,
+                            since,
+                            lag_ms: bytes.number::<u32>()? as u16,
+                            trunk,
+                        });
                     }
                     Some(Self { bits, watch, taken, written, source })
                 }

@@ -15,7 +15,7 @@ use super::loans::Loan;
 use super::reports::{Own, Reports};
 use super::{
     FieldImage, LEASE, LENT_SEAT, Ledger, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Report,
-    Sources,
+    Sources, Trunk,
 };
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
@@ -66,6 +66,7 @@ struct Line {
     safe: Option<u64>,
     link_limit: Option<LinkLimit>,
     seat: u8,
+    trunk: Option<Trunk>,
     /// The latest from this machine's drivers.
     point: Option<Point>,
     /// The triggers in a row that have had no good reading, and the end of the probation for them.
@@ -97,6 +98,7 @@ impl Inputs {
             safe: it.declared.safe,
             link_limit: it.declared.link_limit,
             seat: NO_SEAT,
+            trunk: it.declared.trunk,
             ..Line::default()
         };
         let reports = || Reports::new(&image.layout, image.other_node()?, field);
@@ -223,6 +225,7 @@ impl Inputs {
             [Some(Scanned { buffer, continues, flag_of: None }), input.flag.map(flag)]
         });
         engine.connect_field(scanned.flatten().collect());
+        engine.connect_trunks(&image.trunks);
     }
 
     /// For the leader: hears the sources, logs what that changes, and tells each sensor what it may latch.
@@ -259,7 +262,9 @@ impl Inputs {
             let is_needed = is_in_need(line);
             let borrowed = line.lead.loan.take(is_needed, is_whole, patience);
             let seat = borrowed.map_or(line.seat, |_| LENT_SEAT);
-            engine.sensor(line.buffer).0.offer_reading(seat, reading.or(borrowed));
+            let sensor = engine.sensor(line.buffer).0;
+            sensor.offer_reading(seat, reading.or(borrowed));
+            sensor.trunk = line.trunk;
             if let Some(safe) = line.safe {
                 self.judge_trains((at, safe), engine, log, (is_outdone, now));
             }
@@ -402,6 +407,7 @@ impl Line {
         if point.bits.is_some() {
             self.seat = seat;
         }
+        self.trunk = self.trunk.map(|known| point.source.map_or(known, |it| it.trunk));
         self.point.replace(point).is_none_or(|last| last.watch != point.watch)
     }
 }

@@ -76,8 +76,16 @@ pub struct Ledger {
     pub is_spare: bool,
     /// Whether the input has had neither a tick nor a live source, so that nothing was to be watched.
     pub is_new: bool,
+    /// Whether the input is known to have taken a tick with all of its driver's scan. It then waits for that scan,
+    /// however far ahead it is. A change of plan takes that for granted.
+    #[serde(skip, default = "granted")]
+    pub has_been_level: bool,
     /// For a link: the tick of its output from which that had the last value to be offered.
     pub source_tick: u64,
+}
+
+fn granted() -> bool {
+    true
 }
 
 const WORDS: usize = 4 + 4 * SOURCES + 1;
@@ -87,7 +95,12 @@ impl Ledger {
 
     /// For an input that has had no tick.
     pub fn new(safe: u64) -> Self {
-        Self { marks: [Some(Mark::before_boot(0)); SOURCES], is_new: true, ..Self::unwatched(safe) }
+        Self {
+            marks: [Some(Mark::before_boot(0)); SOURCES],
+            is_new: true,
+            has_been_level: true,
+            ..Self::unwatched(safe)
+        }
     }
 
     /// For an input of whose past trains nothing is known. It begins with a break.
@@ -139,8 +152,10 @@ impl Ledger {
 
     fn words(&self) -> [u64; WORDS] {
         let flags = [self.is_safe, self.is_broken, self.is_new, self.safe.is_some()];
-        let flags =
-            flags.into_iter().chain(self.marks.map(|it| it.is_some())).chain([self.is_spare]);
+        let flags = flags
+            .into_iter()
+            .chain(self.marks.map(|it| it.is_some()))
+            .chain([self.is_spare, self.has_been_level]);
         let flags = flags.rev().fold(0, |all, flag| all << 1 | u64::from(flag));
         let mut words = [self.source_tick; WORDS];
         let rows = words.as_chunks_mut().0;
@@ -177,6 +192,7 @@ impl Ledger {
             is_safe: flag(0),
             is_broken: flag(1),
             is_spare: flag(4 + SOURCES),
+            has_been_level: flag(5 + SOURCES),
             is_new: flag(2),
             source_tick: words[WORDS - 1],
         })
@@ -190,8 +206,15 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     fn ledger() -> impl Strategy<Value = Ledger> {
-        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 4], u64)>().prop_map(
-            |(safe, total, owed, marks, [is_safe, is_broken, is_spare, is_new], source_tick)| {
+        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 5], u64)>().prop_map(
+            |(
+                safe,
+                total,
+                owed,
+                marks,
+                [is_safe, is_broken, is_spare, is_new, has_been_level],
+                source_tick,
+            )| {
                 let mark =
                     |[boot, lapses, count, total]: [u64; 4]| Mark { boot, lapses, count, total };
                 let marks = marks.map(|it| it.map(mark));
@@ -204,6 +227,7 @@ mod tests {
                     is_broken,
                     is_spare,
                     is_new,
+                    has_been_level,
                     source_tick,
                 }
             },

@@ -37,7 +37,9 @@ pub(crate) use inputs::Inputs;
 pub use lamp::{Lamp, Tenure, Turn};
 pub use ledger::{Ledger, MOST_OWED, Mark, SOURCES};
 pub use linker::{DATES_BYTES, REQUEST_BYTES_PER_SECOND, most_bytes_of_values};
-pub use linker::{LinkId, LinkLimit, LinkedInput, Linker, Producer, Relayed, SourceTick, Telling};
+pub use linker::{
+    LinkId, LinkLimit, LinkedInput, Linker, Producer, Relayed, SourceTick, Telling, Trunk,
+};
 pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
 pub use pulse::{Pulse, Wiring, mark};
@@ -62,6 +64,8 @@ const PROBATION: Duration = LEASE.saturating_mul(2);
 const TICK: Duration = Duration::from_millis(20);
 /// The most drivers that may supply one controller's inputs at a time.
 pub const MAX_DRIVERS: usize = 16;
+/// How many ticks an output may gain on the others of its trunk before it waits for them.
+pub const TRUNK_SLACK: u32 = 8;
 /// The seat of the inputs that no driver has.
 pub(crate) const NO_SEAT: u8 = MAX_DRIVERS as u8;
 /// That of the inputs whose readings the other instance lends.
@@ -82,6 +86,8 @@ pub struct Declared {
     pub continues: bool,
     /// For a field input whose source is a [link](Linker): no older value is latched.
     pub link_limit: Option<LinkLimit>,
+    /// The trunk of such an input, until its values name another.
+    pub trunk: Option<Trunk>,
 }
 
 /// How one controller meets the world outside.
@@ -95,6 +101,8 @@ pub struct FieldImage {
     pub streams: usize,
     /// The places of the streams that links carry, in order.
     pub linked: Vec<usize>,
+    /// Those again, by the controllers that read several.
+    pub trunks: Vec<Vec<TrunkOutput>>,
     /// How long a feeder's offer counts, from the challenge that it answers.
     pub feeder_lease: Duration,
     /// That time in triggers. An input fails after so many with no good reading.
@@ -108,6 +116,14 @@ pub struct FieldInput {
     pub declared: Declared,
     /// The buffer of its [flag](Declared::valid).
     pub flag: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrunkOutput {
+    /// Among the controller's streams.
+    pub place: usize,
+    /// The ticks by which it is ahead of the last of its trunk in calm running.
+    pub lead: u32,
 }
 
 /// An input of the feeder that has a safe value.
@@ -152,6 +168,7 @@ impl FieldImage {
             is_manual: false,
             streams: program.streams.len(),
             linked: Vec::new(),
+            trunks: Vec::new(),
             feeder_lease,
             lease_triggers,
         }

@@ -56,7 +56,9 @@ impl Channel {
                 Some((place, offered.get(&describe(column))?.clone()))
             }));
             if !links.is_empty() {
-                outputs.insert(number, (Producer::of(&describe((area, &port.controller))), links));
+                let producer =
+                    Producer::of(&crate::catalogue::describe_producer(area, &port.controller));
+                outputs.insert(number, (producer, links));
             }
         }
         let (mut inputs, mut sources) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());

@@ -3,6 +3,7 @@
 mod areas;
 mod refusals;
 mod sources;
+mod ties;
 
 use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;

@@ -77,6 +77,7 @@ impl Checked {
             interpreter: &mut self.interpreter,
             inputs: &self.inputs,
             inherit: &|old, new| carry.inherit_history(old, new),
+            reworded: &|| carry.reworded_assertions(),
         };
         let judgement = judge.judge(&state, self.tick, &inputs, Some(before));
         let stored = judge.state_with_properties().unwrap_or_else(|| state.to_bytes(&new));
@@ -166,6 +167,18 @@ fn a_start_that_breaks_an_assert_is_refused_unless_the_old_model_breaks_that_ass
     assert_eq!(judge_change(new, new, false), [vec![], vec![broken]]);
     let occupied = "green = a; assert train => lock;";
     assert_eq!(judge_change(occupied, occupied, true), [vec![broken], vec![]]);
+}
+
+#[test]
+fn an_assert_that_the_inputs_break_is_still_theirs_to_answer_for_in_other_words() {
+    let broken = "assert is broken at tick 2, which voids the proof";
+    let old = "green = train; assert not (green and lock);";
+    for new in ["not (lock and green)", "not (train and lock)"] {
+        let new = format!("green = train; assert {new};");
+        assert_eq!(judge_change(old, &new, false), [vec![], vec![broken]], "{new}");
+    }
+    let other = "green = train; assert not (green or lock);";
+    assert_eq!(judge_change(old, other, false), [vec![broken], vec![]]);
 }
 
 #[test]
@@ -278,4 +291,44 @@ fn state_that_no_input_made_known_is_not_proved_into_a_stream() {
         refusal.err().unwrap().to_string().contains("slipped would begin with an undefined value")
     );
     run.change(model("not slipped"), "slipped,false");
+}
+
+/// Two locks with these names. The first is set, and then `script` is run.
+fn renumbered(claim: &str, lock: &str, script: &str, (edit, rows): (&str, &str)) -> Changed {
+    let model = |names: [&str; 2], edit: &str| {
+        let part = |(name, n): (&&str, u32)| {
+            let text = format!("@ = {lock}; o# = @ and not use#; check \"p#\" {claim};");
+            text.replace("go#", &format!("(go#{edit})"))
+                .replace('@', name)
+                .replace('#', &n.to_string())
+        };
+        format!(
+            "node latch(on, off: bool) returns (q: bool); let q = on or not off and (false -> pre q); tel
+             node m(go1, go2, rel, use1, use2: bool) returns (o1, o2: bool); var {}: bool; let {} tel",
+            names.join(", "),
+            String::from_iter(names.iter().zip(1..).map(part))
+        )
+    };
+    let (old, new) = (model(["l1", "l2"], ""), model(["l2", "l3"], edit));
+    change(&old, &format!("go1=true; go1=false; {script}"), &new, rows)
+}
+
+#[test]
+fn a_property_follows_its_variable_to_a_name_that_another_variable_had() {
+    let (own, call) = ("go# or (false -> pre @) and not rel", "latch(go#, rel)");
+    for (lock, state) in [(own, ""), (call, "/q")] {
+        let moved = format!("l2{state},l1{state} l3{state},l2{state}");
+        for edit in [("", ""), (" and not use#", &*moved)] {
+            let changed = renumbered("true -> (@ and not pre @ => o#)", lock, "use1=true", edit);
+            assert_eq!([changed.objections, changed.warnings].concat(), [""; 0], "{lock} {edit:?}");
+
+            let mut changed = renumbered("use# => latch(@, false)", lock, "rel=true;", edit);
+            assert_eq!(changed.asked, [""; 0], "{lock} {edit:?}");
+            assert_eq!(changed.next.ticks("use1=true"), [""; 0]);
+            assert!(changed.next.ticks("use2=true")[0].contains("`p2` is broken"));
+        }
+        let freed = ("", &*format!("l2{state},false"));
+        let changed = renumbered("true -> (pre @ and not rel => @)", lock, "", freed);
+        assert_eq!(changed.objections, ["property `p1` is broken at tick 3"], "{lock}");
+    }
 }

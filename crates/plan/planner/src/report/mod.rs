@@ -161,7 +161,7 @@ impl<'a> Subject<'a> {
             written_bytes_per_day: written.into_iter().max().unwrap_or(0),
             options: *options,
             shadows: shadows.collect(),
-            down: down.map(|it| self.outage(self.controller(it), &[it])),
+            down: down.map(|it| self.outage(self.controller(it), &[it], &[])),
             regions,
             per_controller,
             windows,

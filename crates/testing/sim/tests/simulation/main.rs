@@ -30,6 +30,7 @@ mod sets;
 mod support;
 mod takeover;
 mod thaws;
+mod ties;
 mod track;
 mod trains;
 mod watches;

@@ -2,8 +2,10 @@
 
 mod by_name;
 mod checkpoints;
+mod memory_ticks;
 
 pub use checkpoints::{Endorsement, Envelope, INTERVAL, base_before, last_stored, settled_base};
+pub use memory_ticks::ticks_of_memories;
 
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Detail, Error, rows};
@@ -13,13 +15,14 @@ use deploy::events::Finding;
 use deploy::past::{Edition, FirstState};
 use lustre::Model;
 use reference::{Checkpoint, Interpreter, Step};
-use std::ops::Range;
 
 pub struct Replay {
     pub model: Model,
     pub interpreter: Interpreter,
     /// The model's number, if the history has it.
     edition: Option<usize>,
+    /// Whether a property's memory reads regions that left this model, or took it up, at different ticks.
+    is_torn: bool,
     /// The next tick to run.
     tick: u64,
     /// A tick, and what each input held before it.
@@ -45,8 +48,16 @@ impl Replay {
         };
         let held = (tick, vec![None; model.inputs().len()]);
         let (findings, earlier_findings) = Default::default();
-        let mut replay =
-            Self { model, interpreter, edition: None, tick, held, findings, earlier_findings };
+        let mut replay = Self {
+            model,
+            interpreter,
+            edition: None,
+            is_torn: false,
+            tick,
+            held,
+            findings,
+            earlier_findings,
+        };
         state.iter().for_each(|state| replay.jump(tick, state));
         Ok(replay)
     }
@@ -58,8 +69,9 @@ impl Replay {
         show: Option<&[usize]>,
         (tick, state): (u64, Option<Checkpoint>),
     ) -> Result<Self, Error> {
-        let ticks = ticks_of_memories(editions, number, &model)?;
-        let mut replay = Self { edition: Some(number), ..Self::new(model, show, tick, None)? };
+        let (ticks, is_torn) = memory_ticks::read(editions, number, &model)?;
+        let mut replay =
+            Self { edition: Some(number), is_torn, ..Self::new(model, show, tick, None)? };
         replay.interpreter.confine(ticks);
         state.iter().for_each(|state| replay.jump(tick, state));
         Ok(replay)
@@ -124,7 +136,9 @@ impl Replay {
 
     /// Takes over what still holds of the properties' own memories, from a replay that is before the same tick.
     pub fn inherit_history(&mut self, earlier: &Replay) {
-        self.interpreter.inherit_history(&self.model, (&earlier.interpreter, &earlier.model));
+        if !self.is_torn && !earlier.is_torn {
+            self.interpreter.inherit_history(&self.model, (&earlier.interpreter, &earlier.model));
+        }
     }
 
     /// As [`Self::at`], for an edition whose model is at hand.
@@ -238,26 +252,6 @@ impl Replay {
         state.held.clone_from(&self.held.1);
         Ok(state)
     }
-}
-
-/// For each memory of an edition's model, the ticks at which its region runs under that model. It is empty if
-/// all regions have the same.
-pub fn ticks_of_memories(
-    editions: &[Edition],
-    number: usize,
-    model: &Model,
-) -> Result<Vec<Range<u64>>, Error> {
-    let firsts = editions[number].first_ticks().map(|it| &it.memories);
-    let ends = editions.get(number + 1).and_then(Edition::first_ticks).map(|it| &it.old_memories);
-    let read = |bytes: Option<&Vec<u8>>| {
-        let state = bytes.map(|it| Checkpoint::from_bytes(it, model)).transpose();
-        let state = state.map_err(|cause| Error::FirstState { tick: editions[number].from, cause });
-        state.map(|it| it.map(|it| it.memories).unwrap_or_default())
-    };
-    let (firsts, ends) = (read(firsts)?, read(ends)?);
-    let tick = |all: &[reference::Value], memory: usize| all.get(memory).and_then(|it| it.ok());
-    let ticks = |it| tick(&firsts, it).unwrap_or(0)..tick(&ends, it).unwrap_or(u64::MAX);
-    Ok((0..firsts.len().max(ends.len())).map(ticks).collect())
 }
 
 /// What each input holds before tick `to`: its last value that is no substitute, or its very last if a

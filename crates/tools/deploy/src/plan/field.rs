@@ -258,8 +258,10 @@ impl HostBundle {
             valid: field.flag_of(&inputs[&input].name).and_then(|it| positions.get(it).copied()),
             continues: false,
             link_limit: field.is_linked(&inputs[&input].name).then_some(field.links.limit),
+            trunk: field.links.by_input.get(&inputs[&input].name).map(|it| it.output.trunk()),
         });
         image.linked = field.links.places(outputs);
+        image.trunks = field.links.trunks_of(outputs);
         image.is_manual = settings.inputs == InputMode::Manual;
         for fed in &mut image.fed_safe {
             fed.lacks_source = image.is_manual && field.lacks_source(&inputs[&fed.input].name);

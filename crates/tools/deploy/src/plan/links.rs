@@ -3,7 +3,7 @@
 use crate::{Error, HostBundle};
 use field::catalogue::{self, LinkNetwork, LinkSource, Signal};
 use net::linking::{Notice, Railway, Trust};
-use protocol::field::LinkLimit;
+use protocol::field::{LinkLimit, Producer, Trunk, TrunkOutput};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -46,6 +46,14 @@ pub struct End {
     pub area: Option<String>,
 }
 
+impl End {
+    /// That of the links which this is the output of.
+    pub(crate) fn trunk(&self) -> Trunk {
+        let area = self.area.as_deref().unwrap_or_default();
+        Producer::of(&catalogue::describe_producer(area, &self.controller)).trunk()
+    }
+}
+
 impl Links {
     pub(crate) fn is_default(&self) -> bool {
         *self == Self::default()
@@ -71,6 +79,31 @@ impl Links {
     pub(crate) fn places(&self, outputs: &[Column]) -> Vec<usize> {
         let linked = BTreeSet::from_iter(self.outgoing().map(|it| &it.output.signal));
         (0..outputs.len()).filter(|&at| linked.contains(&outputs[at].name)).collect()
+    }
+
+    /// The outputs of this area, by their controller and their reader's. Each has the ticks by which it is ahead of the
+    /// last of those in calm running, which is the one whose values are oldest.
+    pub fn trunks(&self) -> BTreeMap<[&str; 2], BTreeMap<&str, u32>> {
+        let mut ages = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for Link { output, input, age_ms, .. } in self.outgoing() {
+            let trunk = ages.entry([&*output.controller, &*input.controller]).or_default();
+            trunk.insert(&*output.signal, *age_ms);
+        }
+        let leads = |ages: BTreeMap<_, u64>| {
+            let oldest = ages.values().copied().fold(0, u64::max);
+            let lead = |age: u64| (oldest - age).div_ceil(trace::TICK_MS as u64) as u32;
+            ages.into_iter().map(|(output, age)| (output, lead(age))).collect()
+        };
+        ages.into_iter().map(|(ends, ages)| (ends, leads(ages))).collect()
+    }
+
+    /// Those that have several of a controller's outputs.
+    pub(crate) fn trunks_of(&self, outputs: &[Column]) -> Vec<Vec<TrunkOutput>> {
+        let places = HashMap::<_, _>::from_iter(outputs.iter().map(|it| &*it.name).zip(0..));
+        let member = |(name, lead)| Some(TrunkOutput { place: *places.get(name)?, lead });
+        let trunks = self.trunks().into_values();
+        let trunks = trunks.map(|it| Vec::from_iter(it.into_iter().filter_map(member)));
+        trunks.filter(|it| it.len() > 1).collect()
     }
 
     /// From which they can be made again, for another model or placement.

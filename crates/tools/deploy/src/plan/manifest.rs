@@ -4,8 +4,7 @@ use net::Endpoint;
 use serde::{Deserialize, Serialize};
 use trace::Column;
 
-/// Follows a controller's name in that of its instance that does not lead. No placement can use it.
-pub const STANDBY_SUFFIX: &str = "+standby";
+pub use field::catalogue::STANDBY_SUFFIX;
 
 /// Everything about a cluster that stays the same for its whole life.
 #[derive(Clone, Debug, Serialize, Deserialize)]

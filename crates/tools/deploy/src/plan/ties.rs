@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 enum Tie<'a> {
     /// A controller's inputs that drivers supply. No plan says which driver has which, so one may have all.
     Scan(u32),
-    /// A controller's inputs that links supply.
-    Links(u32),
+    /// A controller's inputs that links from one other controller supply.
+    Links(u32, &'a str),
     /// A `valid` flag and its input.
     Flag(&'a str),
     /// The outputs that are linked from one controller to another.
@@ -23,21 +23,33 @@ impl<'a> Ties<'a> {
     pub fn new(field: &'a FieldSettings, inputs: impl Iterator<Item = (&'a str, u32)>) -> Self {
         let mut ties = BTreeMap::<_, BTreeSet<_>>::new();
         for (name, controller) in inputs.filter(|it| field.is_field(it.0)) {
-            let scan = if field.is_linked(name) { Tie::Links } else { Tie::Scan };
-            ties.entry(scan(controller)).or_default().insert(name);
+            let source = field.links.by_input.get(name).map(|it| &*it.output.controller);
+            let scan = source.map_or(Tie::Scan(controller), |it| Tie::Links(controller, it));
+            ties.entry(scan).or_default().insert(name);
             if let Some(flag) = field.flag_of(name) {
                 ties.entry(Tie::Flag(flag)).or_default().extend([name, flag]);
             }
         }
-        for link in field.links.outgoing() {
-            let trunk = Tie::Trunk(&link.output.controller, &link.input.controller);
-            ties.entry(trunk).or_default().insert(&link.output.signal);
+        for ([from, to], outputs) in field.links.trunks() {
+            ties.insert(Tie::Trunk(from, to), outputs.into_keys().collect());
         }
         Self(ties)
     }
 
     pub fn sets(&self) -> impl Iterator<Item = &BTreeSet<&'a str>> {
         self.0.values()
+    }
+
+    /// Each set again, with the most ticks that each column can be ahead of the last of that set.
+    pub fn with_leads(&self, field: &'a FieldSettings) -> Vec<Vec<(&'a str, u32)>> {
+        let trunks = field.links.trunks();
+        let lead = |tie: Tie, name| match tie {
+            Tie::Trunk(from, to) => trunks[&[from, to]][name] + protocol::field::TRUNK_SLACK,
+            _ => 0,
+        };
+        let set =
+            |(&tie, set): (&Tie, &BTreeSet<_>)| set.iter().map(|&it| (it, lead(tie, it))).collect();
+        self.0.iter().map(set).collect()
     }
 
     /// The sets that were not all within one set of the plan `before`, in which a column had its `former` name. Any

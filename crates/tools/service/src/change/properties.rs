@@ -78,11 +78,13 @@ impl Judge {
     ) -> Result<Vec<Verdict>, Error> {
         self.follow(timeline, tick)?;
         let inherit = &|old: &_, new: &mut _| carry.inherit_history(old, new);
+        let reworded = &|| carry.reworded_assertions();
         let before = self.old.as_mut().map(|Replay { model, interpreter, .. }| Before {
             model,
             interpreter,
             inputs: last.last_inputs.as_ref().unwrap_or(&last.held),
             inherit,
+            reworded,
         });
         let inputs = carry.last_inputs(last, carried, &are_set(timeline.cluster));
         let judgement = self.start.judge(carried, tick, &inputs, before);

@@ -53,7 +53,15 @@ impl LinkId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Producer(u64);
 
+/// Tells a controller's links apart by their producers. Two that are alike by chance only wait for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Trunk(pub(super) u16);
+
 impl Producer {
+    pub fn trunk(self) -> Trunk {
+        Trunk(self.0 as u16)
+    }
+
     pub fn of(description: &[u8]) -> Self {
         Self(xxh3_64(description))
     }
@@ -101,6 +109,7 @@ pub struct SourceTick {
     pub since: u64,
     /// As [`Saved::lag_ms`].
     pub lag_ms: u16,
+    pub trunk: Trunk,
 }
 
 /// Both ends of all links of one host. The caller numbers the hosts, this one included, from 0.

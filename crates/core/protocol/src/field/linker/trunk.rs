@@ -127,8 +127,13 @@ impl Counter {
     }
 
     pub fn reading(&self) -> Option<Relayed> {
-        let (Entry { saved, since, .. }, _) = self.counted?;
-        let source = SourceTick { tick: saved.tick, since, lag_ms: saved.lag_ms };
+        let (Entry { saved, since, producer }, _) = self.counted?;
+        let source = SourceTick {
+            tick: saved.tick,
+            since,
+            lag_ms: saved.lag_ms,
+            trunk: self.producer.unwrap_or(producer).trunk(),
+        };
         Some(Relayed {
             bits: saved.bits,
             watch: self.watch,

@@ -15,6 +15,7 @@ pub const FIELD: Declared = Declared {
     valid: None,
     continues: false,
     link_limit: None,
+    trunk: None,
 };
 /// Trains pass the first input, and never the second. Controller 1 reads both.
 const MODEL: &str = "node main(busy, quiet: bool) returns (x: bool); let x = busy or quiet; tel";

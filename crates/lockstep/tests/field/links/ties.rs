@@ -1,0 +1,97 @@
+//! Which links wait for each other, and what `plan --down` says of that.
+
+use crate::support::{Sandbox, eventually};
+use rustix::process::Signal;
+use serde_json::Value;
+
+const FILES: &str = "model.lus --placement placement.csv --safe safe.csv --links links.csv";
+
+fn site(model: &str, placement: &[(&str, &str)], [safe, links]: [&str; 2]) -> Sandbox {
+    let site = Sandbox::new();
+    let rows = placement.iter().flat_map(|&(controller, signals)| {
+        signals.split(' ').map(move |signal| format!("{signal},{controller}\n"))
+    });
+    site.write("model.lus", model);
+    site.write("placement.csv", &format!("signal,controller\n{}", String::from_iter(rows)));
+    site.write("safe.csv", &format!("signal,value,valid\n{safe}"));
+    site.write("links.csv", &format!("output,input\n{links}"));
+    site
+}
+
+fn unaffected(site: &Sandbox, options: &str) -> Vec<String> {
+    let report: Value =
+        serde_json::from_str(&site.ok(&format!("plan {FILES} {options} --json"))).unwrap();
+    serde_json::from_value(report["down"]["unaffected"].clone()).unwrap()
+}
+
+fn saved(site: &Sandbox, stream: &str) -> u64 {
+    eventually("it has a count", || {
+        let status = site.status()?;
+        status["streams"].as_array()?.iter().find(|it| it["name"] == stream)?["saved"].as_u64()
+    })
+}
+
+fn await_more(site: &Sandbox, stream: &str, ticks: u64) {
+    let from = saved(site, stream);
+    eventually(&format!("{stream} moves"), || (saved(site, stream) >= from + ticks).then_some(()));
+}
+
+/// `main_line` reads only a link. `branch` reads another, and a wire from `c4`.
+fn two_readers(sources: &[(&str, &str)]) -> Sandbox {
+    let model = "node main(s, t, in_s, in_t, lever: bool) returns (out_s, out_t, main_line, branch, far: bool);
+        let out_s = s; out_t = s and t; far = lever;
+        main_line = not in_s; branch = not in_t and (false -> pre far); tel";
+    let placement = [sources, &[("c2", "in_s in_t main_line branch"), ("c4", "lever far")]];
+    site(model, &placement.concat(), ["in_*,true,\n", "out_s,in_s\nout_t,in_t\n"])
+}
+
+#[test]
+fn a_stalled_reader_of_one_trunk_stalls_no_reader_of_another() {
+    let site = two_readers(&[("c1", "s out_s"), ("c3", "t out_t")]);
+    assert!(unaffected(&site, "--down c4").contains(&"main_line".into()));
+    let _run = site.start(&format!("{FILES} --max-age-ms 1500"));
+    await_more(&site, "branch", 50);
+    site.signal("c4", Signal::STOP);
+    await_more(&site, "main_line", 100);
+    site.signal("c4", Signal::CONT);
+    await_more(&site, "branch", 10);
+}
+
+#[test]
+fn plan_lists_what_stalls_with_another_input_of_its_trunk_or_scan() {
+    let site = two_readers(&[("c1", "s t out_s out_t")]);
+    assert_eq!(unaffected(&site, "--down c4"), ["out_s", "out_t"]);
+
+    site.write("links.csv", "output,input\n");
+    let of_driver = unaffected(&site, "--down c4 --field in_s --field in_t");
+    assert_eq!(of_driver, ["out_s", "out_t"]);
+}
+
+#[test]
+fn a_trunk_carries_both_its_links_again_after_one_output_has_stalled() {
+    // Only a long line of wires leads from `out_1` to the controller that `out_2` reads.
+    let line = Vec::from_iter((1..=12).map(|it| (format!("d{it}"), format!("w{it}"))));
+    let names = Vec::from_iter(line.iter().map(|it| &*it.1)).join(", ");
+    let wires = String::from_iter((1..=12).map(|it| format!("w{it} = false -> pre w{};", it - 1)));
+    let model = format!(
+        "node main(lever_1, lever_2, in_1, in_2, ok_1, ok_2: bool)
+         returns (out_1, out_2, go, w0, {names}, junction: bool);
+         let out_1 = lever_1; out_2 = lever_2; w0 = out_1; {wires} junction = w12 and lever_2;
+         go = ok_1 and ok_2 and not (in_1 or in_2); tel"
+    );
+    let mut placement = Vec::from_iter(line.iter().map(|it| (&*it.0, &*it.1)));
+    placement.extend([
+        ("c1", "lever_1 out_1 out_2 w0"),
+        ("c3", "lever_2 junction"),
+        ("c2", "in_1 ok_1 in_2 ok_2 go"),
+    ]);
+    let declared = ["in_1,true,ok_1\nin_2,true,ok_2\ngo,false,\n", "out_1,in_1\nout_2,in_2\n"];
+    let site = site(&model, &placement, declared);
+    let _run = site.start(FILES);
+    await_more(&site, "out_2", 50);
+    site.signal("c3", Signal::STOP);
+    await_more(&site, "go", 100);
+    site.signal("c3", Signal::CONT);
+    await_more(&site, "out_2", 100);
+    super::await_value(&site, "run", "go", "true");
+}
