@@ -41,6 +41,6 @@ Those walks found nothing. Both bugs were first seen by reading:
 
 - `--keep` still has one floor, for [the reasons in A4](bugs/a4-checker-stands-still.md#why---keep-still-counts-by-the-slowest-stream). Memories that are held still give a base with a tick for each region. A volume's name, a recorder's floor
   and every reader's first tick would still need a reach for each region. That floor does [move through such changes](floor-through-changes.md).
-- `verify` checks the state from which a model was carried only at the least tick. For later regions, only the cross-check has compared it.
+- `verify` at first checked the state from which a model was carried only at the least tick. [That is mended](bugs/k27-verify-skips-later-regions.md).
 - The control plane's own simulator has one count of ticks, since it passes a limit on unread. The cluster's simulator runs the same coordinator and hosts over real controllers, and has regions.
 - With several groups, their last ticks are read one after another in the gap. That has not been measured.

@@ -405,6 +405,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K84: an upgrade stalled the input that was ahead](k84-upgrade-stalls-the-input-ahead.md)
 - [K86: all links of a controller stalled together](k86-links-stall-together.md)
 - [K87 and K88: a trunk's outputs drifted apart, and a link stayed down](k87-trunk-drifts-apart.md)
+- [K27: `verify` did not check the state that was carried in later regions](k27-verify-skips-later-regions.md)
 - [K14, open: after a driver's outage, streams stall for as long again](k14-wait-after-an-outage.md)
 - [K90: a change of the reader's area joins links that `plan` refuses](k90-readers-change-joins-links.md)
 - [K91: an input file that ends too soon stops the region that is ahead](k91-short-file-ends-a-region.md)

@@ -22,6 +22,8 @@ The outputs' controller lets none gain more than 8 ticks on the last of its trun
 | Show each link at its own tick | That gives pairs of values that never were. |
 | **Hold the output that is ahead** | Chosen. |
 
+With that hold, a constant may share a trunk with any output. Outside testing had found that `plan` refused the very link that the guide recommends for a boundary.
+
 ## Cost
 
 What stalls one output of a trunk now stalls the others, and all that their full buffers hold back. `plan --down` says so. An output that feeds another of its trunk through two `pre`s and over 160 ms of further hops loses rate, since ages do not count that way.
@@ -32,4 +34,4 @@ The outputs' area knows the trunks of its last change. One that the reader's cha
 
 ## Tests
 
-The first two in `sim/tests/simulation/ties.rs`, and the last in `lockstep/tests/field/links/ties.rs`.
+The first two in `sim/tests/simulation/ties.rs`, and the last two in `lockstep/tests/field/links/ties.rs`.

@@ -29,7 +29,7 @@ pub fn check_new_trunks(
                 &launch.plan(model, Some(&area.deployment), Some(&earlier))?;
             let field =
                 &mut launch.field.amend(earlier.settings.field.clone(), graph, placement)?;
-            Part { field, graph, plan, conditions: &options.conditions }.check_trunks()
+            Part { field, graph, plan, conditions: &options.conditions }.check_trunks(false)
         };
         area.explain(check())?;
     }

@@ -5,10 +5,10 @@ use crate::exit::refuse;
 use anyhow::Result;
 use deploy::FieldSettings;
 use deploy::links::Link;
-use flatten::Graph;
+use flatten::{Def, Graph};
 use petgraph::unionfind::UnionFind;
 use planner::{Conditions, Plan, Reading};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// What the two linkers add to a value's age, by their periods and by rounding.
 const LINKERS_MS: f64 = 12.0;
@@ -45,7 +45,7 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
         }
     }
     parts.iter().try_for_each(super::traffic::check)?;
-    parts.iter_mut().try_for_each(|part| part.check_trunks().and_then(|()| part.set_limit()))
+    parts.iter_mut().try_for_each(|part| part.check_trunks(true).and_then(|()| part.set_limit()))
 }
 
 impl<'a> Part<'a> {
@@ -90,7 +90,9 @@ impl<'a> Part<'a> {
 
     /// The links from one controller to another show one tick, so their outputs must not drift apart. A region
     /// drifts from another whenever it alone waits, for an input or for another controller.
-    pub(super) fn check_trunks(&self) -> Result<()> {
+    ///
+    /// A constant may join any trunk that `is_held`, which is one that the outputs' own plan has.
+    pub(super) fn check_trunks(&self, is_held: bool) -> Result<()> {
         let Self { graph, plan: Plan { stages, .. }, .. } = *self;
         let regions = stages.regions();
         let flagged = graph.inputs.iter().map(|it| &it.column.name);
@@ -123,7 +125,15 @@ impl<'a> Part<'a> {
             home.take_if(|it| *it != controller || stages.body(id).sensor.is_some());
         }
         let mut trunks = HashMap::new();
+        let constants = graph
+            .outputs
+            .iter()
+            .filter(|it| matches!(graph.signals[it.signal as usize].def, Def::Const(_)));
+        let constants = HashSet::<_>::from_iter(constants.map(|it| &it.column.name));
         for link in self.field.links.outgoing() {
+            if is_held && constants.contains(&link.output.signal) {
+                continue;
+            }
             let first =
                 *trunks.entry((&link.output.controller, &link.input.controller)).or_insert(link);
             let [one, other] = [first, link].map(|it| joined.find(of_output[&it.output.signal]));

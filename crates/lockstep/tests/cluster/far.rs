@@ -6,6 +6,7 @@ use client::Setter;
 use deploy::Cluster;
 use deploy::moves::{Whom, follow};
 use std::net::TcpListener;
+use std::thread;
 use std::time::Duration;
 
 const DELAY: Duration = Duration::from_millis(300);

@@ -277,3 +277,26 @@ fn a_rehearsal_tries_the_last_inputs_of_each_station() {
     let joined = with("joined", ["0", "0", "not (east_in and west_in)"]);
     site.expect(1, &broken, &rehearse(&joined));
 }
+
+#[test]
+fn verify_checks_the_state_that_was_carried_in_the_region_that_is_ahead() {
+    let site = Sandbox::new();
+    let body = format!("{WEST} {EAST} sum = (0 -> pre sum) + if east_in then 1000003 else 0;");
+    let model = model(&site, "model", ["", "", "var sum: int;"], &body);
+    let _run = site.start(&model);
+    outage(&site, LEAD);
+    site.ok("set --dir run east_in true");
+    change(&site, &model);
+    site.ok("backup --dir run --out copy");
+    let mut copy = deploy::Cluster::open(&site.path("copy")).unwrap();
+    assert_eq!(client::verify::verify(&copy).unwrap().faults, []);
+
+    // The machine that made the change now seems to have got that sum wrong.
+    let mut past = deploy::past::Past::clone(&copy.past);
+    let text = &mut past.editions[0].model.files[0].1;
+    *text = text.replace("1000003", "1000004");
+    copy.past = past.into();
+    let faults = client::verify::verify(&copy).unwrap().faults;
+    let faults = Vec::from_iter(faults.iter().map(|it| (&*it.stream, it.tick)));
+    assert_eq!(faults, [("the state", first_tick(&site, "east"))]);
+}

@@ -7,6 +7,7 @@ use crate::replay::Replay;
 use crate::timeline::{Side, Timeline};
 use crate::{Archive, Error, Libraries, describe_stop, rows};
 use deploy::Cluster;
+use deploy::past::FirstState;
 use protocol::entry::StopCause;
 use recorder::api::Stop;
 use reference::{Checkpoint, Tally, Undefined};
@@ -126,13 +127,24 @@ pub fn verify(cluster: &Cluster) -> Result<Report, Error> {
             let held = stored.as_ref().map(|it| it.held.clone()).unwrap_or_default();
             let reached = replay.interpreter.partial_checkpoint(&replay.model, held);
             if stored != Some(reached.convert(&replay.model, &running)) {
-                let what = "it is not the one from which the next model's was carried".into();
-                report.faults.push(Finding { stream: "the state".into(), tick: *tick, what });
+                report.faults.push(Finding::of_state(*tick));
             }
         }
         let last = editions.get(number + 1).map(|next| next.whole_from());
         if last > end {
             compare(&mut timeline, &mut replay, (number, last), (&mut report, known, &mut tally))?;
+        }
+        if let Some(next) = editions.get(number + 1).filter(|it| it.whole_from() > report.floor)
+            && let FirstState::ByRegionFrom(.., bytes) = &next.state
+        {
+            let running = edition.model.load()?;
+            let reached =
+                replay.interpreter.present(&replay.model).convert(&replay.model, &running);
+            let stored = Checkpoint::from_bytes(bytes, &running);
+            let is_told = report.faults.contains(&Finding::of_state(next.from));
+            if !is_told && !stored.is_ok_and(|it| it.has_values_of(&reached)) {
+                report.faults.push(Finding::of_state(next.whole_from()));
+            }
         }
         report.verdicts.extend(tally.verdicts(&replay.model, &replay.interpreter));
         before = Some(replay);
@@ -220,6 +232,13 @@ fn compare(
         }
         Ok(())
     })
+}
+
+impl Finding {
+    fn of_state(tick: u64) -> Self {
+        let what = "it is not the one from which the next model's was carried".into();
+        Self { stream: "the state".into(), tick, what }
+    }
 }
 
 impl fmt::Display for Finding {

@@ -95,3 +95,18 @@ fn a_trunk_carries_both_its_links_again_after_one_output_has_stalled() {
     await_more(&site, "out_2", 100);
     super::await_value(&site, "run", "go", "true");
 }
+
+#[test]
+fn a_constant_may_share_a_trunk_with_a_sensor_and_stays_in_step_with_it() {
+    let model = "node main(track, beyond, up: bool) returns (occupied, alive, free, green: bool);
+        let occupied = track; alive = true; free = not beyond; green = free and up; tel";
+    let placement = [("a", "occupied alive"), ("s", "track"), ("b", "beyond up free green")];
+    let site =
+        site(model, &placement, ["beyond,true,\nup,false,\n", "occupied,beyond\nalive,up\n"]);
+    let _run = site.start(FILES);
+    site.signal("s", Signal::STOP);
+    await_more(&site, "green", 100);
+    site.signal("s", Signal::CONT);
+    await_more(&site, "occupied", 100);
+    super::await_value(&site, "run", "green", "true");
+}

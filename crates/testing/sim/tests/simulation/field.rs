@@ -186,7 +186,7 @@ fn a_scan_of_inputs_that_no_equation_joins_is_whole_again_after_an_outage() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-crossed-drivers-and-long-waits.md"]
+#[ignore = "expected to fail: journal/bugs/k14-wait-after-an-outage.md"]
 fn an_input_that_has_run_ahead_of_its_scan_moves_again_within_a_second_of_an_outage() {
     let mut cluster = cluster(MODEL, 1, false, |input| field((input == 0).then_some(SAFE))(input));
     let mut driver = cluster.driver(HOME, 0);

@@ -161,9 +161,12 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
     }
     let edition = editions.iter().rposition(|it| it.from <= tick).unwrap_or(0);
     let first = || match editions.get(edition).map(|it| (it.from, &it.state))? {
-        (from, FirstState::Carried(state) | FirstState::ByRegion(state, _)) => {
-            Some(Found::settled(from, state.clone(), Vec::new()))
-        }
+        (
+            from,
+            FirstState::Carried(state)
+            | FirstState::ByRegion(state, _)
+            | FirstState::ByRegionFrom(state, ..),
+        ) => Some(Found::settled(from, state.clone(), Vec::new())),
         _ => None,
     };
     let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);

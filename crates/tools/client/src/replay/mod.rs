@@ -180,7 +180,9 @@ impl Replay {
         let Edition { from: tick, state, .. } = &editions[number];
         let state = match state {
             FirstState::Initial => None,
-            FirstState::Carried(bytes) | FirstState::ByRegion(bytes, _) => {
+            FirstState::Carried(bytes)
+            | FirstState::ByRegion(bytes, _)
+            | FirstState::ByRegionFrom(bytes, ..) => {
                 let unreadable = |cause| Error::FirstState { tick: *tick, cause };
                 Some(Checkpoint::from_bytes(bytes, &model).map_err(unreadable)?)
             }

@@ -79,6 +79,8 @@ pub enum FirstState {
     },
     /// A checkpoint in which each region is before its own first tick.
     ByRegion(Vec<u8>, FirstTicks),
+    /// The same, with the memories of the model before at those ticks, which release 0.5 did not store.
+    ByRegionFrom(Vec<u8>, FirstTicks, Vec<u8>),
 }
 
 /// Where each region took up a model, if they did so at different ticks. The least is the edition's `from`.
@@ -98,7 +100,10 @@ impl FirstTicks {
 
 impl Edition {
     pub fn first_ticks(&self) -> Option<&FirstTicks> {
-        if let FirstState::ByRegion(_, ticks) = &self.state { Some(ticks) } else { None }
+        match &self.state {
+            FirstState::ByRegion(_, ticks) | FirstState::ByRegionFrom(_, ticks, _) => Some(ticks),
+            _ => None,
+        }
     }
 
     /// The tick from which it holds for the region of this column.

@@ -209,8 +209,10 @@ impl Change<'_> {
 
         self.close(&mut past, &remains.rests, closing);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let state = match first_ticks {
-            Some(ticks) => FirstState::ByRegion(state, ticks),
+        let state = match first_ticks.zip(self.groups.as_ref()) {
+            Some((ticks, groups)) => {
+                FirstState::ByRegionFrom(state, ticks, groups.last_memories(&self.old))
+            }
             None => FirstState::Carried(state),
         };
         let model = planned.model.left_out();

@@ -212,7 +212,14 @@ impl Groups {
         Ok(self.compose(&parts, &self.later[0].running.model, &self.partition.old.memories))
     }
 
-    /// The same for the old model with its properties, after [`Self::last_state`].
+    /// Only its memories, as they are stored, after [`Self::last_state`].
+    pub fn last_memories(&self, first: &Replay) -> Vec<u8> {
+        let replays = [first].into_iter().chain(self.later.iter().map(|it| &it.running));
+        let parts = Vec::from_iter(replays.map(|it| it.interpreter.present(&it.model)));
+        self.compose(&parts, &first.model, &self.partition.old.memories).to_bytes(&first.model)
+    }
+
+    /// The whole of that state for the old model with its properties, likewise.
     pub fn last_state_with_properties(&self, first: &Replay) -> Checkpoint {
         let replays =
             [first].into_iter().chain(self.later.iter().flat_map(|it| &it.with_properties));
