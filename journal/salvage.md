@@ -25,7 +25,7 @@ The first version could not export the ticks before a lost volume, since that vo
 ## Limits
 
 A volume does not name its history. Where no sound checkpoint or link leads to it, the salvage takes the chain whose values were stored last, by the recorders' clocks.
-A backup describes the present model's columns, so it cannot end under an earlier model. It therefore fails if a volume of that model is lost and some column has not one tick of the present model left. `export` still reads all that is sound.
+A backup describes the present model's columns, so it cannot end under an earlier model. If a volume of that model is lost, [it may have to begin with the next model](bugs/k31-salvage-fails-on-an-earlier-model.md).
 
 ## Two cases that the first version refused
 

@@ -458,6 +458,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A cursor was refused for the time from which it had begun](p-cursor-refused-for-its-first-time.md)
 - [`prune` named the tick of the last change as the first](p-prune-names-a-false-tick.md)
 - [A deployment of two hosts lost its checks when one died](p-two-hosts-lose-their-checks.md)
+- [K31: a salvage failed on an earlier model's lost volume](k31-salvage-fails-on-an-earlier-model.md)
+- [A salvage gave up a minute of sound plans after a lost volume](p-salvage-skips-a-plans-start.md)
 
 ### Links
 
@@ -475,6 +477,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A renamed link dropped the other links of its trunk](p-ended-link-drops-its-trunk.md)
 - [A takeover at a link's output invented a train](p-takeover-at-the-output-invents-a-train.md)
 - [A former leader's linker kept a link from being passed on](p-former-leader-keeps-a-link-from-being-passed-on.md)
+- [A neighbour's earlier edit made `change` refuse a sound edit](p-earlier-edit-blocks-a-reader.md)
 
 ### Access
 

@@ -35,6 +35,8 @@ pub struct Railway<'a> {
     pub placement: &'a PlacementArgs,
     pub field: &'a FieldArgs,
     pub deployment: &'a Deployment,
+    /// The directory with the bundles of its areas, if it has been deployed.
+    pub bundles: Option<&'a Path>,
 }
 
 impl Railway<'_> {
@@ -73,11 +75,14 @@ impl Railway<'_> {
                 Some(areas[it as usize].into())
             })?;
         links::check_assumptions(&all, &model, |it| Some(of_variable[it].into()))?;
-        if let Some(mut text) = stored {
-            text.files[0].1 = lustre::area::whole_text(&text.files[0].1).into();
-            if !text.is_same(&ModelText::of(&model, text.dialect)) {
-                links::repurposed::check((&text.load()?, &earlier_links), (&model, &all))?;
-            }
+        if let Some(text) = stored.map(of_whole_railway)
+            && !text.is_same(&ModelText::of(&model, text.dialect))
+        {
+            links::repurposed::check((&text.load()?, &earlier_links), (&model, &all), |area| {
+                let dir = deploy::areas::dir(self.bundles?, area);
+                let text = provision::bundles::cluster_as_stored(&dir).ok()?.model().ok()?;
+                of_whole_railway(text).load().ok()
+            })?;
         }
 
         let columns = graph
@@ -138,6 +143,11 @@ impl Area {
             None => outcome,
         }
     }
+}
+
+fn of_whole_railway(mut text: ModelText) -> ModelText {
+    text.files[0].1 = lustre::area::whole_text(&text.files[0].1).into();
+    text
 }
 
 /// Of the main node's. All parts of an input or an equation must be in one area.

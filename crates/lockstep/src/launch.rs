@@ -10,7 +10,7 @@ use deploy::{FieldSettings, ModelText};
 use flatten::Graph;
 use planner::Placement;
 use provision::{Deployment, Planned, RunOptions};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct LaunchArgs {
@@ -50,8 +50,14 @@ fn keep(text: &str) -> Result<Keep, String> {
 }
 
 impl LaunchArgs {
-    pub fn on<'a>(&'a self, deployment: &'a Deployment) -> Railway<'a> {
-        Railway { model: &self.model, placement: &self.placement, field: &self.field, deployment }
+    pub fn on<'a>(&'a self, deployment: &'a Deployment, bundles: &'a Path) -> Railway<'a> {
+        Railway {
+            model: &self.model,
+            placement: &self.placement,
+            field: &self.field,
+            deployment,
+            bundles: Some(bundles),
+        }
     }
 
     pub fn of_area(&self, area: &Area) -> Self {

@@ -49,7 +49,7 @@ pub fn run(Args { launch, hosts, out, from, area }: Args) -> Result<()> {
     if earlier.is_some() && area.is_none() {
         bundles::scratch(&out)?;
     }
-    let areas = launch.on(&deployment).divide(area.as_deref(), earlier.as_ref())?;
+    let areas = launch.on(&deployment, &out).divide(area.as_deref(), earlier.as_ref())?;
     let drafts = Vec::from_par_iter(
         areas.into_par_iter().map(|area| Draft::new(&launch, area, earlier.as_ref())),
     );

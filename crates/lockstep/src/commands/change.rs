@@ -87,8 +87,11 @@ fn narrow(args: &mut Args) -> Result<Option<Deployment>> {
     } else if let Some(first) = deployment.areas().first() {
         refuse!("each area changes by itself, so name one, as in --area {first}");
     }
-    let mut area =
-        args.launch.on(&deployment).divide(args.area.as_deref(), earlier.as_ref())?.remove(0);
+    let mut area = args
+        .launch
+        .on(&deployment, &railway)
+        .divide(args.area.as_deref(), earlier.as_ref())?
+        .remove(0);
     if area.name.is_some() {
         provision::areas::introduce(&railway, &mut area.field.surroundings.links)?;
     }

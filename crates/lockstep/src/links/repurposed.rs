@@ -24,10 +24,11 @@ struct Wiring<'a> {
     outputs: Vec<Vec<&'a str>>,
 }
 
-/// `next` has the links of the `new` model.
+/// `next` has the links of the `new` model. `model_of` gives the model that another area runs now, if that is known.
 pub fn check(
     (old, earlier): (&Model, &Links),
     (new, next): (&Model, &BTreeMap<String, Link>),
+    model_of: impl Fn(&str) -> Option<Model>,
 ) -> Result<()> {
     let (models, graphs) = ([old, new], [flatten::flatten(old)?, flatten::flatten(new)?]);
     let [old, new] = graphs.each_ref().map(Wiring::of);
@@ -38,7 +39,9 @@ pub fn check(
     };
     let staying = Vec::from_iter(next.values().filter(stays));
     let mut misread = None;
+    let mut others = HashMap::new();
     for Link { output, input, place, .. } in &staying {
+        let (is_reader, areas) = (input.area == earlier.area, [&input.area, &output.area]);
         let (output, input) = (&*output.signal, &*input.signal);
         if old.recipes.get(output) == new.recipes.get(output) {
             continue;
@@ -57,7 +60,17 @@ pub fn check(
             let all = misread.take().map_or_else(|| interim::misread(models, &staying), Ok)?;
             reader = misread.insert(all).iter().find_map(|it| Some(then.get_key_value(&**it)?.0));
         }
-        if let Some(reader) = reader {
+        let Some(reader) = reader else { continue };
+        // Nothing is mixed if the other area has its end of the edit already.
+        let other = others.entry(areas[usize::from(is_reader)]).or_insert_with_key(|area| {
+            let graph = flatten::flatten(&model_of(area.as_ref()?)?).ok()?;
+            Some(HashMap::<String, _>::from_iter(
+                Wiring::of(&graph).recipes.into_iter().map(|it| (it.0.into(), it.1)),
+            ))
+        });
+        let has_edit =
+            |name: &str| other.as_ref().is_some_and(|it| it.get(name) == new.recipes.get(name));
+        if !(if is_reader { has_edit(output) } else { then.keys().all(|it| has_edit(it)) }) {
             refuse!(
                 "{place}: `{output}` is computed otherwise, and `{reader}` no longer reads `{input}` as it did, so the two areas \
                  could mean different things by this link until both have changed. Give `{output}` a name that is not in use, or \

@@ -21,7 +21,7 @@ pub fn check_new_trunks(
             continue;
         }
         let earlier = bundles::cluster_as_stored(&dir)?;
-        let area = launch.on(deployment).divide(Some(name), Some(&earlier))?.remove(0);
+        let area = launch.on(deployment, railway).divide(Some(name), Some(&earlier))?.remove(0);
         let launch = launch.of_area(&area);
         let check = || {
             let model = launch.load(Some(&earlier.model()?))?;

@@ -136,6 +136,93 @@ fn a_salvage_ends_in_an_earlier_plan_if_no_tick_is_left_after_its_lost_volume() 
     assert_salvages(&site, 40);
 }
 
+const STATIONS: &str = "m.lus --placement m.csv";
+
+/// Each of two stations counts its ticks, and adds `offset`.
+fn write_stations(site: &Sandbox, offset: u64) {
+    let model = format!(
+        "node top(x, y: int) returns (near, far: int); var a, b: int;
+         let a = (0 -> pre a) + 1; b = (0 -> pre b) + 1; near = a + x + {offset}; far = b + y; tel"
+    );
+    site.write("m.lus", &model);
+    site.write("m.csv", "signal,controller\nx,c0\na,c0\nnear,c0\ny,c1\nb,c1\nfar,c1\n");
+}
+
+/// Makes a change, and gives its least tick.
+fn change_stations(site: &Sandbox, offset: u64) -> u64 {
+    write_stations(site, offset);
+    site.ok(&format!("change --dir run {STATIONS} --yes")).trim().parse().unwrap()
+}
+
+/// Deletes every copy of the last volume of the first plan.
+fn lose_the_first_plans_end(site: &Sandbox) {
+    let lost = deploy::Cluster::open(&site.path("run")).unwrap().past.chapters[0].heads[0];
+    for name in ["0a", "0b", "0c"] {
+        fs::remove_file(Shelf::within(&disk(site, name)).path(lost)).unwrap();
+    }
+}
+
+#[test]
+fn a_salvage_begins_with_the_next_model_although_a_region_has_yet_to_reach_the_lost_volumes_ticks()
+{
+    let site = Sandbox::new();
+    write_stations(&site, 0);
+    let run = site.start(STATIONS);
+    site.signal("c1", rustix::process::Signal::STOP);
+    site.ok(&format!("watch --dir run near --to {}", site.count("run") + 400));
+    site.signal("c1", rustix::process::Signal::CONT);
+    site.await_more("run", 5);
+    change_stations(&site, 1_000_000);
+    site.await_more("run", 10);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    let saved = ["near", "far"].map(|it| site.ok(&format!("export --dir run {it}")));
+    lose_the_first_plans_end(&site);
+    site.expect(0, "begins with the model of tick", "backup --salvage --dir run --out restored");
+    site.ok("verify --dir restored");
+    let _run = site.spawn(&format!("run {STATIONS} --dir restored"));
+    site.await_more("restored", 10);
+    site.ok("verify --dir restored");
+    for ((name, offset), saved) in [("near", 1_000_000), ("far", 0)].into_iter().zip(saved) {
+        let restored = site.ok(&format!("export --dir restored {name}"));
+        let rows = restored.lines().skip(1).filter_map(|it| it.split_once(','));
+        let rows = Vec::from_iter(rows.filter(|it| !it.1.is_empty()));
+        assert!(
+            rows.iter()
+                .all(|it| it.0.parse::<u64>().unwrap() + 1 + offset == it.1.parse::<u64>().unwrap())
+        );
+        assert!(restored.lines().any(|it| Some(it) == saved.lines().last()), "{name}");
+    }
+}
+
+#[test]
+fn a_salvage_begins_at_the_first_of_several_plans_after_a_lost_volume() {
+    let site = Sandbox::new();
+    write_stations(&site, 0);
+    let run = site.start(STATIONS);
+    site.await_more("run", 10);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    site.ok("prune --dir run --before 0");
+    let shelf = |name| Shelf::within(&disk(&site, name));
+    let early = Vec::from_iter(shelf("0a").names());
+    let run = site.start(STATIONS);
+    site.await_more("run", 25);
+    let ticks =
+        [1, 2, 3].map(|offset| (change_stations(&site, offset), site.await_more("run", 25)).0);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    for name in ["0a", "0b", "0c"] {
+        early.iter().for_each(|&it| drop(fs::remove_file(shelf(name).path(it))));
+    }
+    site.expect(
+        0,
+        &format!("begins at tick {}\n", ticks[0]),
+        "backup --salvage --dir run --out restored",
+    );
+    site.ok("verify --dir restored");
+}
+
 /// Gives the run a second plan.
 fn restore_and_run_to(site: &Sandbox, ticks: u64) {
     site.ok("backup --dir run --out copy");

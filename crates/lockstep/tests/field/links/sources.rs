@@ -167,3 +167,14 @@ fn a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way() {
     ["west", "east"].into_iter().for_each(|area| drop(site.ok(&change(area))));
     await_pair(&site, "live");
 }
+
+#[test]
+fn an_edit_that_the_outputs_area_has_taken_long_ago_does_not_hold_up_its_reader() {
+    let site = sandbox();
+    let _hosts = start(&site, 1_500);
+    let model = MODEL.replace("busy_w = key_w", "busy_w = key_w or beyond_w");
+    site.write("model.lus", &model);
+    site.ok(&change("west"));
+    site.write("model.lus", &model.replace("if beyond_e then", "if key_e then"));
+    site.ok(&change("east"));
+}

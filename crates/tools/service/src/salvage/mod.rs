@@ -10,7 +10,7 @@ use client::Libraries;
 use client::replay::{Envelope, INTERVAL, Replay, base_before, settled_base};
 use client::timeline::Timeline;
 use deploy::Cluster;
-use deploy::past::{Base, Chapter, Kept};
+use deploy::past::{Base, Chapter, Edition, FirstState, Kept};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use volumes::{Column, Extent, Head, Marks, Name, Run, Shelf, Volume};
@@ -25,7 +25,17 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
         if let Some((name, chapter, zone)) = last_lost(&ended) {
             let lost = volumes::Error::Lost(name);
             let Some(floor) = begin_after(&mut ended, name)? else {
-                if !has_logs || chapter + 1 < ended.past.chapters.len() {
+                let next = ended.past.chapters[chapter].edition + 1;
+                if next < ended.past.editions.len() {
+                    cluster = begin_with_edition(ended, next).ok_or(lost)?;
+                    let (lost, from) = (volumes::Error::Lost(name), cluster.past.editions[0].from);
+                    tell(
+                        &format!("{lost}, so the backup begins with the model of tick {from}"),
+                        0,
+                        0,
+                    );
+                    continue;
+                } else if !has_logs || chapter + 1 < ended.past.chapters.len() {
                     cluster = end_before(ended, (chapter, zone), name)?;
                 } else if salvage.lost.insert(zone, name.reach) == Some(name.reach) {
                     return Err(lost.into());
@@ -66,7 +76,10 @@ fn begin_after(ended: &mut Cluster, lost: Name) -> Result<Option<u64>, Error> {
     let ends = ended.past.chapters.iter().flat_map(|it| &it.heads).map(|head| head.reach);
     let (last, mut timeline) = (ends.max().unwrap_or(0), Timeline::new(ended));
     let mut base = replayed_base(&mut timeline, lost.reach + 1);
-    for tick in (lost.reach..last + INTERVAL).step_by(INTERVAL as usize) {
+    let mut ticks = BTreeSet::from_iter((lost.reach..last + INTERVAL).step_by(INTERVAL as usize));
+    ticks.extend(ended.past.editions.iter().map(|it| it.from));
+    ticks.extend(ended.past.chapters.iter().filter_map(|it| Some(it.closing.as_ref()?.0)));
+    for tick in ticks.split_off(&lost.reach) {
         if base.is_none() {
             base = match base_before(&mut timeline, tick) {
                 // An earlier model still runs at that tick, and its state needs the lost inputs.
@@ -94,16 +107,29 @@ fn replayed_base(timeline: &mut Timeline, tick: u64) -> Option<Volume> {
     Some(Envelope { state, findings, ..Envelope::default() }.into_base(tick))
 }
 
+/// Forgets all models before this one, whose first state has each region at its own tick. None if that state is not
+/// stored, or if the floor has passed it.
+fn begin_with_edition(mut ended: Cluster, number: usize) -> Option<Cluster> {
+    let past = Arc::make_mut(&mut ended.past);
+    let Edition { from, state, .. } = &past.editions[number];
+    (past.floor() <= *from && !matches!(state, FirstState::ByName { .. })).then_some(())?;
+    let first = past.chapters.partition_point(|it| it.edition < number);
+    let placement = past.placements.range(..=first).next_back().map(|it| (first, it.1.clone()));
+    let placements = placement.into_iter().chain(past.placements.split_off(&first));
+    past.placements = placements.map(|(chapter, it)| (chapter - first, it)).collect();
+    (past.editions, past.chapters) =
+        (past.editions.split_off(number), past.chapters.split_off(first));
+    past.chapters.iter_mut().for_each(|it| it.edition -= number);
+    past.base = None;
+    Some(ended)
+}
+
 /// Gives up the ticks of a plan that has ended from a lost volume on, and all later plans.
 fn end_before(
     mut ended: Cluster,
     (number, zone): (usize, u32),
     lost: Name,
 ) -> Result<Cluster, Error> {
-    // A backup describes the columns of the present model.
-    if ended.past.chapters[number].edition + 1 < ended.past.editions.len() {
-        return Err(volumes::Error::Lost(lost).into());
-    }
     let (head, shelf) =
         (Libraries::new(&ended).last_before(&ended.past, (number, zone), lost), shelf(&ended));
     let past = Arc::make_mut(&mut ended.past);
