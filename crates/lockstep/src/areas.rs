@@ -4,7 +4,7 @@ use crate::arguments::{ModelArgs, PlacementArgs};
 use crate::commands::plan::place;
 use crate::declarations::{FieldArgs, Surroundings};
 use crate::exit::{BadInput, refuse};
-use crate::links;
+use crate::links::{self, repurposed::Editions};
 use anyhow::Result;
 use deploy::links::Links;
 use deploy::{Cluster, ModelText};
@@ -75,14 +75,26 @@ impl Railway<'_> {
                 Some(areas[it as usize].into())
             })?;
         links::check_assumptions(&all, &model, |it| Some(of_variable[it].into()))?;
-        if let Some(text) = stored.map(of_whole_railway)
-            && !text.is_same(&ModelText::of(&model, text.dialect))
-        {
-            links::repurposed::check((&text.load()?, &earlier_links), (&model, &all), |area| {
-                let dir = deploy::areas::dir(self.bundles?, area);
-                let text = provision::bundles::cluster_as_stored(&dir).ok()?.model().ok()?;
-                of_whole_railway(text).load().ok()
-            })?;
+        if let Some(old) = stored.map(of_whole_railway) {
+            let mut texts = vec![ModelText::of(&model, old.dialect), old];
+            if !texts[0].is_same(&texts[1]) {
+                let running = areas.iter().copied().collect::<BTreeSet<_>>().into_iter();
+                let running =
+                    running.map(|area| match self.text_of(area).filter(|_| only != Some(area)) {
+                        // An area whose bundles are not at hand is taken to be as far as this one.
+                        None => (area, 1),
+                        Some(text) => match texts.iter().position(|it| it.is_same(&text)) {
+                            Some(known) => (area, known),
+                            None => (area, (texts.len(), texts.push(text)).0),
+                        },
+                    });
+                let running = running.collect();
+                let earlier = texts[1..].iter().map(ModelText::load);
+                let models =
+                    [Ok(model.clone())].into_iter().chain(earlier).collect::<Result<_, _>>()?;
+                let editions = Editions { models, running, area_of: &of_variable };
+                links::repurposed::check(&editions, &earlier_links, &all)?;
+            }
         }
 
         let columns = graph
@@ -122,6 +134,13 @@ impl Railway<'_> {
             }
         };
         Ok(names.into_iter().zip(deployments).map(area).collect())
+    }
+
+    /// The whole railway's model, as an area last took it.
+    fn text_of(self, area: &str) -> Option<ModelText> {
+        let cluster =
+            provision::bundles::cluster_as_stored(&deploy::areas::dir(self.bundles?, area));
+        cluster.ok()?.model().ok().map(of_whole_railway)
     }
 
     fn undivided(self) -> Area {

@@ -24,53 +24,82 @@ struct Wiring<'a> {
     outputs: Vec<Vec<&'a str>>,
 }
 
-/// `next` has the links of the `new` model. `model_of` gives the model that another area runs now, if that is known.
-pub fn check(
-    (old, earlier): (&Model, &Links),
-    (new, next): (&Model, &BTreeMap<String, Link>),
-    model_of: impl Fn(&str) -> Option<Model>,
-) -> Result<()> {
-    let (models, graphs) = ([old, new], [flatten::flatten(old)?, flatten::flatten(new)?]);
-    let [old, new] = graphs.each_ref().map(Wiring::of);
-    let stays = |Link { output, input, .. }: &&Link| {
+/// The whole railway's model, as each area has it.
+pub struct Editions<'a> {
+    /// The new model is the first, and the one that the changing area runs is the second.
+    pub models: Vec<Model>,
+    /// By area: which of those it runs now.
+    pub running: HashMap<&'a str, usize>,
+    /// For each variable of the new model.
+    pub area_of: &'a HashMap<&'a str, &'a str>,
+}
+
+const NEW: usize = 0;
+const OLD: usize = 1;
+
+/// For a change of the area whose links were `earlier`. `next` has all links of the new model.
+pub fn check(editions: &Editions, earlier: &Links, next: &BTreeMap<String, Link>) -> Result<()> {
+    let graphs = editions.models.iter().map(flatten::flatten).collect::<Result<Vec<_>, _>>()?;
+    if graphs[NEW].computes_as(&graphs[OLD]) {
+        return Ok(());
+    }
+    let is_own = |it: &Link| [&it.input.area, &it.output.area].contains(&&earlier.area);
+    let stays = |Link { output, input, .. }: &Link| {
         let is_same =
             |it: &Link| (&it.output.signal, &it.output.area) == (&output.signal, &output.area);
-        input.area != output.area && earlier.by_input.get(&input.signal).is_some_and(is_same)
+        earlier.by_input.get(&input.signal).is_some_and(is_same)
     };
-    let staying = Vec::from_iter(next.values().filter(stays));
-    let mut misread = None;
-    let mut others = HashMap::new();
-    for Link { output, input, place, .. } in &staying {
-        let (is_reader, areas) = (input.area == earlier.area, [&input.area, &output.area]);
+    let crosses = |it: &&Link| it.input.area != it.output.area;
+    let staying = Vec::from_iter(next.values().filter(crosses).filter(|it| stays(it)));
+    check_wiring(editions, (&graphs, &earlier.area), &staying)?;
+
+    let names = graphs[NEW].outputs.iter().map(|it| &*it.column.name);
+    let owners = BTreeMap::from_iter(names.map(|name| {
+        let area = editions.area_of[trace::variable_of(name)];
+        let before = editions.running[area];
+        (name, [before, if Some(area) == earlier.area.as_deref() { NEW } else { before }, NEW])
+    }));
+    // Any other link is down until both its areas have changed.
+    let up = next.values().filter(|it| !crosses(it) || !is_own(it) || stays(it));
+    let up = HashMap::from_iter(up.map(|it| (&*it.input.signal, &*it.output.signal)));
+    let is_mixed = !staying.is_empty() && owners.values().any(|it| it[1] != NEW);
+    if is_mixed && let Some(reader) = interim::misread(&editions.models, &owners, &up)? {
+        refuse!(
+            "until the other areas have changed too, `{reader}` would get values that neither model gives, so the edit seems \
+             to give a link another meaning. Give that link's output a name that is not in use"
+        );
+    }
+    Ok(())
+}
+
+/// Refuses an edited output whose input loses a reader, or that has taken another linked output's equation.
+fn check_wiring(
+    editions: &Editions,
+    (graphs, own): (&[Graph], &Option<String>),
+    staying: &[&Link],
+) -> Result<()> {
+    let wirings = Vec::from_iter(graphs.iter().map(Wiring::of));
+    let (old, new) = (&wirings[OLD], &wirings[NEW]);
+    for Link { output, input, place, .. } in staying {
+        // What counts is what each end runs now.
+        let now = |area: &Option<String>| match area {
+            Some(name) if area != own => &wirings[editions.running[&**name]],
+            _ => old,
+        };
+        let (source, target) = (now(&output.area), now(&input.area));
         let (output, input) = (&*output.signal, &*input.signal);
-        if old.recipes.get(output) == new.recipes.get(output) {
+        let recipe = new.recipes.get(output);
+        if source.recipes.get(output) == recipe {
             continue;
         }
-        let (then, now) = (old.served_by(input), new.served_by(input));
-        let has_left = |&(name, delays): &(&&str, &u32)| {
-            new.recipes.contains_key(name) && now.get(name).is_none_or(|it| it > delays)
+        let is_usurped = staying.iter().any(|it| source.recipes.get(&*it.output.signal) == recipe);
+        let readers = new.served_by(input);
+        let has_turned = |(name, delays): &(&str, u32)| {
+            let has_left = readers.get(name).is_none_or(|it| it > delays);
+            let is_edited = target.recipes.get(name) != new.recipes.get(name);
+            new.recipes.contains_key(name) && has_left || is_usurped && is_edited
         };
-        let mut reader = then.iter().find(has_left).map(|it| it.0);
-        // The name has passed to another output.
-        let is_usurped =
-            staying.iter().any(|it| old.recipes.get(&*it.output.signal) == new.recipes.get(output));
-        let is_edited = |name: &&&str| old.recipes.get(*name) != new.recipes.get(*name);
-        reader = reader.or_else(|| then.keys().filter(|_| is_usurped).find(is_edited));
-        if reader.is_none() && then.keys().any(|it| is_edited(&it)) {
-            let all = misread.take().map_or_else(|| interim::misread(models, &staying), Ok)?;
-            reader = misread.insert(all).iter().find_map(|it| Some(then.get_key_value(&**it)?.0));
-        }
-        let Some(reader) = reader else { continue };
-        // Nothing is mixed if the other area has its end of the edit already.
-        let other = others.entry(areas[usize::from(is_reader)]).or_insert_with_key(|area| {
-            let graph = flatten::flatten(&model_of(area.as_ref()?)?).ok()?;
-            Some(HashMap::<String, _>::from_iter(
-                Wiring::of(&graph).recipes.into_iter().map(|it| (it.0.into(), it.1)),
-            ))
-        });
-        let has_edit =
-            |name: &str| other.as_ref().is_some_and(|it| it.get(name) == new.recipes.get(name));
-        if !(if is_reader { has_edit(output) } else { then.keys().all(|it| has_edit(it)) }) {
+        if let Some((reader, _)) = target.served_by(input).into_iter().find(has_turned) {
             refuse!(
                 "{place}: `{output}` is computed otherwise, and `{reader}` no longer reads `{input}` as it did, so the two areas \
                  could mean different things by this link until both have changed. Give `{output}` a name that is not in use, or \

@@ -142,7 +142,7 @@ fn a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way() {
     };
     let (output, reader) = ("busy_w = key_w", "if beyond_e then");
     for (inverted, name) in [
-        ([("not key_w", "key_w"), ("not first", "first")], "`wrong_e` no longer reads `first`"),
+        ([("not key_w", "key_w"), ("not first", "first")], "`wrong_e`"),
         (
             [(output, "busy_w = not key_w"), (reader, "if not beyond_e or key_e and second then")],
             "`aspect_e`",
@@ -177,4 +177,51 @@ fn an_edit_that_the_outputs_area_has_taken_long_ago_does_not_hold_up_its_reader(
     site.ok(&change("west"));
     site.write("model.lus", &model.replace("if beyond_e then", "if key_e then"));
     site.ok(&change("east"));
+}
+
+#[test]
+fn an_inverted_link_is_refused_behind_a_relaying_area_and_behind_many_delays() {
+    let site = sandbox();
+    let model = |not: &str, read: &str| {
+        format!(
+            "node main(track, passing, beyond: bool) returns (occupied, passed, green: bool);
+             let occupied = {not} track; passed = passing; green = {}; tel",
+            read.replace("CLEAR", &format!("(not ({not} beyond))"))
+        )
+    };
+    let places = "track,west\noccupied,west\npassing,mid\npassed,mid\nbeyond,east\ngreen,east\n";
+    site.write("placement.csv", &format!("signal,controller\n{places}"));
+    site.write("safe.csv", "signal,value\npassing,true\nbeyond,true\n");
+    site.write("links.csv", "output,input\noccupied,passing\npassed,beyond\n");
+    let areas = [("west", 1), ("mid", 2), ("east", 3)];
+    site.write("hosts.toml", &areas.map(|(name, at)| host(&site, name, at, name)).concat());
+    let delayed = "false -> pre (false -> pre (false -> pre (false -> pre CLEAR)))";
+    for read in ["CLEAR", delayed] {
+        let _ = std::fs::remove_dir_all(site.path("bundles"));
+        site.write("model.lus", &model("", read));
+        site.ok(&format!(
+            "bundle {FILES} {DECLARED} --max-age-ms 2000 --hosts hosts.toml --out bundles"
+        ));
+        let _hosts = areas.map(|(name, at)| start_host(&site, name, at));
+        site.ok("begin --bundles bundles");
+        site.write("model.lus", &model("not", read));
+        ["west", "east"]
+            .into_iter()
+            .for_each(|area| site.expect(2, "`green` would get values", &change(area)));
+    }
+}
+
+#[test]
+fn links_that_trade_names_are_refused_although_their_reader_is_renamed_too() {
+    let site = sandbox();
+    write_pair(&site, ["one", "two"], ["first", "second"], "west");
+    let _hosts = start(&site, 1_500);
+    write_pair(&site, ["two", "one"], ["second", "first"], "west");
+    for file in ["model.lus", "placement.csv"] {
+        site.write(
+            file,
+            &std::fs::read_to_string(site.path(file)).unwrap().replace("wrong_e", "amiss_e"),
+        );
+    }
+    site.stderr(2, &change("west"));
 }
