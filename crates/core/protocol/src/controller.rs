@@ -21,6 +21,7 @@
 //! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers the outputs. | They are in the other port. No cell of either leaves before the trigger has ended. |
 
+use crate::absence::Absence;
 use crate::age::{Bridge, Dial};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
@@ -62,6 +63,7 @@ pub struct Controller {
     io: ProcessIo,
     punctuality: Punctuality,
     homing: Homing,
+    absence: Absence,
     lapses: Lapses,
     /// Only with a standby.
     probe: Option<Probe>,
@@ -203,6 +205,7 @@ impl Controller {
             io,
             punctuality,
             homing: Homing::default(),
+            absence: Absence::default(),
             lapses: Lapses::default(),
             probe: Probe::new(image, nonce),
             running: None,
@@ -361,6 +364,7 @@ impl Controller {
                 self.io.probes,
             );
             self.compare_instances(count, unheard);
+            self.stay_away();
         }
         self.log.writer.show(port);
         self.report(port, now);
@@ -441,6 +445,24 @@ impl Controller {
             && self.running.is_some()
             && self.summary.hold.is_none()
             && self.homing.gives_way()
+        {
+            writer.resign();
+        }
+    }
+
+    /// Has a home that is kept away resign after a new era has made it the leader, unless its standby is less fit.
+    #[inline]
+    fn stay_away(&mut self) {
+        if !self.summary.is_kept_away {
+            return self.absence = Absence::default();
+        }
+        let (writer, lacks) = (&mut self.log.writer, self.io.note().lacks);
+        let leads_in = self.running.is_some().then(|| writer.era());
+        if self.absence.is_due(writer.stands_by_in(), leads_in)
+            && self.summary.hold.is_none()
+            && writer
+                .other_note()
+                .is_some_and(|it| it.lacks <= lacks && it.timing != Timing::Faulty)
         {
             writer.resign();
         }

@@ -26,6 +26,7 @@ pub use quorum::{Claim, Instance, Lacks};
 pub use restraint::{Barred, MAX_GROUPS, Restraint};
 pub use start::{Committed, Start, tally};
 
+mod absence;
 mod appender;
 mod audit;
 mod commit_time;

@@ -21,6 +21,8 @@ use trace::counted;
 const PAUSE: Duration = Duration::from_millis(150);
 /// For a host to try its installed binary, and to ask its zones' recorders.
 const ANSWER: Duration = Duration::from_secs(30);
+/// For a host to be back that an interrupted command has only just restarted.
+const RESTART: Duration = Duration::from_secs(10);
 
 /// Restart each host on the binary that is installed there, one domain at a time, while the railway runs.
 #[derive(clap::Args)]
@@ -177,11 +179,18 @@ impl Area<'_> {
 
     async fn builds(&self) -> Result<BTreeMap<u32, Builds>> {
         let limit = ANSWER.min(Duration::from_secs(self.args.timeout));
-        let ask = async |(&host, Member { name, .. }): (&u32, &Member)| match self
-            .client
-            .get_json(api::supervisor(host), ROUTE, limit)
-            .await
-        {
+        let began = Instant::now();
+        let get = async |host| loop {
+            match self.client.get_json(api::supervisor(host), ROUTE, limit).await {
+                Err(net::Error::Unreachable { .. } | net::Error::Broken(_))
+                    if began.elapsed() < RESTART.min(limit) =>
+                {
+                    tokio::time::sleep(PAUSE).await
+                }
+                answer => return answer,
+            }
+        };
+        let ask = async |(&host, Member { name, .. }): (&u32, &Member)| match get(host).await {
             Ok(builds) => Ok((host, builds)),
             Err(net::Error::Refused { status: 404, .. }) => refuse!(
                 "host {name} runs an earlier protocol, from before `upgrade`: end all hosts of its area, and start them on the new binary"

@@ -341,3 +341,13 @@ fn drivers_join_a_host_that_starts_on_a_full_disk() {
     let output = shell.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+#[test]
+fn an_upgrade_waits_for_a_host_that_is_just_restarting() {
+    let mut railway = Railway::start("controllers = ['hut', 'post']");
+    drop(railway.hosts.pop());
+    let upgrade = railway.site.spawn(&format!("{UPGRADE} --stop --dry-run"));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    railway.hosts.push(railway.start_host("third"));
+    finish(upgrade).expect(0, "that takes 0 steps");
+}

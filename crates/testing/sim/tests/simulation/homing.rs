@@ -53,6 +53,25 @@ fn a_home_stays_away_for_as_long_as_an_operator_keeps_it_so() {
 }
 
 #[test]
+fn a_home_that_is_kept_away_gives_up_the_lead_of_a_new_era_and_keeps_that_of_an_election() {
+    let mut hosts = away(stall);
+    hosts.cluster.keep_away(Controller(1), true);
+    assert!(!is_home_after(&mut hosts, 1));
+    for _ in 0..2 {
+        let recorders = [0, 1].map(|seat| port::NodeId::Recorder { zone: 0, seat });
+        let era = hosts.cluster.writer(Controller(0)).unwrap().era();
+        recorders.into_iter().for_each(|it| hosts.cluster.kill(it));
+        recorders.into_iter().for_each(|it| hosts.cluster.start(it));
+        assert!(!is_home_after(&mut hosts, 5));
+        assert_ne!(hosts.cluster.writer(Controller(0)).unwrap().era(), era);
+    }
+    hosts.cluster.pause(Standby(1), true);
+    hosts.cluster.run_for(300 * MILLISECOND).unwrap();
+    hosts.cluster.wake_all();
+    assert!(is_home_after(&mut hosts, 5));
+}
+
+#[test]
 fn a_restarted_home_that_is_cut_off_from_a_neighbour_stays_away_until_the_cut_heals() {
     let mut hosts = away(|it| it.cluster.kill(Controller(1)));
     hosts.cluster.cut(Controller(1), Controller(2));

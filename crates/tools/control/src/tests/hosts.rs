@@ -154,6 +154,19 @@ impl World {
         self.after(10..8_000, move |world| world.boot(host));
     }
 
+    /// As the supervisor does it. The order may have come before a change that has begun since.
+    pub fn upgrade(&mut self, host: u32) {
+        let Some(Process { host: Some(it), profile, recorder, .. }) = &self.machine(host).process
+        else {
+            return;
+        };
+        let was_current = it.plan_status() == PlanStatus::Confirmed
+            && it.latest_plan() == profile.plan
+            && (profile.recorders.is_empty() || *recorder != Recorder::Waiting);
+        trace!(self, "h{host} is upgraded");
+        self.launch(host, if was_current { Origin::Upgraded } else { Origin::Boot }, false);
+    }
+
     pub fn boot(&mut self, host: u32) {
         if self.machine(host).process.is_none() && !self.machine(host).is_off {
             self.launch(host, Origin::Boot, false);

@@ -164,6 +164,11 @@ fn rival_changes_settle_on_one_plan_through_crashes_pauses_full_disks_and_lost_m
 }
 
 #[test]
+fn a_host_that_waits_for_no_greeting_after_an_upgrade_misses_no_change() {
+    assert_holds(upgrades);
+}
+
+#[test]
 fn one_host_whose_files_are_lost_damaged_or_put_back_is_repaired() {
     assert_holds(one_bad_disk);
 }

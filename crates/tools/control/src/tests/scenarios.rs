@@ -155,6 +155,25 @@ pub fn crashes(world: &mut World) {
     world.settle();
 }
 
+/// Hosts restart for an upgrade at any step of a change, and beside a host that is down or cut off.
+pub fn upgrades(world: &mut World) {
+    for _ in 0..3 {
+        let other = world.any_member();
+        match world.random.random_range(0..3) {
+            0 => world.crash(other),
+            1 => world.machine_mut(other).is_cut_off = true,
+            _ => {}
+        }
+        world.begin_change(true);
+        for _ in 0..6 {
+            world.wait(0..800);
+            let host = world.any_member();
+            world.upgrade(host);
+        }
+        world.settle();
+    }
+}
+
 /// One host at a time loses its data, or gets any of its files back from any earlier time, also in a storm.
 pub fn one_bad_disk(world: &mut World) {
     let mut backups = vec![world.images()];
