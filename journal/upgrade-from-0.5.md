@@ -5,3 +5,5 @@ and a link between the areas. It installed this version, and gave the guide's `u
 
 The command was also killed at several times after its first order, and given again. One such trial failed: given again at once, the command found a host in mid-restart, and exited 1 with "does not answer".
 It now asks such a host again for up to 10 s. The test is `an_upgrade_waits_for_a_host_that_is_just_restarting`.
+
+Five of six trials passed before that, and four of four after it, each of which gave the command again at once.

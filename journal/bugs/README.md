@@ -543,6 +543,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A spare, or a retired host, never heard of a change that had retired all hosts that it knew](q-spare-and-retired-host-miss-a-change.md)
 - [K42, open: `repair` cannot mend a death before a zone's first era](k42-death-before-the-first-era.md)
 - [A new era gave the leads back to a host that was switched away](q-new-era-undoes-switch-away.md)
+- [K41, open: under overload, upgrades with no fault dropped lamps](k41-upgrades-under-overload.md)
 - [A recorder that had missed an era left a standby unheard](p-stale-recorder-gives-standby-an-old-era.md)
 - [A recorder with flipped bits falls silent for good](p-flipped-recorder-falls-silent.md)
 
