@@ -6,7 +6,7 @@ Four bugs ([K45](bugs/k45-held-output-feeds-watchdog.md) to [K48](bugs/k48-new-l
 
 ## Options
 
-All but the last were argued, not built.
+Those that are not marked as built were only argued.
 
 | Option | Verdict |
 |---|---|
@@ -14,9 +14,12 @@ All but the last were argued, not built.
 | A driver for each unit | A controller has 16 seats, and a repeater on a dead unit would still silence its stream everywhere. |
 | A larger status cell | Stored plans have its size. |
 | One bit for each unit number | Unit 1 of every device would share a bit. |
-| Three of 14 bits, by a hash of a controller's rows on the unit | Built. The count of lamps with no driver gave up two bytes, and now ends at 2,097,151. |
+| Three of 14 bits, by a hash of a controller's rows on the unit | Built, and replaced, since eight dead units set nearly every bit. The count of lamps with no driver gave up two bytes, and now ends at 2,097,151. |
+| Let a doubt lapse once the unit has been out of reach for longer than any value lasts | Argued. Sound lamps would still blink just after the panels die. |
+| Two of those 14 bits, by the unit's number among the controller's units | Built. Each driver tells its controller how many units it has, and the controller orders the drivers by their wiring. |
 
-Both hosts get the same mark if their wiring is alike, which a heartbeat needs anyway. Marks that overlap can only put a sound lamp out: for one dead unit in 1 case of 364, and more often with several.
+Both hosts get the same numbers if their wiring is alike, which a heartbeat needs anyway. The count of units follows from the wiring alone, and not from the plan, or one host could shift the numbers and so hide a doubt.
+The first 13 marks each have a bit of their own. Beyond that, marks that overlap can only put a sound lamp out.
 
 ## What went wrong on the way
 

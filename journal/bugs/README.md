@@ -363,8 +363,10 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K57: A repeater panel that was off kept sound heads blinking](k57-dead-panel-blinks-heads.md)
 - [K58: An accepted point machine was never written](k58-held-output-never-written.md)
 - [K59: The driver of a point machine counted for nothing](k59-points-driver-not-counted.md)
+- [K60: On a device with one connection, a takeover kept a lamp out](k60-one-connection-keeps-lamp-out.md)
+- [K62: A gateway could not be started before a move](k62-gateway-cannot-start-before-a-move.md)
 - [K61: A change put 17 units on one controller](k61-change-crowds-out-a-unit.md)
-- [K63, open: `max_requests` counts answers](k63-max-requests-counts-answers.md)
+- [K63: `max_requests` counted answers](k63-max-requests-counts-answers.md)
 - [K64: A gateway that outlived its host's data escaped the check of a change](k64-wipe-loses-the-gateways-entry.md)
 - [K65: A 17th device was accepted, and blinked](k65-seventeenth-device-blinks.md)
 - [K66: A gateway that ended put out the other host's lamp](k66-ending-gateway-rescues.md)

@@ -10,6 +10,9 @@ A device that could not vouch withdrew the word for its streams on all devices.
 
 It now goes on vouching, and doubts its own units. Two devices at one IP address whose rows for each controller are the very same still share a mark. [The decision](../modbus-vouching.md) has the options.
 
-## Test
+The first marks were hashes, and model-run outside testing showed that eight dead units set nearly all 14 bits: sound heads fell 25 times in 8 s. Both hosts now number a controller's units alike, which is exact for 13 units, and for one dead unit among 91.
+With more than 13 units of one controller and several of them dead, a sound unit can still seem doubted. A status has no room for more bits.
 
-`a_repeater_that_is_off_blinks_no_lamp_of_a_sound_device` in `crates/lockstep/tests/field/modbus`.
+## Tests
+
+`a_repeater_that_is_off_blinks_no_lamp_of_a_sound_device` and `twelve_dead_units_blink_no_lamp_of_a_sound_device` in `crates/lockstep/tests/field/modbus`. Those in `crates/core/protocol/src/field/pulse.rs` try every set of 13 units, and the last is expected to fail.

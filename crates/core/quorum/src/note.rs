@@ -95,7 +95,7 @@ pub struct Lamps {
     pub wiring: u64,
     /// It advances while drivers vouch for their lamps, and is 0 while none does.
     pub heartbeat: u8,
-    /// The union of the marks of the lamps for which the heartbeat does not count.
+    /// The union of the marks of the units for which the heartbeat does not count.
     pub doubts: u16,
 }
 

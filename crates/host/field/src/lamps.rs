@@ -5,6 +5,7 @@
 use crate::catalogue::Signal;
 use crate::driver::{both, each};
 use crate::{Driver, Error, Tenure};
+use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::time::Duration;
 
@@ -71,7 +72,17 @@ impl Driver {
     /// Names one of the places that show the stream. Only drivers that name the same places take its lamp over.
     /// Beside one instance of a pair, a lamp needs a name before it is first sampled.
     pub fn wire(&mut self, stream: Stream, place: impl Hash) -> Result<(), Error> {
-        both!(self.wire(stream, &place))
+        both!(self.wire(stream, None, &place))
+    }
+
+    /// The same for a place on a `unit` that has one watchdog for all its lamps.
+    pub fn wire_to_unit(
+        &mut self,
+        stream: Stream,
+        unit: u8,
+        place: impl Hash,
+    ) -> Result<(), Error> {
+        both!(self.wire(stream, Some(unit), &place))
     }
 
     /// For the parts of one lamp. A tick of any of these streams is then taken in only with that tick of
@@ -148,10 +159,19 @@ impl Driver {
 
     /// For a device with one watchdog for several lamps, which either host's writes feed. It tells the other
     /// host the last `time` at which this driver was able to put out all that it has lit. Give zero before
-    /// the first sample, and None once there is no more need. Each of the `doubts` leaves out some lamps of one
-    /// controller, by one of their streams and their [mark](crate::mark).
-    pub fn vouch(&mut self, time: Option<Duration>, doubts: &[(Stream, u16)]) {
-        each!(self.vouch(time, doubts));
+    /// the first sample, and None once there is no more need. The `doubted` [units](Self::wire_to_unit) are left out.
+    pub fn vouch(&mut self, time: Option<Duration>, doubted: &BTreeSet<u8>) {
+        each!(self.vouch(time, doubted));
+    }
+
+    /// While it is shut out of a device that the other host reaches, its instances lack these lamps, and so lose their leads.
+    pub fn set_shut_out(&mut self, is_shut_out: bool) {
+        each!(self.set_shut_out(is_shut_out));
+    }
+
+    /// Whether this host has no signal of that name, while another host may have one.
+    pub fn may_come(&self, name: &str) -> bool {
+        each!(self.may_come(name)) == [true; 2]
     }
 
     /// Renews [`Self::other_vouched`] alone, for a driver that has [ended](Self::put_out) and takes no more samples.
@@ -160,9 +180,9 @@ impl Driver {
     }
 
     /// When the other host's driver of the same lamps last [vouched](Self::vouch), as far as the stream's controller
-    /// has heard. None if it then doubted the lamps with this `mark`.
-    pub fn other_vouched(&self, stream: Stream, mark: u16) -> Option<Duration> {
-        self.a.other_vouched(stream, mark).min(self.b.other_vouched(stream, mark))
+    /// has heard. None if it then doubted this `unit`.
+    pub fn other_vouched(&self, stream: Stream, unit: u8) -> Option<Duration> {
+        self.a.other_vouched(stream, unit).min(self.b.other_vouched(stream, unit))
     }
 
     /// Whether a change may have moved the stream to another host.

@@ -12,6 +12,7 @@ use field::Driver;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
+use std::time::Duration;
 use trace::record_of;
 
 pub struct Channel {
@@ -27,6 +28,29 @@ struct Taken {
     /// Whether each output or record holds its last value, with a line that says so.
     fallbacks: HashMap<String, (bool, u64)>,
     layout: Layout,
+}
+
+/// Returns at once unless all of the map's signals may be another host's, so that waiting leaves nothing here unserved.
+pub fn await_signals(
+    map: &Path,
+    devices: &[Mapped],
+    driver: &mut Driver,
+    tell: fn(String),
+) -> Result<(), Error> {
+    let (rows, mut told) = (|| devices.iter().flat_map(|it| &it.rows), None);
+    if !rows().all(|row| driver.may_come(&row.signal)) {
+        return Ok(());
+    }
+    while let Some(Row { line, signal, .. }) = rows().find(|row| driver.may_come(&row.signal)) {
+        if told.replace(line) != Some(line) {
+            let cause = driver.input(signal).err().map(|it| unknown(driver, it).to_string());
+            let text = format!("waiting for a change, since {}", cause.unwrap_or_default());
+            tell(fault(map, *line, text).to_string());
+        }
+        std::thread::sleep(Duration::from_millis(20));
+        driver.sample()?;
+    }
+    Ok(())
 }
 
 /// A channel for each device. Each unit's inputs get [another](Driver::another) driver like `first`,
@@ -71,9 +95,11 @@ impl Channel {
                 let (stream, most) = (outputs.driver.listen(name)?, limits.most_written(table));
                 // Each gateway must allow the other's writes as long.
                 let host = host_of(server);
-                outputs
-                    .driver
-                    .wire(stream, (host, row.place, limits.timeout_ms, row.holds == Some(true)))?;
+                outputs.driver.wire_to_unit(
+                    stream,
+                    row.place.unit,
+                    (host, row.place, limits.timeout_ms, row.holds == Some(true)),
+                )?;
                 (outputs.add(row, stream, most).map_err(refuse)?, most)
             } else if let Err(no_input) = first.input(name).map_err(|cause| unknown(first, cause)) {
                 return Err(refuse(no_input.to_string()));

@@ -212,7 +212,7 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
 fn requests(timing: &Timing) -> String {
     let [writes, reads] =
         [(timing.writes, "write"), (timing.reads, "read")].map(|it| counted(it.0 as usize, it.1));
-    let connections = timing.max_requests.map(|most| {
+    let connections = timing.renewal().map(|most| {
         let (time, most) = (timing.connecting().as_millis(), counted(most as usize, "request"));
         format!(" with {time} ms to connect after every {most}")
     });

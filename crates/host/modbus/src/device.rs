@@ -116,7 +116,9 @@ impl Device {
         if let Some((timing, blocks)) = self.cells.refit() {
             self.cycle.regroup(timing, blocks);
         }
-        self.cells.troubles.tell_ended();
+        let Cells { channel, troubles, .. } = &mut self.cells;
+        channel.outputs.review_reach(self.cycle.is_unreachable(), troubles);
+        troubles.tell_ended();
         if self.cycle.timing() != self.cells.monitor.timing {
             self.cells.note_fault(None);
         } else if let Some(place) = self.cells.monitor.find_forgotten() {

@@ -81,8 +81,9 @@ pub struct Gateway {
 
 impl Gateway {
     /// No cycle is shorter than the `period`. `tell` hears of each device's troubles as they begin and end.
+    /// It waits if a change has yet to bring the map's signals to this host.
     pub fn new(
-        driver: &Driver,
+        driver: &mut Driver,
         map: &Path,
         period: Duration,
         tell: fn(String),
@@ -92,6 +93,7 @@ impl Gateway {
         // A pipe can be read only once.
         let again = if map.is_file() { map::read(map)? } else { mapped.clone() };
         map::check_names(map, &mapped)?;
+        channel::await_signals(map, &mapped, driver, tell)?;
         let first = channel::load(map, &mapped, driver)?.into_iter().zip(&mapped);
         let (mut loaded, mut notes) = (Vec::new(), Vec::new());
         for ((mut channel, device), again) in first.zip(&again) {

@@ -3,7 +3,7 @@
 use crate::coding::Coding;
 use crate::cycle::{Duty, Live, Order, Sharing};
 use crate::layout::{Fault, Layout, check_unnamed};
-use crate::map::{Row, Table, host_of};
+use crate::map::{Row, Table};
 use crate::needs::{Fit, Placed, Whereabouts};
 use crate::requests::{self, Point, Span};
 use crate::troubles::Troubles;
@@ -172,10 +172,19 @@ impl Outputs {
     pub fn adopt(&mut self, fit: &Fit) {
         (self.lives, self.unguarded) = (fit.lives(), deadlines::unguarded(fit));
         (self.barred, self.split_units) = (feeders::barred(fit), fit.split_units.clone());
-        let (host, points) = (host_of(&fit.needs.server), self.requests.iter().flatten());
-        let points = points.filter(|_| !self.lives.is_empty());
-        let points = points.map(|it| (it.place.unit, it.state.stream, (host, it.place, &it.name)));
-        self.vouching.regroup(&mut self.driver, points.collect());
+        let paired = fit.outputs.iter().filter(|it| !it.1.is_sole).map(|it| &it.1.controller);
+        // A device with inputs takes a connection from each host.
+        let may_be_contended = fit.timing.scans == 0 && HashSet::<_>::from_iter(paired).len() > 1;
+        let points = self.requests.iter().flatten();
+        let points = points.filter(|_| may_be_contended || !self.lives.is_empty());
+        self.vouching.regroup(&mut self.driver, points.map(|it| (it.place.unit, it.state.stream)));
+    }
+
+    pub fn review_reach(&mut self, is_unreachable: bool, troubles: &mut Troubles) {
+        if self.vouching.review(&mut self.driver, is_unreachable, since_boot()) {
+            let detail = "this host's controllers give their leads up";
+            troubles.note(None, "only the other host's gateway reaches it", detail);
+        }
     }
 
     pub fn sample(&mut self) -> Result<(), field::Error> {

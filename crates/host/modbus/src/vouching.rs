@@ -1,48 +1,56 @@
 //! What the two gateways of a pair tell each other of each unit, through any controller that has outputs there.
 
-use field::{Driver, Stream};
+use field::{Driver, LEASE, Stream};
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
+
+/// A gateway is turned away for a moment while several leads move one after the other.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Vouching {
-    /// For each controller's outputs on each unit: the unit, one of their streams, and their mark.
-    groups: Vec<(u8, Stream, u16)>,
+    /// For each controller's outputs on each unit: the unit, and one of their streams.
+    groups: Vec<(u8, Stream)>,
     /// When the other gateway last vouched for each unit.
     heard: BTreeMap<u8, Duration>,
+    shut_out_since: Option<Duration>,
 }
 
 impl Vouching {
-    /// For a new plan. Each of the `points` has its unit, its stream, and what both hosts must have wired alike.
-    pub fn regroup(&mut self, driver: &mut Driver, points: Vec<(u8, Stream, impl Hash)>) {
-        let mut groups = BTreeMap::new();
-        for (unit, stream, wiring) in points {
-            let group = groups.entry((unit, driver.stream_controller(stream)));
-            wiring.hash(&mut group.or_insert((stream, DefaultHasher::new())).1);
-        }
-        let marked = groups
-            .into_iter()
-            .map(|((unit, _), (stream, hash))| (unit, stream, field::mark(hash.finish())));
-        self.groups = marked.collect();
+    /// For a new plan. Each of the `points` has its unit and its stream.
+    pub fn regroup(&mut self, driver: &mut Driver, points: impl Iterator<Item = (u8, Stream)>) {
+        let groups =
+            points.map(|it @ (unit, stream)| ((unit, driver.stream_controller(stream)), it));
+        self.groups = BTreeMap::from_iter(groups).into_values().collect();
         self.vouch(driver, Duration::ZERO, &BTreeSet::new());
     }
 
     pub fn vouch(&self, driver: &mut Driver, now: Duration, doubted: &BTreeSet<u8>) {
-        let doubts = self.groups.iter().filter(|it| doubted.contains(&it.0));
-        let doubts = Vec::from_iter(doubts.map(|&(_, stream, mark)| (stream, mark)));
-        driver.vouch((!self.groups.is_empty()).then_some(now), &doubts);
+        driver.vouch((!self.groups.is_empty()).then_some(now), doubted);
     }
 
     /// After each sample.
     pub fn listen(&mut self, driver: &Driver) {
-        for &(unit, stream, mark) in &self.groups {
+        for &(unit, stream) in &self.groups {
             let heard = self.heard.entry(unit).or_default();
-            *heard = driver.other_vouched(stream, mark).unwrap_or_default().max(*heard);
+            *heard = driver.other_vouched(stream, unit).unwrap_or_default().max(*heard);
         }
     }
 
     pub fn heard(&self, unit: u8) -> Duration {
         self.heard.get(&unit).copied().unwrap_or_default()
+    }
+
+    /// A device may take only one connection. While the leads are split and the other gateway has that, this one's
+    /// controllers must give their leads up. Returns whether they must.
+    pub fn review(&mut self, driver: &mut Driver, is_unreachable: bool, now: Duration) -> bool {
+        let leads = |&(_, stream): &(u8, Stream)| now < driver.tenure(stream).leads_until;
+        let is_tended = |it: &(u8, Stream)| !leads(it) && now < self.heard(it.0) + 2 * LEASE;
+        let is_shut_out =
+            is_unreachable && self.groups.iter().any(leads) && self.groups.iter().any(is_tended);
+        self.shut_out_since = self.shut_out_since.or(Some(now)).filter(|_| is_shut_out);
+        let must_yield = self.shut_out_since.is_some_and(|since| now >= since + PATIENCE);
+        driver.set_shut_out(must_yield);
+        must_yield
     }
 }

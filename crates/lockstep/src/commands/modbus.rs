@@ -43,7 +43,7 @@ pub fn run(Args { host, map, scan_ms, parent }: Args) -> anyhow::Result<()> {
     // Each device's drivers keep files open.
     net::open_files();
     let (period, tell) = (Duration::from_millis(scan_ms), |line| tracing::info!("{line}"));
-    let gateway = Gateway::new(&host.open()?, &map, period, tell).map_err(blame)?;
+    let gateway = Gateway::new(&mut host.open()?, &map, period, tell).map_err(blame)?;
     let runtime = net::runtime_for(gateway.devices())?;
     let served = gateway.run(stop_flag()?);
     cells::priority::raise(cells::priority::Rank::Driver);

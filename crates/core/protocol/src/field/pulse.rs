@@ -9,12 +9,13 @@
 //! the same [`Wiring`].
 //!
 //! A driver whose device has one watchdog for several lamps also *vouches*: it shows when it
-//! was last able to put out whatever it has lit, but for the lamps that it *doubts*.
+//! was last able to put out whatever it has lit, but for the *units* that it *doubts*. Both hosts
+//! number a controller's units alike: by the wiring of their drivers, and then by their names.
 
 use super::cells::{Shape, put_time, take_time};
 use super::heartbeat::heartbeat;
 use super::{LEASE, MAX_DRIVERS, PROBATION, Role};
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::iter::Sum;
@@ -52,16 +53,16 @@ impl Sum for Wiring {
     }
 }
 
-/// Three bits that stand for some lamps among a driver's doubts, from a `hash` of them. Marks that overlap can
-/// only make sound lamps seem doubted.
-pub fn mark(mut hash: u64) -> u16 {
-    let mut bits = Vec::from_iter(0..Lamps::DOUBT_BITS);
-    (0..3).fold(0, |mark, _| {
-        let (count, rest) = (bits.len() as u64, hash);
-        hash /= count;
-        mark | 1 << bits.swap_remove((rest % count) as usize)
-    })
+/// The two bits that stand for a controller's unit among its doubts. Each of the first 13 units has a bit that no other of
+/// them has. Beyond that, several doubts together can make a sound unit seem doubted.
+fn mark(number: u16) -> u16 {
+    const BITS: u32 = Lamps::DOUBT_BITS;
+    let mut pairs = (0..BITS).flat_map(|a| (a + 1..BITS).map(move |b| 1 << a | 1 << b));
+    pairs.nth((u32::from(number) % (BITS * (BITS - 1) / 2)) as usize).expect("there are so many")
 }
+
+/// Any further units of one driver share their numbers with these.
+const MOST_UNITS: usize = u64::BITS as usize;
 
 /// A driver's end. It must be the only one in its seat.
 #[derive(Clone, Debug)]
@@ -72,7 +73,9 @@ pub struct Pulse {
     streams: BTreeMap<usize, Followed>,
     next_at: Duration,
     vouched: Duration,
-    doubts: u16,
+    units: BTreeSet<u8>,
+    doubts: u64,
+    is_shut_out: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -94,14 +97,17 @@ struct Shown {
     unwritten: u64,
     /// Zero for a driver that need not vouch.
     vouched: Duration,
-    doubts: u16,
+    /// How many units it has, and a bit for each that it doubts.
+    units: u16,
+    doubts: u64,
 }
 
 impl Shown {
     fn put(self, lamps: &Places, out: &mut Vec<u8>) {
         put_time(out, self.until);
         put_time(out, self.vouched);
-        out.put(u32::from(self.doubts));
+        out.put(u32::from(self.units));
+        out.put(self.doubts);
         let words = lamps.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
         let numbers = [self.wiring.0, self.followed, self.epoch, self.unwritten];
         numbers.iter().chain(&lamps[..words]).for_each(|&number| out.put(number));
@@ -111,7 +117,8 @@ impl Shown {
         let shown = Self {
             until: take_time(&mut bytes)?,
             vouched: take_time(&mut bytes)?,
-            doubts: bytes.number::<u32>()? as u16,
+            units: bytes.number::<u32>()?.min(MOST_UNITS as u32) as u16,
+            doubts: bytes.number()?,
             wiring: Wiring(bytes.number()?),
             followed: bytes.number()?,
             epoch: bytes.number()?,
@@ -124,7 +131,8 @@ impl Shown {
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
         let (cells, (streams, next_at, vouched)) = (shape.pulse_cells(seat), Default::default());
-        Self { seat, cells, streams, next_at, vouched, doubts: 0 }
+        let (units, doubts, is_shut_out) = Default::default();
+        Self { seat, cells, streams, next_at, vouched, units, doubts, is_shut_out }
     }
 
     /// Takes on the controller's stream number `place`. One with a safe value or a place is a lamp. One
@@ -146,9 +154,24 @@ impl Pulse {
         self.vouched = time.map_or(Duration::ZERO, |it| it.max(Duration::from_millis(1)));
     }
 
-    /// The marks of the lamps for which that does not hold.
-    pub fn set_doubts(&mut self, marks: u16) {
-        self.doubts = marks & ((1 << Lamps::DOUBT_BITS) - 1);
+    /// For the units that show a stream that it has [added](Self::add). They must follow from its wiring.
+    pub fn add_units(&mut self, units: &BTreeSet<u8>) {
+        self.units.extend(units);
+    }
+
+    /// The units for which it does not vouch.
+    pub fn set_doubts(&mut self, doubted: &BTreeSet<u8>) {
+        let numbers = doubted.iter().filter_map(|&unit| self.number(unit));
+        self.doubts = numbers.fold(0, |all, number| all | 1 << number);
+    }
+
+    fn number(&self, unit: u8) -> Option<u16> {
+        self.units.iter().position(|&it| it == unit).map(|it| (it % MOST_UNITS) as u16)
+    }
+
+    /// A driver that is shut out of its device serves no lamp.
+    pub fn set_shut_out(&mut self, is_shut_out: bool) {
+        self.is_shut_out = is_shut_out;
     }
 
     /// Whether [`Self::show`] would write.
@@ -169,12 +192,13 @@ impl Pulse {
             streams.fold(0, |all, (&place, _)| all | 1 << Lamps::bit(place))
         };
         let mut lamps = vec![Places::default(); self.cells.len()];
-        for (&place, _) in self.streams.iter().filter(|(_, it)| it.is_lamp) {
+        for (&place, _) in self.streams.iter().filter(|(_, it)| it.is_lamp && !self.is_shut_out) {
             lamps.as_flattened_mut()[place / Lamps::BITS] |= 1 << Lamps::bit(place);
         }
         let shown = Shown {
             until: self.next_at + (max_age / 2).max(2 * LEASE),
             vouched: self.vouched,
+            units: self.units.len().min(MOST_UNITS) as u16,
             doubts: self.doubts,
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
@@ -195,8 +219,9 @@ impl Pulse {
         Role { alike: role.alike & u16::from(is_wired) << self.seat, ..role }
     }
 
-    /// When this driver's counterpart on the other host last vouched for the lamps with this `mark`, if the role says so.
-    pub fn other_vouched(&self, role: Role, mark: u16) -> Option<Duration> {
+    /// When this driver's counterpart on the other host last vouched for this `unit`, if the role says so.
+    pub fn other_vouched(&self, role: Role, unit: u8) -> Option<Duration> {
+        let mark = mark(role.first_units[self.seat] + self.number(unit)?);
         let is_doubted = role.other.doubts & mark == mark;
         (role.vouched_seats >> self.seat & 1 == 1 && !is_doubted).then_some(role.vouched)
     }
@@ -296,8 +321,42 @@ impl Pulses {
             streams: followed & !unwritten,
             wiring,
             heartbeat: vouched.map_or(0, heartbeat),
-            doubts: self.alive().fold(0, |all, seat| all | seat.shown.doubts),
+            doubts: self.doubts(),
         }
+    }
+
+    fn doubts(&self) -> u16 {
+        let mut marks = 0;
+        for seat in self.alive().filter(|it| it.shown.doubts != 0) {
+            let first = self.first_unit(seat, false);
+            let doubted = (0..seat.shown.units).filter(|it| seat.shown.doubts >> it & 1 == 1);
+            marks = doubted.fold(marks, |all, it| all | mark(first + it));
+        }
+        marks
+    }
+
+    fn first_unit(&self, own: &Seat, has_silent: bool) -> u16 {
+        let earlier =
+            self.counted(has_silent).filter(|it| it.1.shown.wiring.0 < own.shown.wiring.0);
+        earlier.map(|it| it.1.shown.units).sum()
+    }
+
+    /// The number by which the other host knows each seat's first unit, if the seat is [alike](Self::alike).
+    pub fn first_units(&self, other: Lamps) -> [u16; MAX_DRIVERS] {
+        let (mut firsts, has_silent) = ([0; MAX_DRIVERS], !self.has_wiring(false, other));
+        for (number, seat) in self.counted(has_silent) {
+            firsts[number] = self.first_unit(seat, has_silent);
+        }
+        firsts
+    }
+
+    fn counted(&self, has_silent: bool) -> impl Iterator<Item = (usize, &Seat)> {
+        let seats = self.seats[..self.used].iter().enumerate();
+        seats.filter(move |(_, seat)| seat.is_alive || has_silent)
+    }
+
+    fn has_wiring(&self, has_silent: bool, other: Lamps) -> bool {
+        Wiring(other.wiring) == self.counted(has_silent).map(|(_, seat)| seat.shown.wiring).sum()
     }
 
     /// The seats whose lamps the other host's drivers have too. A driver that is silent here may
@@ -305,10 +364,8 @@ impl Pulses {
     pub fn alike(&self, other: Lamps) -> u16 {
         let mut alike = 0;
         for has_silent in [false, true].into_iter().filter(|_| other.streams != 0) {
-            let seats = self.seats[..self.used].iter().enumerate();
-            let seats = seats.filter(|(_, seat)| seat.is_alive || has_silent);
-            let Wiring(own) = seats.clone().map(|(_, seat)| seat.shown.wiring).sum();
-            seats.for_each(|(number, _)| alike |= u16::from(own == other.wiring) << number);
+            let is_alike = u16::from(self.has_wiring(has_silent, other));
+            self.counted(has_silent).for_each(|(number, _)| alike |= is_alike << number);
         }
         alike
     }
@@ -318,5 +375,54 @@ impl Pulses {
         let seats = self.seats[..self.used].iter().enumerate();
         let noted = seats.filter(|(_, seat)| seat.shown.followed & other.streams != 0);
         noted.fold(0, |all, (number, _)| all | 1 << number) & self.alike(other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The units that seem doubted to a host whose drivers of four units each sit in the opposite order.
+    fn seemingly_doubted(count: u64, dead: u64) -> u64 {
+        let (shape, devices) = (Shape { inputs: 0, streams: 1, links: 0 }, count.div_ceil(4));
+        let host = |order: &dyn Fn(u64) -> u64| {
+            let mut pulses = Pulses { used: devices as usize, ..Pulses::new(shape) };
+            for (device, seat) in (0..devices).map(order).zip(&mut pulses.seats) {
+                let (wiring, units) = (Wiring(1 + device), (count - 4 * device).min(4) as u16);
+                let doubts = dead >> (4 * device) & 15;
+                (seat.shown, seat.is_alive) = (Shown { wiring, units, doubts, ..seat.shown }, true);
+            }
+            pulses
+        };
+        let other = host(&|seat| devices - 1 - seat).written(1, Duration::ZERO);
+        let first_units = host(&|seat| seat).first_units(other);
+        let role = Role { other, first_units, vouched_seats: u16::MAX, ..Role::default() };
+        let is_doubted = |&unit: &u64| {
+            let mut pulse = Pulse::new(shape, unit as usize / 4);
+            pulse.add_units(&[3, 7, 8, 200].into());
+            pulse.other_vouched(role, [3, 7, 8, 200][unit as usize % 4]).is_none()
+        };
+        (0..count).filter(is_doubted).fold(0, |all, unit| all | 1 << unit)
+    }
+
+    #[test]
+    fn any_of_thirteen_units_or_one_of_many_are_doubted_and_no_other() {
+        (0..1 << 13).for_each(|dead| assert_eq!(seemingly_doubted(13, dead), dead));
+        (0..64).for_each(|unit| assert_eq!(seemingly_doubted(64, 1 << unit), 1 << unit));
+    }
+
+    #[test]
+    fn no_doubt_is_lost_among_many_units() {
+        for dead in
+            (1..2_000_u64).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15) & it << (it % 53))
+        {
+            assert_eq!(seemingly_doubted(64, dead) & dead, dead);
+        }
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/k57-dead-panel-blinks-heads.md"]
+    fn several_of_over_thirteen_units_are_doubted_and_no_other() {
+        assert_eq!(seemingly_doubted(14, 3), 3);
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! A [heartbeat](super::heartbeat) takes that path in both directions.
 
+use super::MAX_DRIVERS;
 use super::cells::{ROLE, put_time, take_time};
 use super::heartbeat::Heard;
 use super::pulse::Pulses;
@@ -32,6 +33,8 @@ pub struct Role {
     /// When the other instance's drivers last vouched for their lamps, and the seats whose counterparts did.
     pub vouched: Duration,
     pub vouched_seats: u16,
+    /// For each of those seats, the number of its first unit among the other instance's doubts.
+    pub first_units: [u16; MAX_DRIVERS],
 }
 
 impl Role {
@@ -43,6 +46,7 @@ impl Role {
         alike: 0,
         vouched: Duration::ZERO,
         vouched_seats: 0,
+        first_units: [0; MAX_DRIVERS],
     };
 
     pub(super) fn put(self, out: &mut Vec<u8>) {
@@ -55,6 +59,8 @@ impl Role {
         out.put(u32::from(self.alike));
         put_time(out, self.vouched);
         out.put(u32::from(self.vouched_seats));
+        let seats = (u16::BITS - self.vouched_seats.leading_zeros()) as usize;
+        self.first_units[..seats].iter().for_each(|&it| out.put(u32::from(it)));
     }
 }
 
@@ -71,7 +77,8 @@ pub fn sample_role(port: &mut impl Port) -> Option<Role> {
     };
     let (alike, vouched) = (bytes.number::<u32>()? as u16, take_time(&mut bytes)?);
     let vouched_seats = bytes.number::<u32>()? as u16;
-    Some(Role { epoch, leads_until, other, alike, vouched, vouched_seats })
+    let first_units = core::array::from_fn(|_| bytes.number::<u32>().unwrap_or(0) as u16);
+    Some(Role { epoch, leads_until, other, alike, vouched, vouched_seats, first_units })
 }
 
 /// It orders the two instances' epochs, which may have the same counter. Past the last number, no
@@ -126,6 +133,16 @@ impl Lead {
         heartbeats.sort_unstable();
         let vouched = heartbeats[1];
         let vouched_seats = if vouched.is_zero() { 0 } else { pulses.vouched_for(noted) };
-        Role { epoch, leads_until, other, alike: pulses.alike(other), vouched, vouched_seats }
+        let first_units =
+            if vouched_seats == 0 { Default::default() } else { pulses.first_units(noted) };
+        Role {
+            epoch,
+            leads_until,
+            other,
+            alike: pulses.alike(other),
+            vouched,
+            vouched_seats,
+            first_units,
+        }
     }
 }

@@ -10,6 +10,7 @@ use crate::catalogue::Signal;
 use crate::driver::Names;
 use crate::lamps::{News, fallback};
 use crate::{Error, Output, Stream, Tenure};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ pub(crate) struct Listener {
     pub tie: Option<usize>,
     /// Where its lamp is, if the program has said so.
     wiring: Option<Wiring>,
+    units: BTreeSet<u8>,
     /// The epoch for which it has been written, until the other host may count on that.
     unreported: Option<u64>,
     /// Whether what it last wrote was live.
@@ -124,9 +126,15 @@ impl Channel {
         self.followed.has_no_lamps = true;
     }
 
-    pub fn wire(&mut self, Stream(number): Stream, place: impl Hash) -> Result<(), Error> {
+    pub fn wire(
+        &mut self,
+        Stream(number): Stream,
+        unit: Option<u8>,
+        place: impl Hash,
+    ) -> Result<(), Error> {
         let (listener, signal) = parts(&mut self.streams.entries[number]);
-        let new = Wiring::of_place(hash((&signal.column.name, place)));
+        listener.units.extend(unit);
+        let new = Wiring::of_place(hash((&signal.column.name, unit, place)));
         listener.wiring = Some(listener.wiring.into_iter().chain([new]).sum());
         self.join(number)
     }
@@ -191,21 +199,31 @@ impl Channel {
         Tenure { epoch: tenure.epoch, repeats: tenure.repeats, leads_until, is_undecided }
     }
 
-    pub fn vouch(&mut self, time: Option<Duration>, doubts: &[(Stream, u16)]) {
+    pub fn vouch(&mut self, time: Option<Duration>, doubted: &BTreeSet<u8>) {
         self.followed.vouched = time;
         for &port in &self.followed.ports {
-            let is_its = |it: &&(Stream, u16)| self.port_of(it.0) == Some(port);
-            let marks = doubts.iter().filter(is_its).fold(0, |all, it| all | it.1);
-            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.set_doubts(marks));
+            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.set_doubts(doubted));
         }
+    }
+
+    pub fn set_shut_out(&mut self, is_shut_out: bool) {
+        for &port in &self.followed.ports {
+            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.set_shut_out(is_shut_out));
+        }
+    }
+
+    pub fn may_come(&self, name: &str) -> bool {
+        !self.host.catalogue().has_all_streams
+            && !self.has_stream(name)
+            && matches!(self.input(name), Err(Error::Unknown { .. }))
     }
 
     pub fn hear_other(&mut self) {
         self.followed.ports.iter().for_each(|&port| self.links[port].sample_role());
     }
 
-    pub fn other_vouched(&self, stream: Stream, mark: u16) -> Option<Duration> {
-        self.links[self.port_of(stream)?].other_vouched(mark)
+    pub fn other_vouched(&self, stream: Stream, unit: u8) -> Option<Duration> {
+        self.links[self.port_of(stream)?].other_vouched(unit)
     }
 
     fn port_of(&self, Stream(number): Stream) -> Option<usize> {
@@ -439,6 +457,7 @@ impl Channel {
                 told,
                 tie: None,
                 wiring: None,
+                units: BTreeSet::new(),
                 unreported: None,
                 is_lit: false,
                 fell,
@@ -452,7 +471,7 @@ impl Channel {
     fn join(&mut self, number: usize) -> Result<(), Error> {
         (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let Entry { signal, places, state, .. } = &self.streams.entries[number];
-        let wiring = state.as_ref().expect(GIVEN_OUT).wiring;
+        let &Listener { wiring, ref units, .. } = state.as_ref().expect(GIVEN_OUT);
         let is_lamp = signal.safe.is_some() || wiring.is_some();
         // A driver that serves both instances hands nothing over.
         let wiring = wiring.filter(|_| places.len() == 1);
@@ -463,6 +482,8 @@ impl Channel {
             self.links[port].listen(&self.host, port)?;
             if !self.followed.has_no_lamps {
                 self.links[port].serve(&self.host, port, place, is_lamp, wiring)?;
+                let pulse = self.links[port].pulse.iter_mut().filter(|_| wiring.is_some());
+                pulse.for_each(|pulse| pulse.add_units(units));
             }
         }
         Ok(())

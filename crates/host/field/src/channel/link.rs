@@ -132,8 +132,8 @@ impl Link {
         self.role = self.port.as_mut().and_then(sample_role).unwrap_or(self.role);
     }
 
-    pub fn other_vouched(&self, mark: u16) -> Option<Duration> {
-        self.pulse.as_ref()?.other_vouched(self.role, mark)
+    pub fn other_vouched(&self, unit: u8) -> Option<Duration> {
+        self.pulse.as_ref()?.other_vouched(self.role, unit)
     }
 
     pub fn role(&self, place: usize) -> Role {

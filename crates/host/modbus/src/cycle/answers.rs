@@ -32,8 +32,8 @@ impl Cycle {
                 false => image.trouble(Some(unit), "its answer does not fit the request", ""),
             };
         };
-        if let Link::Open { answers, .. } = &mut self.link {
-            *answers = answers.saturating_add(1);
+        if let Link::Open { has_worked, .. } = &mut self.link {
+            *has_worked = true;
         }
         (self.failures, self.has_fallen_silent) = (0, false);
         self.unanswered.clear();

@@ -12,7 +12,7 @@ const SLOWEST_ACCEPT: Duration = Duration::from_secs(2);
 pub enum Link {
     Closed { until: Duration },
     Connecting { until: Duration },
-    Open { from: Duration, answers: u32 },
+    Open { from: Duration, requests: u32, has_worked: bool },
 }
 
 impl Cycle {
@@ -49,9 +49,7 @@ impl Cycle {
                 self.restart();
                 self.close(now)
             }
-            Link::Open { answers, .. } if Some(answers) == self.timing.max_requests => {
-                self.close(now)
-            }
+            Link::Open { requests, .. } if self.is_used_up(requests) => self.close(now),
             Link::Open { .. } => return None,
         })
     }
@@ -59,6 +57,11 @@ impl Cycle {
     /// Whether a connection has failed since the last answer.
     pub fn is_unreachable(&self) -> bool {
         self.failures > 0 || self.has_fallen_silent
+    }
+
+    fn is_used_up(&self, requests: u32) -> bool {
+        let is_settled = self.unanswered.is_empty() || self.timing.has_short_connections();
+        is_settled && self.timing.renewal().is_some_and(|most| requests >= most)
     }
 
     fn is_connection_silent(&self, now: Duration) -> bool {
@@ -81,7 +84,7 @@ impl Cycle {
     }
 
     pub(super) fn note_closed(&mut self, cause: &str, now: Duration, image: &mut impl Image) {
-        let has_worked = matches!(self.link, Link::Open { answers: 1.., .. });
+        let has_worked = matches!(self.link, Link::Open { has_worked: true, .. });
         if let Link::Connecting { .. } = self.link {
             image.trouble(None, "cannot connect", cause);
             self.restart();

@@ -173,13 +173,17 @@ impl Cycle {
     pub fn handle(&mut self, event: Event, now: Duration, image: &mut impl Image) {
         match event {
             Event::Connected => {
-                self.link = Link::Open { from: now + self.timing.connect_wait, answers: 0 };
+                let from = now + self.timing.connect_wait;
+                self.link = Link::Open { from, requests: 0, has_worked: false };
             }
             Event::Closed(cause) => self.note_closed(cause, now, image),
             Event::Sent => {
                 let asked = self.asked.as_mut().expect("it follows `Send`");
                 asked.sent = now;
                 self.unanswered.push(now);
+                if let Link::Open { requests, .. } = &mut self.link {
+                    *requests = requests.saturating_add(1);
+                }
                 if let Some(lost) = self.lost.take().filter(|it| !it.is_like(&asked.request)) {
                     self.units.note_stray(lost.span.first.unit, lost.is_write);
                 }

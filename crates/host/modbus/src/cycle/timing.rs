@@ -13,7 +13,7 @@ pub struct Timing {
     /// After this long, a request is neither answered nor carried out any more.
     pub timeout: Duration,
     pub connect_wait: Duration,
-    /// The most requests that the device answers on one connection.
+    /// The most requests that the device takes on one connection.
     pub max_requests: Option<u32>,
     /// The least time from one cycle's start to the next.
     pub period: Duration,
@@ -33,9 +33,20 @@ impl Timing {
         self.answer + self.connect_wait
     }
 
+    /// After so many requests, a connection is replaced unless it may be silent. That leaves a request for each other unit
+    /// to find out.
+    pub fn renewal(&self) -> Option<u32> {
+        self.max_requests.map(|most| (most + 1).saturating_sub(self.units).max(1))
+    }
+
+    /// Whether a connection can be used up before it is found silent.
+    pub fn has_short_connections(&self) -> bool {
+        self.max_requests.is_some_and(|most| most < self.units)
+    }
+
     /// For so many requests that are answered, with the connections that they use up.
     fn requests(&self, count: u32) -> Duration {
-        let connections = self.max_requests.map_or(0, |most| count.div_ceil(most));
+        let connections = self.renewal().map_or(0, |most| count.div_ceil(most));
         count * self.answer + connections * self.connecting()
     }
 
@@ -82,6 +93,9 @@ impl Timing {
         // While the gateway does not lead, it asks a unit with no inputs nothing. The others' silence
         // then looks like the connection's, and costs one more.
         let connections = 1 + u32::from(self.units > 1 && self.scans < self.units);
+        // A unit that a silent connection has cost an answer then waits for the next cycle's spare slot, and
+        // its other writes for the cycle after that.
+        let cycle = cycle + 2 * u32::from(self.has_short_connections()) * self.cycle();
         cycle + self.silence() + connections * self.connecting() + self.requests(self.slots)
     }
 }

@@ -166,7 +166,6 @@ fn a_device_that_closes_its_connections_unannounced_is_still_served_and_named() 
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/k63-max-requests-counts-answers.md"]
 fn requests_that_get_no_answer_count_towards_a_connections_limit() {
     let mut world = World::new(Map { max_requests: Some(4), ..GATEWAY });
     world.device.dead.insert(1);

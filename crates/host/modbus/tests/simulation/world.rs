@@ -157,6 +157,7 @@ pub struct World {
     /// The number of the last connection, and whether the gateway still has it.
     pub connection: u64,
     pub is_connected: bool,
+    requests: u32,
     pub is_paused: bool,
     pub has_ended: bool,
     unheard: Vec<Happening>,
@@ -201,7 +202,18 @@ impl World {
         (device.connect_wait, device.max_requests) = (map.connect_wait, map.max_requests);
         let (sent, connection, is_connected, is_paused, has_ended, unheard) = Default::default();
         let cycle = Cycle::new(plan(map), 65_000);
-        Self { cycle, field, device, sent, connection, is_connected, is_paused, has_ended, unheard }
+        Self {
+            cycle,
+            field,
+            device,
+            sent,
+            connection,
+            is_connected,
+            requests: 0,
+            is_paused,
+            has_ended,
+            unheard,
+        }
     }
 
     /// Kills the gateway, and starts another.
@@ -285,6 +297,7 @@ impl World {
         match self.cycle.poll(ms(now), &mut self.field) {
             Action::Connect => {
                 (self.connection, self.is_connected) = (self.connection + 1, true);
+                self.requests = 0;
                 self.device.connect(self.connection, now);
             }
             Action::Close => self.is_connected = false,
@@ -293,6 +306,9 @@ impl World {
                 let request = Request::parse(frame, now, self.connection);
                 self.field.judge_sent(&request, by);
                 self.cycle.handle(Event::Sent, ms(now), &mut self.field);
+                self.requests += 1;
+                let most = self.field.map.max_requests;
+                assert!(most.is_none_or(|it| self.requests <= it), "{request:?} is one too many");
                 self.sent.push(request.clone());
                 self.device.receive(request);
             }

@@ -24,10 +24,13 @@ fn place(site: &Sandbox, standbys: [&str; 2]) {
 }
 
 fn deploy(site: &Sandbox, standbys: [&str; 2]) -> [Background; 3] {
+    deploy_with(site, standbys, "")
+}
+
+fn deploy_with(site: &Sandbox, standbys: [&str; 2], options: &str) -> [Background; 3] {
     place(site, standbys);
-    site.ok(
-        "bundle model.lus --placement placement.csv --hosts hosts.toml --out b --safe safe.csv",
-    );
+    let files = "model.lus --placement placement.csv --hosts hosts.toml";
+    site.ok(&format!("bundle {files} --out b --safe safe.csv {options}"));
     let hosts = ["main", "spare", "third"].map(|name| site.spawn(&format!("host b/hosts/{name}")));
     site.ok("begin --bundles b");
     hosts
@@ -174,4 +177,61 @@ fn a_repeater_that_is_off_blinks_no_lamp_of_a_sound_device() {
     let _panels = ["home", "standby"]
         .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
     await_steady(&device);
+}
+
+#[test]
+fn twelve_dead_units_blink_no_lamp_of_a_sound_device() {
+    let (site, ports) = (two_lamps(), [(); 3].map(|()| reserve_port()));
+    let (_run, device, _gateways) = split_leads(&site, "--max-age-ms 2000");
+    let rows = (0..12).map(|n| {
+        let (port, unit) = (ports[n / 4].0, 1 + n);
+        format!("\nx,127.0.0.1:{port},coil,8,{unit}\ny,127.0.0.1:{port},coil,9,{unit}")
+    });
+    let map = format!("signal,device,table,address,unit{}", String::from_iter(rows));
+    site.write("panels.csv", &timed(&map).replace(",290,", ",900,"));
+    let panels = ["home", "standby"]
+        .map(|it| site.spawn(&format!("modbus --dir run --map panels.csv --instance {it}")));
+    panels.iter().for_each(|it| await_told(it, "cannot connect"));
+    await_steady(&device);
+}
+
+#[test]
+fn split_leads_come_together_again_on_a_device_that_takes_one_connection() {
+    for unit in [1, 2] {
+        let site = two_lamps();
+        let (device, address) =
+            device(Limits { connections: 1, units: vec![1, 2], ..Limits::default() });
+        let _run = site.spawn(&format!("{RUN} --safe safe.csv --standby --max-age-ms 2000"));
+        await_start(&site);
+        let map =
+            write_map(&site, address, &MAP.replace("y,coil,1,1", &format!("y,coil,1,{unit}")));
+        let _gateways = ["home", "standby"]
+            .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
+        await_words(&device, GREEN.of_unit(unit), &[1]);
+        await_words(&device, RED, &[1]);
+        pairs::switch(&site);
+        // By then the old leader's gateway has stopped lighting `x`.
+        site.await_more("run", 25);
+        device.take_record();
+        for lamp in [RED, GREEN.of_unit(unit)] {
+            eventually("it is lit anew", || {
+                take_writes(&device).into_iter().find(|it| it.word(lamp) == Some(1))
+            });
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_started_ahead_of_a_move_waits_for_its_input_and_then_reads_it() {
+    let (site, (device, address)) = (two_lamps(), device(Limits::default()));
+    site.write("model.lus", "node main(a: bool) returns (x, y: bool); let x = a; y = true; tel");
+    site.write("placement.csv", "signal,controller\na,hut\nx,hut\ny,post\n");
+    site.write("safe.csv", "signal,value\nx,false\ny,false\na,true\n");
+    let _hosts = deploy_with(&site, ["", ""], "--field a");
+    spare_gateway(&site, address, "signal,table,address\na,discrete,0\ny,coil,0").expect(2, "`a`");
+    let gateway = spare_gateway(&site, address, "signal,table,address\na,discrete,0");
+    await_told(&gateway, ":2: waiting for a change");
+    site.write("placement.csv", "signal,controller\na,post\nx,hut\ny,post\n");
+    site.ok("change model.lus --placement placement.csv --hosts hosts.toml --bundles b --yes");
+    eventually("it reads", || device.take_record().pop());
 }
