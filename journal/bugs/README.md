@@ -372,6 +372,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K66: A gateway that ended put out the other host's lamp](k66-ending-gateway-rescues.md)
 - [K67: Some wrong answers were misnamed](k67-misnamed-answers.md)
 - [A gateway that ended left a dead gateway's Green lit](p-ending-gateway-keeps-a-dead-ones-green.md)
+- [A running gateway kept an old safe value in silence](p-gateway-keeps-an-old-safe-value.md)
 - [K19: Units that die together invented a train on a sound unit](k19-units-that-die-together.md)
 
 ### Trains and commands

@@ -14,4 +14,4 @@ The channels sampled one after the other, and some controller often saved in bet
 
 `values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway` in `crates/lockstep/tests/field/modbus`.
 
-That test also passes on 0.5.0, so only the outside script, with its 48 controllers, shows this bug.
+Its first form paused the gateway at random, and passed on 0.5.0 too. It now has 16 controllers and no pauses, and failed on 0.5.0 in 3 of 3 runs.

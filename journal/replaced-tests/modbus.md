@@ -115,3 +115,4 @@ while the device keeps its declared times. It is weaker for 3 s after the device
 | `units_that_come_back_together_are_soon_all_asked_again`, with real processes | The same refusal. | Its inputs have no safe value. All else is the same. |
 | `a_seventeenth_unit_is_refused_and_one_that_finds_no_seat_ends_no_other` | The same refusal. | Its time-out is 10 ms, where it was 60. |
 | The random maps with real processes | Some have reads that look alike. | They declare `late_answers` as `never`, which is true of their device. |
+| `values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway` | It passed on 0.5.0. | It has 16 controllers in place of pauses, and fails there. |

@@ -1,13 +1,14 @@
 //! A signal's value as one bit, or as registers.
 
 use crate::map::{Row, Spelling, number};
+use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use trace::{Kind, excerpt};
 
 /// A value on the wire. A bit counts as a word that is 0 or 1, and unused words are 0.
 pub type Words = [u16; 4];
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Coding {
     /// It is on for one value. A constructor past those that the map was `written_for` has no meaning.
     Bit {
@@ -19,14 +20,14 @@ pub enum Coding {
     Coded(Format, Order, Vec<(u64, i128)>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Format {
     Integer { is_signed: bool, words: usize },
     Float { words: usize },
 }
 
 /// The default is `ABCD`: the most significant byte comes first.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Order {
     pub reverses_words: bool,
     pub swaps_bytes: bool,

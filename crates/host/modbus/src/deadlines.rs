@@ -23,6 +23,7 @@ pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
     let note = check_lamps(fit)?;
     check_held(fit)?;
     check_watchdog(fit)?;
+    check_safe_values(fit)?;
     feeders::check(fit)?;
     Ok(note)
 }
@@ -135,6 +136,18 @@ fn check_lamps(fit: &Fit) -> Result<Option<Fault>, Fault> {
         quicker(timing, |it| needs(lamp, it)[usize::from(!is_refused)] <= limit)
     );
     if is_refused { Err((point.line, cause)) } else { Ok(Some((point.line, cause))) }
+}
+
+/// A running gateway would go on writing the old one.
+fn check_safe_values(fit: &Fit) -> Result<(), Fault> {
+    let lost = fit.lamps().find(|(output, placed)| !output.can_fall(&placed.signal));
+    let Some((Output { row, .. }, _)) = lost else { return Ok(()) };
+    let cause = format!(
+        "the map has no way to write the new safe value of `{}`. Start the gateway with a row that has, \
+         and give a new constructor its code before you make it the safe value",
+        row.name
+    );
+    Err((row.line, cause))
 }
 
 /// An output that holds is sent no value that could be too old when it is carried out.

@@ -2,14 +2,18 @@
 //! plan under a running gateway, so the two are kept apart.
 
 use crate::channel::Channel;
+use crate::coding::Coding;
 use crate::cycle::{Block, Timing};
 use crate::inputs::Inputs;
 use crate::layout::Fault;
 use crate::map::Mapped;
 use crate::requests::{Point, Span, twins};
+use field::catalogue::Signal;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
+use std::mem::discriminant;
 use std::time::Duration;
+use trace::Kind;
 
 #[derive(Serialize, Deserialize)]
 pub struct Needs {
@@ -41,6 +45,24 @@ pub struct Output {
     pub head: usize,
     request: usize,
     pub holds: bool,
+    coding: Coding,
+    /// Its type when the map was read.
+    kind: Kind,
+}
+
+impl Output {
+    /// Whether the map can write the safe value of the signal as a plan has it.
+    pub fn can_fall(&self, Signal { column, safe }: &Signal) -> bool {
+        let words = |bits| match (&column.kind, &self.kind) {
+            (new @ Kind::Enum(_), own @ Kind::Enum(_)) => {
+                self.coding.encode(new.convert(bits, own)?, own)
+            }
+            (new, _) => self.coding.encode(bits, new),
+        };
+        // One with another kind of type counts as dropped.
+        let is_followed = discriminant(&column.kind) == discriminant(&self.kind);
+        self.holds || !is_followed || safe.is_none_or(|bits| words(bits).is_some())
+    }
 }
 
 /// What a plan makes of one stream.
@@ -49,6 +71,7 @@ pub struct Placed {
     /// Whether no other gateway takes turns at it.
     pub is_sole: bool,
     pub age: Duration,
+    pub signal: Signal,
 }
 
 /// What a plan makes of one input.
@@ -104,6 +127,8 @@ impl Needs {
                 head: number,
                 request: head.request,
                 holds: channel.outputs.holds(number),
+                coding: point.coding.clone(),
+                kind: channel.outputs.driver.stream_signal(point.state.stream).column.kind.clone(),
             })
         }));
         let mention = |point: &Point<_>| Mention { name: point.name.clone(), line: point.line };

@@ -164,6 +164,7 @@ impl Outputs {
                 controller: it.into(),
                 is_sole,
                 age,
+                signal: driver.stream_signal(stream).clone(),
             });
             Whereabouts::new(placed, || driver.may_be_elsewhere(stream))
         })

@@ -89,7 +89,8 @@ pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
         let (mut streams, mut inputs) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         for port in next.ports.iter().filter(|it| instance.is_none_or(|own| own == it.instance)) {
             for (&stream, &age) in port.streams.iter().zip(&port.ages_ms) {
-                streams.entry(&*next.streams[stream].column.name).or_default().push((port, age));
+                let signal = &next.streams[stream];
+                streams.entry(&*signal.column.name).or_default().push((port, age, signal));
             }
             for &input in &port.inputs {
                 let signal = &next.inputs[input];
@@ -97,10 +98,15 @@ pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
             }
         }
         let place = |name: &str| {
-            let ((port, age), others) = streams.get(name)?.split_first()?;
+            let ((port, age, signal), others) = streams.get(name)?.split_first()?;
             let (is_sole, age) =
                 (!port.is_paired || !others.is_empty(), Duration::from_millis(*age));
-            Some(Placed { controller: port.controller.clone(), is_sole, age })
+            Some(Placed {
+                controller: port.controller.clone(),
+                is_sole,
+                age,
+                signal: (*signal).clone(),
+            })
         };
         let place =
             |name: &str| Whereabouts::new(place(name), || next.may_be_elsewhere(name, instance));

@@ -17,6 +17,7 @@ mod records;
 mod sound_machines;
 mod timing;
 mod units;
+mod veterans;
 mod watchdogs;
 
 use crate::support::{Background, Sandbox, eventually, signal};

@@ -23,23 +23,28 @@ fn a_cycle_that_takes_longer_than_a_value_lasts_does_not_end_the_gateway() {
     assert_ends_well(gateway);
 }
 
-/// Each pause lets the controller save a tick, wherever the gateway is.
+/// Some controller often saves a tick during one look. With so long a time-out, all vetoes would count as one dispute.
 #[test]
 fn values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway() {
-    let model = "node main() returns (n: int; x: bool^1900);
-        let n = 1 -> pre n mod 1000 + 1; x = true^1900; tel";
-    let (site, _run) = hut(model, "n x", "n,0\nx,false", "--max-age-ms 5000");
-    let (device, address) = device(Limits::default());
-    let rows = String::from_iter((0..1900).map(|n| format!("\nx[{n}],coil,{n}")));
+    let (site, (device, address)) = (Sandbox::new(), device(Limits::default()));
+    let each = |text: fn(usize) -> String| String::from_iter((0..16).map(text));
+    let model = format!(
+        "node main() returns ({} y: bool); let {} y = true; tel",
+        each(|it| format!("n{it}: int; x{it}: bool^240;")),
+        each(|it| format!("n{it} = 1 -> pre n{it} mod 1000 + 1; x{it} = true^240;"))
+    );
+    site.write("model.lus", &model);
+    let places = each(|it| format!("n{it},c{it}\nx{it},c{it}\n"));
+    site.write("placement.csv", &format!("signal,controller\ny,c0\n{places}"));
+    site.write("safe.csv", "signal,value\nn*,0\nx*,false\n");
+    let _run = site.spawn(&format!("{RUN} --safe safe.csv --max-age-ms 20000"));
+    let counters = each(|it| format!("\nn{it},holding,{it},u16,100,8000,8000"));
+    let coils = (0..16 * 240).map(|at| format!("\nx{}[{}],coil,{at}", at / 240, at % 240));
+    let header = "signal,table,address,type,answer_ms,timeout_ms,watchdog_ms";
     let gateway =
-        gateway(&site, address, &format!("signal,table,address,type\nn,holding,0,u16{rows}"));
+        gateway(&site, address, &format!("{header}{counters}{}", String::from_iter(coils)));
     await_words(&device, RED, &[1]);
-    for _ in 0..120 {
-        signal(gateway.pid(), Signal::STOP);
-        std::thread::sleep(ms(21));
-        signal(gateway.pid(), Signal::CONT);
-        std::thread::sleep(Duration::from_micros(500));
-    }
+    site.await_more("run", 250);
     assert_ends_well(gateway);
 }
 
