@@ -229,9 +229,12 @@ fn a_gateway_that_is_started_ahead_of_a_move_waits_for_its_input_and_then_reads_
     site.write("safe.csv", "signal,value\nx,false\ny,false\na,true\n");
     let _hosts = deploy_with(&site, ["", ""], "--field a");
     spare_gateway(&site, address, "signal,table,address\na,discrete,0\ny,coil,0").expect(2, "`a`");
+    let lamp = spare_gateway(&site, address, "signal,table,address\ny,coil,0");
+    await_words(&device, RED, &[1]);
+    drop(lamp);
     let gateway = spare_gateway(&site, address, "signal,table,address\na,discrete,0");
     await_told(&gateway, ":2: waiting for a change");
     site.write("placement.csv", "signal,controller\na,post\nx,hut\ny,post\n");
     site.ok("change model.lus --placement placement.csv --hosts hosts.toml --bundles b --yes");
-    eventually("it reads", || device.take_record().pop());
+    eventually("it reads", || device.take_record().pop().filter(|it| !it.is_write));
 }
