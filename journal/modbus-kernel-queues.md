@@ -19,7 +19,7 @@ A write's deadline ended at the system call. It could then wait [for ARP](bugs/k
 
 ## Costs
 
-A live write takes about eight more system calls. A gateway with outputs takes longer to exit, since the kernel waits for its readers before it frees a ring: we measured 80 to 114 ms for one ring at a load of 76 on 32 cores.
+A live write takes about eight more system calls. Freeing a ring took 80 to 114 ms at a load of 76 on 32 cores, so a gateway with outputs has [a child that does that](bugs/p-slow-exit-of-a-gateway.md).
 A sandbox that forbids these calls is refused at the start.
 
 ## What is left

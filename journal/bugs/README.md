@@ -373,6 +373,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K67: Some wrong answers were misnamed](k67-misnamed-answers.md)
 - [A gateway that ended left a dead gateway's Green lit](p-ending-gateway-keeps-a-dead-ones-green.md)
 - [A running gateway kept an old safe value in silence](p-gateway-keeps-an-old-safe-value.md)
+- [Regression: a gateway's slow exit made a restart invent a train](p-slow-exit-of-a-gateway.md)
+- [Regression: a gateway that ended with its host put out the other host's lamps](p-shutdown-of-a-host-blinks-lamps.md)
 - [K19: Units that die together invented a train on a sound unit](k19-units-that-die-together.md)
 
 ### Trains and commands

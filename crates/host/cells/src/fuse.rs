@@ -35,7 +35,7 @@ type Slot = [Bytes; 4];
 const MAGIC: u32 = 0xa10a_10a1;
 const IOCB_CMD_POLL: u16 = 5;
 
-/// The kernel frees the ring only as the process ends, since that takes it tens of milliseconds.
+/// The ring is left to the [heir](crate::heir).
 pub struct Fuse {
     ring: usize,
     timer: OwnedFd,
@@ -45,6 +45,7 @@ pub struct Fuse {
 impl Fuse {
     /// Bytes that have been wiped stay so until it has blown `spares` more times.
     pub fn new(spares: u32) -> io::Result<Self> {
+        crate::heir::appoint()?;
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
         let (mut ring, events) = (0_usize, libc::c_long::from(spares) + 1);
         // SAFETY: the kernel writes only to that local, and has mapped the ring if it succeeds.

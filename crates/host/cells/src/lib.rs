@@ -12,6 +12,7 @@ pub mod code;
 mod driver;
 mod file;
 mod fuse;
+mod heir;
 pub mod lock;
 pub mod priority;
 pub mod punctual;

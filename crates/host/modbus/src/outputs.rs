@@ -4,7 +4,7 @@ use crate::coding::Coding;
 use crate::cycle::{Duty, Live, Order, Sharing};
 use crate::layout::{Fault, Layout, check_unnamed};
 use crate::map::{Row, Table};
-use crate::needs::{Fit, Placed, Whereabouts};
+use crate::needs::{Fit, Placed, Whereabouts, ms};
 use crate::requests::{self, Point, Span};
 use crate::troubles::Troubles;
 use crate::vouching::Vouching;
@@ -26,6 +26,7 @@ pub struct Outputs {
     lamps: Vec<Lamp>,
     /// What the present plan makes of the heads. Those that are unguarded are never lit.
     lives: HashMap<usize, Duration>,
+    watchdog: Duration,
     pub unguarded: HashSet<usize>,
     /// These are left safe, and then alone.
     pub barred: HashSet<usize>,
@@ -68,8 +69,19 @@ pub fn lamp_name<T>(point: &Point<T>) -> &str {
 impl Outputs {
     pub fn new(driver: Driver) -> Self {
         let (requests, heads, lamps, lives, unguarded) = Default::default();
-        let (barred, split_units, vouching) = Default::default();
-        Self { driver, requests, heads, lamps, lives, unguarded, barred, split_units, vouching }
+        let (barred, split_units, vouching, watchdog) = Default::default();
+        Self {
+            driver,
+            requests,
+            heads,
+            lamps,
+            lives,
+            watchdog,
+            unguarded,
+            barred,
+            split_units,
+            vouching,
+        }
     }
 
     /// Rows come in the order of their places.
@@ -172,6 +184,7 @@ impl Outputs {
 
     pub fn adopt(&mut self, fit: &Fit) {
         (self.lives, self.unguarded) = (fit.lives(), deadlines::unguarded(fit));
+        self.watchdog = ms(fit.needs.watchdog_ms.unwrap_or(0));
         (self.barred, self.split_units) = (feeders::barred(fit), fit.split_units.clone());
         let paired = fit.outputs.iter().filter(|it| !it.1.is_sole).map(|it| &it.1.controller);
         // A device with inputs takes a connection from each host.
@@ -221,11 +234,13 @@ impl Outputs {
         };
         // With one controller to a unit, the other host's lamps lie beside this one's only as it takes them over.
         let is_exposed = self.split_units.contains(&unit) || !matches!(duty, Duty::Answer { .. });
+        let life = self.lives.get(&number).copied().filter(|_| is_exposed);
         let sharing = (!self.driver.is_sole(streams[0])).then(|| Sharing {
             leads_until,
             is_undecided,
             vouched: self.vouching.heard(unit),
-            life: self.lives.get(&number).copied().filter(|_| is_exposed),
+            life,
+            slack: life.unwrap_or_default().saturating_sub(self.watchdog),
         });
         if std::mem::replace(&mut head.epoch, epoch) != epoch || duty == Duty::Leave {
             head.shown = None;

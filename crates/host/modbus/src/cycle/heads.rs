@@ -327,9 +327,11 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    /// Whether this gateway's writes may have kept the lamp lit for a gateway that had died by then.
+    /// Whether this gateway's writes may have kept a dead gateway's lamp lit for too long.
     pub(super) fn may_have_prolonged(&self, head: &Head, timing: &Timing) -> bool {
-        head.neglect(timing).is_some_and(|(known, _)| self.fed > known)
+        let slack = head.sharing.map_or(Duration::ZERO, |it| it.slack);
+        let harmless = slack.saturating_sub(timing.heartbeat_lag() + timing.answer);
+        head.neglect(timing).is_some_and(|(known, _)| self.fed > known + harmless)
     }
 }
 

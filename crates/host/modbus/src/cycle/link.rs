@@ -44,6 +44,7 @@ impl Cycle {
                 let mut order = std::mem::take(&mut self.order);
                 order.sort_by_key(|&block| self.units.is_silent(self.unit_of(block)));
                 self.order = order;
+                self.plan.scans.sort_by_key(|&unit| self.units.is_silent(unit));
                 self.has_fallen_silent = true;
                 self.units.revive();
                 self.restart();

@@ -147,6 +147,8 @@ impl Cycle {
             self.vouch(now, image);
         }
         if let Some(asked) = self.asked.take_if(|it| now >= it.sent + timeout) {
+            // A late wake-up says nothing of the connection, and must not cost the last unit its turn.
+            self.unanswered.iter_mut().for_each(|sent| *sent += now - (asked.sent + timeout));
             self.time_out(asked, image);
         } else if let Some(asked) = &self.asked {
             return Action::Wait(asked.sent + timeout);
@@ -210,7 +212,7 @@ impl Cycle {
         is_needed || self.is_ending && self.may_owe_a_rescue()
     }
 
-    /// That ends with a heartbeat from after its last write, or else with the rescue.
+    /// That ends with a heartbeat that is late enough to leave the rest to the watchdog, or else with the rescue.
     fn may_owe_a_rescue(&mut self) -> bool {
         self.plan.heads.iter().any(|head| {
             self.units.watchdog(head.span.first.unit).may_have_prolonged(head, &self.timing)

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 /// How much later than it left a heartbeat may count.
 const HEARTBEAT_DELAY: Duration = Duration::from_millis(20);
+/// How much later than it is due a time-out may end, since timers count whole milliseconds.
+const TIMER_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
@@ -67,6 +69,7 @@ impl Timing {
     pub fn worst_reading_age(&self, reads: u32) -> Duration {
         self.reading_age(reads)
             + self.units.saturating_sub(2) * self.timeout.saturating_sub(self.answer)
+            + self.units.saturating_sub(1) * TIMER_DELAY
     }
 
     /// The longest that a sound unit goes without a write, over such a cycle.
@@ -74,10 +77,14 @@ impl Timing {
         self.reading_age(1)
     }
 
-    /// What a value must have left when its gateway falls silent, for the other host's gateway to put it out:
-    /// the rest of the first one's cycle, the way of its last heartbeat, and the wait for the second one's write.
+    /// How much earlier than its last heartbeat counts a gateway may have written a lamp: its cycle, and the heartbeat's way.
+    pub fn heartbeat_lag(&self) -> Duration {
+        self.requests(self.writes + self.reads) + HEARTBEAT_DELAY
+    }
+
+    /// What a value must have left when its gateway falls silent, for the other host's gateway to put it out.
     pub fn rescue(&self) -> Duration {
-        self.requests(self.writes + self.reads) + HEARTBEAT_DELAY + self.write_gap()
+        self.heartbeat_lag() + self.write_gap()
     }
 
     /// The time in which every unit times out. A connection with no answer for so long is replaced.

@@ -26,6 +26,7 @@ pub struct Instance {
 pub struct Host {
     now: u64,
     life: u64,
+    watchdog: u64,
     reads: u16,
     pub instances: Vec<Instance>,
     /// Whether the other host's heartbeats fail to reach it.
@@ -52,6 +53,7 @@ impl Image for Host {
             is_undecided: self.is_undecided,
             vouched: self.other_vouched[head * self.vouched.len() / self.instances.len()],
             life: (self.instances.len() > 1).then_some(ms(self.life)),
+            slack: ms(self.life - self.watchdog),
         };
         let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
         Order { duty, epoch, sharing: Some(sharing), live, safe: vec![RED; 2] }
@@ -123,6 +125,8 @@ impl Pair {
             let [vouched, other_vouched] = [(); 2].map(|()| vec![Duration::ZERO; units]);
             let host = Host {
                 life,
+                // The longest that a map may declare.
+                watchdog: life - map.answer,
                 reads: map.reads,
                 instances,
                 vouched,
@@ -149,6 +153,10 @@ impl Pair {
         let new = &mut self.sides[side].host.instances[lamp];
         *new = Instance { runs: true, epoch: self.now, is_relieved: false, ..*new };
         self.save(lamp, side);
+    }
+
+    pub fn quicken_watchdog(&mut self, by: u64) {
+        self.sides.iter_mut().for_each(|side| side.host.watchdog -= by);
     }
 
     pub fn relieve(&mut self, lamp: usize, side: usize) {
@@ -196,9 +204,8 @@ impl Pair {
                 }
             }
             for (number, lamp) in self.lamps.iter_mut().enumerate() {
-                // The longest watchdog that a map may declare.
                 let has_tripped =
-                    self.now >= self.fed[number / heads] + self.life - self.map.answer;
+                    self.now >= self.fed[number / heads] + self.sides[0].host.watchdog;
                 lamp.shown = if has_tripped { RED } else { lamp.shown };
                 let is_too_old = self.now >= lamp.until[usize::from(lamp.shown)];
                 lamp.late += u64::from(lamp.shown != RED && is_too_old);

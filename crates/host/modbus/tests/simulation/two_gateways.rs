@@ -89,8 +89,9 @@ fn a_gateway_that_ends_beside_a_dead_unit_leaves_the_other_hosts_lamp_lit() {
 
 #[test]
 fn a_gateway_that_ends_just_after_the_other_has_died_first_puts_that_ones_lamps_out() {
-    for wait in [0, 30, 100, 180] {
+    for (wait, sooner) in [0, 30, 60, 100, 180].into_iter().flat_map(|it| [(it, 0), (it, 120)]) {
         for_each_split(|pair, _| {
+            pair.quicken_watchdog(sooner);
             pair.sides[1].cycle = None;
             occupy_side_1(pair);
             pair.run(wait);
@@ -124,6 +125,19 @@ fn a_gateway_that_ends_is_soon_gone_and_leaves_a_living_ones_lamps_alone() {
             assert_eq!((lamp.shown, lamp.changes.len()), [(RED, 1), (GREEN, 0)][leader]);
         }
     });
+}
+
+#[test]
+fn a_gateway_that_ends_with_its_host_leaves_the_others_lamps_to_a_watchdog_that_is_quick_enough() {
+    for moment in 0..40 {
+        let mut pair = Pair::new(QUICK, &[0, 1]);
+        pair.quicken_watchdog(100);
+        pair.run(moment);
+        (pair.sides[0].host.is_deaf, pair.sides[0].host.instances[0].runs) = (true, false);
+        pair.sides[0].cycle.as_mut().unwrap().end();
+        pair.run(3 * pair.life);
+        assert!(pair.lamps[0].shown == RED && pair.lamps[1].changes.is_empty());
+    }
 }
 
 #[test]

@@ -184,3 +184,21 @@ fn units_that_die_together_on_an_ordinary_gateway_cost_a_sound_unit_no_substitut
         assert!(ms(oldest) <= field::longest_gap(false), "{oldest} ms");
     }
 }
+
+#[test]
+fn time_outs_that_end_late_keep_no_sound_unit_from_its_turn() {
+    for (units, timer_delay) in [(12, 1), (12, 2), (16, 2), (4, 2)] {
+        let map = Map { units, timeout: 8, ..SIXTEEN };
+        for (sound, start) in
+            (0..units).flat_map(|sound| (0..48).step_by(5).map(move |it| (sound, it)))
+        {
+            let mut world = World::new(map);
+            world.timer_delay = timer_delay;
+            world.run(start);
+            world.device.dead.extend((0..units).filter(|&it| it != sound));
+            world.run(1_000);
+            let oldest = world.field.units[usize::from(sound)].oldest;
+            assert!(ms(oldest) <= map.timing().worst_reading_age(1), "{units} units: {oldest} ms");
+        }
+    }
+}

@@ -159,6 +159,8 @@ pub struct World {
     pub is_connected: bool,
     requests: u32,
     pub is_paused: bool,
+    /// How much later than it is due a time-out ends.
+    pub timer_delay: u64,
     pub has_ended: bool,
     unheard: Vec<Happening>,
 }
@@ -210,6 +212,7 @@ impl World {
             connection,
             is_connected,
             requests: 0,
+            timer_delay: 0,
             is_paused,
             has_ended,
             unheard,
@@ -294,6 +297,9 @@ impl World {
     /// Returns false once the gateway waits.
     fn act(&mut self) -> bool {
         let now = self.field.now;
+        if self.cycle.is_overdue(ms(now)) && !self.cycle.is_overdue(ms(now - self.timer_delay)) {
+            return false;
+        }
         match self.cycle.poll(ms(now), &mut self.field) {
             Action::Connect => {
                 (self.connection, self.is_connected) = (self.connection + 1, true);

@@ -12,7 +12,7 @@ fn a_seventeenth_unit_is_refused_and_one_that_finds_no_seat_ends_no_other() {
     let map = |count| {
         let rows = (0..count).map(|n| format!("\na[{n}],discrete,0,{}", n + 1));
         let header = "signal,table,address,unit,answer_ms,timeout_ms,watchdog_ms";
-        format!("{header}\nx,coil,0,1,1,10,290{}", String::from_iter(rows))
+        format!("{header}\nx,coil,0,1,1,8,290{}", String::from_iter(rows))
     };
     gateway(&site, address, &map(17))
         .expect(2, ":19: controller `hut` takes inputs from at most 16");

@@ -54,7 +54,7 @@ fn a_map_that_leaves_a_time_open_or_misses_a_deadline_is_refused() {
                 "a[0],discrete,0,1,3,30{}",
                 rows(16, |n| format!("\na[{n}],discrete,0,{}", n + 1))
             ),
-            &[":2: `a[0]` would be substituted", "the other 15 units", "`timeout_ms` to 10"],
+            &[":2: `a[0]` would be substituted", "the other 15 units", "`timeout_ms` to 8"],
         ),
     ];
     for (rows, parts) in cases {

@@ -211,3 +211,18 @@ fn a_green_that_waits_in_this_hosts_kernel_is_spoilt_although_its_gateway_is_pau
         });
     }
 }
+
+#[test]
+fn a_killed_gateway_leaves_the_slow_freeing_of_its_memory_to_a_child_that_holds_no_file() {
+    let model = "node main() returns (x: bool); let x = true; tel";
+    let (site, _run) = hut(model, "x", "x,false", "");
+    let (device, address) = device(Limits::default());
+    let gateway = gateway(&site, address, "signal,table,address\nx,coil,0");
+    await_words(&device, RED, &[1]);
+    let [heir] = gateway.children()[..] else { panic!("it has one child") };
+    eventually("it has only its lifeline", || {
+        (std::fs::read_dir(format!("/proc/{heir}/fd")).unwrap().count() == 1).then_some(())
+    });
+    drop(gateway);
+    eventually("it ends too", || (!crate::support::is_alive(heir)).then_some(()));
+}

@@ -99,11 +99,19 @@ fn a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value() {
 
 /// The standby's gateway lights `x`, and the home's lights `y`.
 fn split_leads(site: &Sandbox, options: &str) -> (Background, Device, [Background; 2]) {
+    split_leads_on(site, options, || MAP.into())
+}
+
+fn split_leads_on(
+    site: &Sandbox,
+    options: &str,
+    map: impl Fn() -> String,
+) -> (Background, Device, [Background; 2]) {
     let (device, home) = device(Limits::default());
     let run = site.spawn(&format!("{RUN} --safe safe.csv --standby {options}"));
     let spare = device.listen(0).unwrap();
     let gateways = [(home, "home"), (spare, "standby")].map(|(address, instance)| {
-        let map = write_map(site, address, MAP);
+        let map = write_map(site, address, &map());
         site.spawn(&format!("modbus --dir run --map {map} --instance {instance}"))
     });
     await_words(&device, RED, &[1, 1]);
@@ -133,12 +141,21 @@ fn a_dead_gateways_lamp_is_put_out_or_its_watchdog_unfed_although_the_other_host
     assert!(take_writes(&device).is_empty() || device.get(GREEN, 1) == [0], "it stays lit");
 }
 
-/// The device has no watchdog, so only a write can put a lamp out. Both leads stay where they are.
+/// The watchdog is too slow to be left anything. Both leads stay where they are.
 #[test]
 fn a_gateway_that_ends_puts_out_the_other_hosts_lamp_only_if_that_ones_gateway_is_dead() {
     for is_dead in [false, true] {
         let site = two_lamps();
-        let (_run, device, [first, second]) = split_leads(&site, "--max-age-ms 8000");
+        let (_run, device, [first, second]) = split_leads_on(&site, "--max-age-ms 8000", || {
+            await_start(&site);
+            let mut driver = field::Driver::open(&site.path("run")).unwrap();
+            driver.only_watch();
+            let lamp = driver.listen("y").unwrap();
+            let longest = (ms(7_990) - driver.planned_age(lamp)).as_millis();
+            format!(
+                "signal,table,address,answer_ms,timeout_ms,watchdog_ms\nx,coil,0,1,60,{longest}\ny,coil,1"
+            )
+        });
         site.signal("post+standby", Signal::STOP);
         site.await_more("run", 25);
         let _first = Some(first).filter(|_| !is_dead);
