@@ -45,3 +45,6 @@ within a lease and a time-out. The process test still counts those last two as f
 With the fixes and the same random stops, 1 of 18 finished trials had a fight. A gateway repeated a safe value after 6 ms on an old connection, while the device kept its times. That trial was not traced. It fits the repeats of a contested lamp.
 
 `chaos` on a line of 120 controllers with standbys, seed 77 and a network of 8 ms also had a fight, at a load of 100 to 270. It was not traced.
+
+We later weighed leaving out that last repeat, for a gateway that has lost the lead before it relieved the other. If it then reports the lamp as written, the other gateway stops answering for a late Green of its own, and goes on vouching.
+If it never reports, a late Green of a gateway that has since died is left to a watchdog that this one may feed. Either trades a blink for a Green that is too old, so neither was built.

@@ -13,4 +13,4 @@ Otherwise a deaf gateway cannot tell a living one from a dead one, and takes the
 
 ## Test
 
-`a_gateway_that_ends_with_its_host_leaves_the_others_lamps_to_a_watchdog_that_is_quick_enough` in `crates/host/modbus/tests/simulation`.
+`a_gateway_that_ends_with_its_host_leaves_the_others_lamps_to_a_watchdog_that_is_quick_enough` in `crates/host/modbus/tests/simulation`. The test after it shows what is open, and is expected to fail.

@@ -108,10 +108,10 @@ while the device keeps its declared times. It is weaker for 3 s after the device
 
 | Test | Why it changed | Its scenario now |
 |---|---|---|
-| `a_gateway_that_ends_beside_a_dead_unit_leaves_the_other_hosts_lamp_lit` | It made the ending gateway deaf, as the real one then was. | The same, with a gateway that hears. A new process test checks that the real one does. |
+| `a_gateway_that_ends_beside_a_dead_unit_leaves_the_other_hosts_lamp_lit` | It made the ending gateway deaf, as the real one then was. | The same, with a gateway that hears. A new process test checks that the real one does. A second reader found that weaker, since a gateway whose host has ended is still deaf. The old form is kept as an expected failure. |
 | `messages_that_this_hosts_kernel_still_has_can_be_spoilt`, and the second half of the test in `connection.rs` | No call spoils a message any more. | The kernel must spoil it with no call, also for a paused and a killed gateway. |
 | `a_late_answer_to_the_other_gateway_is_not_believed_and_costs_no_lease`, and `with_a_gateway_on_each_host_a_changed_answer_that_could_be_another_reads_is_asked_for_again` | Their maps are refused, and nothing is asked again. | `with_a_gateway_on_each_host_no_read_is_made_whose_answer_could_be_another_reads`. |
-| `units_that_die_together_cost_a_sound_unit_one_substitute_even_after_a_slow_answer`, and the expected failure for K19 | Their map is refused if an input has a safe value, so no substitute is left to count. | The same faults with a tighter bound on the reading's age, 489 ms for 537. A new test shows no substitute on four units, and a new case the refusal. |
+| `units_that_die_together_cost_a_sound_unit_one_substitute_even_after_a_slow_answer`, and the expected failure for K19 | Their map is refused if an input has a safe value, so no substitute is left to count. | The same faults with a tighter bound on the reading's age, 459 ms for 537. A new test shows no substitute on four units, and a new case the refusal. It no longer counts lapses, which are now only stalls. A second reader asked for late timers, which another new test has. |
 | `units_that_come_back_together_are_soon_all_asked_again`, with real processes | The same refusal. | Its inputs have no safe value. All else is the same. |
 | `a_seventeenth_unit_is_refused_and_one_that_finds_no_seat_ends_no_other` | The same refusal. | Its time-out is 8 ms, where it was 60. |
 | The random maps with real processes | Some have reads that look alike. | They declare `late_answers` as `never`, which is true of their device. |

@@ -141,6 +141,18 @@ fn a_gateway_that_ends_with_its_host_leaves_the_others_lamps_to_a_watchdog_that_
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/p-shutdown-of-a-host-blinks-lamps.md"]
+fn a_gateway_that_ends_deaf_leaves_the_other_hosts_lamp_lit_whatever_the_watchdog() {
+    let mut pair = Pair::new(Map { units: 2, ..GATEWAY }, &[0, 1, 0, 1]);
+    pair.sides.iter_mut().for_each(|side| side.port.dead.extend([1]));
+    pair.run(pair.life);
+    pair.sides[1].host.is_deaf = true;
+    pair.sides[1].cycle.as_mut().unwrap().end();
+    pair.run(3_000);
+    assert!(pair.lamps[0].changes.is_empty() && pair.lamps[1].shown == RED);
+}
+
+#[test]
 fn two_gateways_that_end_together_both_end() {
     for_each_split(|pair, _| {
         pair.sides.iter_mut().for_each(|side| side.cycle.as_mut().unwrap().end());

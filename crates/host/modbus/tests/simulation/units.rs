@@ -37,7 +37,7 @@ fn units_that_die_together_cost_a_sound_unit_one_time_out_each_even_after_a_slow
         world.device.dead.extend((0..16).filter(|&it| it != sound));
         world.run(5_000);
         let oldest = world.field.units[usize::from(sound)].oldest;
-        assert!(ms(oldest) <= SIXTEEN.timing().worst_reading_age(1), "{oldest} ms");
+        assert!(oldest <= 459, "{oldest} ms");
     }
 }
 
