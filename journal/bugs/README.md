@@ -419,6 +419,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K94: a rename is refused after a change at two ticks](k94-rename-drops-timers.md)
 - [K95: a rename joins unrelated stations](k95-rename-joins-stations.md)
 - [A property that 0.5.0 had skipped was called broken after a change at several ticks](p-old-change-breaks-a-property.md)
+- [Regression: no change went through once two inputs of a controller were apart](p-inputs-apart-crash-the-crosscheck.md)
 - [A rehearsal tried the old inputs of the region that is ahead](p-rehearsal-tries-old-inputs.md)
 
 ### Changes and properties

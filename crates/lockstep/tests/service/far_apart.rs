@@ -300,3 +300,25 @@ fn verify_checks_the_state_that_was_carried_in_the_region_that_is_ahead() {
     let faults = Vec::from_iter(faults.iter().map(|it| (&*it.stream, it.tick)));
     assert_eq!(faults, [("the state", first_tick(&site, "east"))]);
 }
+
+#[test]
+fn a_change_goes_through_with_two_inputs_of_a_controller_apart_and_keeps_commands_in_order() {
+    let site = Sandbox::new();
+    let [old, new] = [("old", 1), ("new", 2)].map(|(name, value)| {
+        let body = format!("{WEST} east = if east_in then {value} else 0;");
+        let arguments = model(&site, name, ["", "", ""], &body);
+        let rows = "signal,controller\nwest,west\nwest_in,east\neast,east\neast_in,east\n";
+        site.write(&format!("{name}.csv"), rows);
+        arguments
+    });
+    let _run = site.start(&old);
+    outage(&site, LEAD);
+    let set = |input: &str| {
+        let said = site.output(&format!("set --dir run {input} true"));
+        let tick = String::from_utf8_lossy(&said.stdout).trim().parse::<u64>();
+        said.status.success().then(|| tick.unwrap())
+    };
+    let first = set("east_in").unwrap();
+    assert!(change(&site, &new).contains("2 different ticks"));
+    assert!(eventually("the input behind takes a command", || set("west_in")) >= first);
+}

@@ -220,11 +220,12 @@ impl Change<'_> {
 
         ticks.iter().try_for_each(|&it| draft.take_state_of((&self.new, it), &mut past))?;
         draft.hold(opening.held.iter().copied());
-        let chapters = cluster.past.chapters.iter().chain(past.chapters.last());
-        draft.take_commands(
-            planned,
-            LastCommands::new(chapters, &self.timeline.libraries, &remains.rests),
-        );
+        // A cross-check reads no rests, and compares no commands.
+        if !remains.rests.is_empty() {
+            let chapters = cluster.past.chapters.iter().chain(past.chapters.last());
+            let commands = LastCommands::new(chapters, &self.timeline.libraries, &remains.rests);
+            draft.take_commands(planned, commands);
+        }
         Ok((remains, draft.finish(past)))
     }
 

@@ -121,7 +121,7 @@ impl<'a> Work<'a> {
             verdicts: Vec::new(),
             course,
             undefined: Vec::new(),
-            keeps_state: false,
+            keeps_state: is_same,
         };
         // `change` may have looked before the old model's first tick, when no `->` was known to have started.
         let mut begins = change.begins();
