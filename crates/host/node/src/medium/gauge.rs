@@ -1,6 +1,7 @@
 //! How well a link carries its cells and a medium keeps its times, for those who ask why a run is slow.
 
 use super::MILLISECOND_NS;
+use super::pace::RoundTrip;
 use super::window::Receipt;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub struct Gauge {
     probe: Option<(u64, u64)>,
     round_trips_ms: [u32; PROBES],
     probes: usize,
+    /// The highest frame that had arrived when the last round trip ended.
+    timed: u64,
     /// A bit for each recent sending.
     full: u128,
     receipt: Receipt,
@@ -47,13 +50,15 @@ impl Gauge {
     /// most of the time. If it is for a later frame than the probe, that one waited longer still.
     /// Gives the round trip that has just ended, if one has.
     #[inline]
-    pub fn heard(&mut self, now_ns: u64, receipt: Receipt, held_ms: u16) -> Option<u64> {
+    pub fn heard(&mut self, now_ns: u64, receipt: Receipt, held_ms: u16) -> Option<RoundTrip> {
         self.receipt = receipt;
         let (_, sent_ns) = self.probe.take_if(|probe| probe.0 <= receipt.highest)?;
         let round_trip_ns = now_ns.saturating_sub(sent_ns + u64::from(held_ms) * MILLISECOND_NS);
         self.round_trips_ms[self.probes % PROBES] = (round_trip_ns / MILLISECOND_NS) as u32;
         self.probes += 1;
-        Some(round_trip_ns)
+        let is_lossy =
+            receipt.shows_heavy_loss_after(std::mem::replace(&mut self.timed, receipt.highest));
+        Some(RoundTrip { length_ns: round_trip_ns, is_lossy })
     }
 
     pub fn quality(&self) -> Quality {

@@ -391,8 +391,8 @@ impl Link {
         let Header { receipt, held_ms, .. } = *header;
         self.is_heard = true;
         context.is_rolled_back |= receipt.highest > self.number;
-        if let Some(round_trip_ns) = self.gauge.heard(now_ns, receipt, held_ms) {
-            self.pace.note(now_ns, round_trip_ns);
+        if let Some(round_trip) = self.gauge.heard(now_ns, receipt, held_ms) {
+            self.pace.note(now_ns, round_trip);
         }
         if receipt.shows_loss() {
             context.lossy_until_ns = now_ns + LOSSY_NS;

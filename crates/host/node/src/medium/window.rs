@@ -42,6 +42,12 @@ impl Receipt {
         self.missing != 0
     }
 
+    /// Whether over an eighth of the later frames in its window are missing.
+    pub fn shows_heavy_loss_after(&self, number: u64) -> bool {
+        let later = self.highest.saturating_sub(number).min(u128::BITS.into()) as u32;
+        8 * self.missing.unbounded_shl(u128::BITS - later).count_ones() > later
+    }
+
     /// Zero outside the window.
     fn bit(&self, number: u64) -> u128 {
         let age = self.highest.checked_sub(number).and_then(|age| u32::try_from(age).ok());

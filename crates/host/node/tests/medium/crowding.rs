@@ -11,9 +11,15 @@ const ROW_BYTES: usize = 64;
 struct Pipelines {
     world: World,
     made: [u64; 4],
+    /// The most rows that have been made and had not arrived.
+    most_behind: u64,
 }
 
 impl Pipelines {
+    fn new(seed: u64) -> Self {
+        Self { world: World::running(2, 4, seed), made: [0; 4], most_behind: 0 }
+    }
+
     /// The slowest one's ticks a second.
     fn rate(&mut self, seconds: u64) -> u64 {
         let before = self.made;
@@ -25,6 +31,7 @@ impl Pipelines {
                 u64::from_le_bytes(bytes)
             };
             let (arrived, acknowledged) = (count(from, to), count(to, from));
+            self.most_behind = self.most_behind.max(self.made[from] - arrived);
             self.made[from] = (acknowledged + LEAD).min(self.made[from] + 1);
             let mut cell = self.made[from].to_le_bytes().to_vec();
             cell.resize(8 + ROW_BYTES * (self.made[from] - acknowledged) as usize, 0);
@@ -39,7 +46,7 @@ impl Pipelines {
 #[test]
 fn a_queue_that_other_traffic_has_filled_does_not_feed_itself() {
     for (queue_ms, seed) in [(60, 1), (200, 2), (400, 3), (2_000, 4)] {
-        let mut pipelines = Pipelines { world: World::running(2, 4, seed), made: [0; 4] };
+        let mut pipelines = Pipelines::new(seed);
         pipelines.rate(10);
         let calm_bytes_a_second = pipelines.world.counts(0).bytes_sent / 10;
         let byte_ns = 1_000 * MS * 2 / 3 / calm_bytes_a_second;
@@ -52,5 +59,24 @@ fn a_queue_that_other_traffic_has_filled_does_not_feed_itself() {
         pipelines.rate(5 + queue_ms / 100);
         let rate = pipelines.rate(20);
         assert!(rate >= 48, "{rate} Hz behind a queue of {queue_ms} ms");
+    }
+}
+
+#[test]
+fn a_longer_route_is_not_taken_for_a_queue() {
+    let cases = [(15, 50, 0.0), (35, 50, 0.0), (35, 1_000, 0.0), (35, 50, 0.01), (80, 0, 0.0)];
+    for (seed, (delay_ms, outage_ms, loss)) in (0..).zip(cases) {
+        let mut pipelines = Pipelines::new(seed);
+        pipelines.rate(2);
+        pipelines.world.conditions.loss = 1.0;
+        pipelines.world.run(outage_ms * MS);
+        let conditions = &mut pipelines.world.conditions;
+        (conditions.delay_ns, conditions.jitter_ns, conditions.loss) =
+            (delay_ms * MS, 5 * MS, loss);
+        pipelines.rate(1);
+        pipelines.most_behind = 0;
+        assert_eq!(pipelines.rate(10), 50);
+        let (behind, on_the_way) = (pipelines.most_behind, (delay_ms + 10) / 20);
+        assert!(behind <= on_the_way + 2 * u64::from(loss > 0.0), "{behind} rows in case {seed}");
     }
 }
