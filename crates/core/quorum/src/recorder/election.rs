@@ -19,6 +19,9 @@
 //! that lacks fewer inputs gets as long as for a start. That outlasts a host's stall, after which a
 //! successor would have latched safe values, as if trains had come.
 //!
+//! A recorder that still hears the leader tells its peers of a suspicion only once it has the echo itself. So a leader that
+//! runs gives way only to an instance that reaches two recorders, and so can start.
+//!
 //! All of this only chooses which samples go unread, and the log is safe under any such loss. A
 //! wrong suspicion costs a gap, and never a value.
 
@@ -60,6 +63,10 @@ pub(super) struct Election {
     read_from: Option<u64>,
     alert: Alert,
     suspects: bool,
+    /// Whether the leader is suspected for its silence, and not only for its note or its resignation.
+    is_silent: bool,
+    /// Whether any alert has been answered since the suspicion began.
+    has_had_echo: bool,
     /// The highest epoch that is known to have won.
     winner: Epoch,
     /// The epoch of a leader that has just been deposed for its silence, and the time since.
@@ -108,6 +115,8 @@ impl Election {
             read_from: None,
             alert: Alert::default(),
             suspects: false,
+            is_silent: false,
+            has_had_echo: false,
             winner: Epoch::default(),
             deposed: None,
         }
@@ -118,8 +127,9 @@ impl Election {
         &self.other
     }
 
+    /// What its peers are told.
     pub fn suspects(&self) -> bool {
-        self.suspects
+        self.suspects && (self.is_silent || self.has_had_echo)
     }
 
     /// As [`Detector::share`].
@@ -245,7 +255,7 @@ impl Election {
         elapsed: Duration,
         reprieve: Duration,
     ) -> bool {
-        let shown = |it: &Self| (it.alert(), it.suspects, it.others_note());
+        let shown = |it: &Self| (it.alert(), it.suspects(), it.others_note());
         let before = shown(self);
         if self.asked.is_none() || port.changed(self.other.control) {
             let control = port.sample(self.other.control).and_then(decode::<Control>);
@@ -278,6 +288,7 @@ impl Election {
         let is_outdone = others.outdoes(&own);
         self.outdone =
             if is_outdone { self.outdone + self.detector.step() } else { Duration::ZERO };
+        self.is_silent = !matches!(self.beat, Beat::Resign(_));
         let expecting = match self.beat {
             Beat::Resign(_) if !self.alert.is_raised || self.alert.answered < PREPARATION => {
                 return Verdict::Overdue;
@@ -291,13 +302,16 @@ impl Election {
             Beat::Waiting(_) => Expecting::Answer,
         };
         let by_notes = self.detector.judge(self.outdone, Expecting::Beat);
-        self.detector.verdict(expecting, reprieve).max(by_notes)
+        let by_silence = self.detector.verdict(expecting, reprieve);
+        self.is_silent = by_silence >= Verdict::Overdue;
+        by_silence.max(by_notes)
     }
 
     /// An echo grows old. A recorder that is alone in its suspicion then asks for no other.
     #[inline]
     fn suspect(&mut self, suspects: bool, is_supported: bool) {
         let suspected = core::mem::replace(&mut self.suspects, suspects);
+        self.has_had_echo = suspected && (self.has_had_echo || self.alert.is_answered());
         if self.alert.is_answered() {
             self.alert.answered += self.detector.step();
         }

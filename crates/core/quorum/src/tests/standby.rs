@@ -254,6 +254,27 @@ fn a_leader_gives_way_only_to_an_instance_that_lacks_fewer_inputs() {
 }
 
 #[test]
+fn a_leader_that_runs_gives_way_only_to_an_instance_that_reaches_two_recorders() {
+    for case in 0..12 {
+        let (mut zone, standby) = (running(), End::Writer(STANDBY));
+        let (is_deaf, is_mute) = [(true, true), (true, false), (false, true)][case % 3];
+        for recorder in [1, 2].map(End::Recorder) {
+            zone.cuts.extend(is_deaf.then_some((recorder, standby)));
+            zone.cuts.extend(is_mute.then_some((standby, recorder)));
+        }
+        zone.cuts.extend((case / 6 == 1).then_some((End::Writer(HOME), End::Recorder(0))));
+        match case / 3 % 2 {
+            0 => set_note(&mut zone, HOME, 1, 0),
+            _ => zone.controllers[HOME].as_mut().unwrap().writer.resign(),
+        }
+        zone.run(100);
+        assert_eq!(events(&zone, HOME), [Event::Started], "case {case}");
+        zone.cuts.clear();
+        zone.run_until(20, |zone| leads(zone, STANDBY));
+    }
+}
+
+#[test]
 fn a_standby_that_lacks_more_inputs_waits_for_the_longest_time_out() {
     let mut zone = running();
     set_note(&mut zone, STANDBY, 1, 0);
