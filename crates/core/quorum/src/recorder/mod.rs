@@ -312,6 +312,9 @@ impl Recorder {
 
     /// Moves its own clock on, and reads it.
     fn keep_time(&mut self, given: Duration) -> Duration {
+        if self.absences.is_none() {
+            self.heard.set_first_time(given);
+        }
         let pause = self.absences.map(|absences| given.saturating_sub(absences + self.now));
         let absences = self.absences.get_or_insert_default();
         if let Some(pause) = pause.filter(|&it| it >= ABSENCE && !without!(Absence)) {

@@ -29,6 +29,11 @@ impl Heard {
         self.since.get_or_insert(now);
     }
 
+    /// A founder serves before it has read its clock, which may begin anywhere.
+    pub fn set_first_time(&mut self, now: Duration) {
+        self.since = self.since.and(Some(now));
+    }
+
     pub fn note(&mut self, peer: usize, now: Duration) {
         self.last[peer] = Some(now);
     }
