@@ -112,12 +112,30 @@ pub(crate) fn audit(
         none_missed(zones, 0..zones.len(), &lineages)?;
         let old = match judge(&sides, motion, is_doubted, memo) {
             Err(Objection::Old(old)) => old,
+            Err(undecided @ Objection::Undecided(_)) if sides.iter().all(|it| it.has_rival) => {
+                return judge_fullest(zones, &candidates, motion, memo).unwrap_or(Err(undecided));
+            }
             outcome => return outcome,
         };
         let spare = old.iter().copied().find(|&zone| candidates[zone].len() > 1);
         let named = first_named.get_or_insert(old);
         candidates[spare.ok_or_else(|| Objection::Old(named.clone()))?].remove(0);
     }
+}
+
+/// Where only a date would choose between histories, there is no need to choose if one has all that the others have.
+/// That is so if they were begun, and never written.
+fn judge_fullest(
+    zones: &[Vec<&Testimony>],
+    candidates: &[Vec<Side>],
+    motion: &Motion,
+    memo: &mut Memo,
+) -> Option<Result<Vec<Opening>, Objection>> {
+    let fullest = zones.iter().zip(candidates).map(|(zone, sides)| {
+        sides.iter().find(|it| zone.len() == SEATS && it.has_everything(zone))
+    });
+    let outcome = judge(&fullest.collect::<Option<Vec<_>>>()?, motion, true, memo);
+    matches!(outcome, Ok(_) | Err(Objection::Asks(_))).then_some(outcome)
 }
 
 /// Awaits the third disk of each of these zones whose two may be from before it was recalled, since they lack

@@ -207,6 +207,13 @@ impl<'a> Side<'a> {
         })
     }
 
+    /// Whether it has no rival, and its logs are seen to begin with every log on every disk. Then nothing is given up for it.
+    pub fn has_everything(&self, zone: &[&Testimony]) -> bool {
+        let has_log =
+            |(log, it): (usize, &LogReport)| self.holders[log].holds(log, it.end()) == Some(true);
+        !self.has_rival && zone.iter().all(|disk| disk.report.logs.iter().enumerate().all(has_log))
+    }
+
     /// Whether two of its disks have one write-off.
     pub fn is_paired(&self) -> bool {
         let standings = Vec::from_iter(self.disks.iter().map(|it| it.report.standing));

@@ -97,7 +97,6 @@ fn networks() -> impl Iterator<Item = u64> {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-restored-zone-is-undecided.md"]
 fn a_zone_whose_disks_are_put_back_after_a_change_goes_on_or_is_named_as_old() {
     let scenario = Scenario { seed: 8_810_153, family: Family::Network, standby: true };
     scenario::run_with_changes(scenario, false).unwrap_or_else(|it| panic!("{it}"));
