@@ -256,3 +256,34 @@ impl Work {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::store::{Identity, Settings, Store};
+    use quorum::{Batch, DiskMeta, Store as _};
+
+    #[test]
+    fn a_volume_that_is_late_waits_for_no_idle_processor() {
+        for (checkpoint_bytes, is_late) in [(1 << 20, false), (8, true)] {
+            let root = tempfile::tempdir().unwrap();
+            let (columns, origins, inherited, floor, earlier_plans, trail) = Default::default();
+            let (dir, identity) = (root.path().into(), Identity { run: 1, zone: 0, seat: 0 });
+            let settings = Settings {
+                dir,
+                identity,
+                columns,
+                checkpoint_bytes,
+                origins,
+                inherited,
+                floor,
+                earlier_plans,
+                trail,
+            };
+            let mut store = Store::open(&settings).unwrap();
+            store.commit(&Batch { disk: Some(DiskMeta::default()), ..Batch::default() }).unwrap();
+            store.tend().unwrap();
+            let is_idle = store.reader.at_leisure(|| std::thread::current().name() == Some("idle"));
+            assert_eq!(is_idle.unwrap(), !is_late);
+        }
+    }
+}

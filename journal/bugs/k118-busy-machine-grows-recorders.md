@@ -1,0 +1,13 @@
+# K118: a busy machine's recorders kept growing
+
+Model-run outside testing of 0.5.0 found it, with the script `busy_machine_grows_recorders`. Beside busy loops no volume was sealed, and memory and journals rose in a straight line.
+
+**Cause.** Volumes are made and judged at the lowest priority, whatever the backlog, while commits go on at full speed.
+
+**Fix.** A recorder whose journal has reached 22 MiB does its background work at the usual priority for ten minutes. That is before the third seat's turn to seal, at 24 MiB, so one volume is always made and judged in that way.
+
+**Cost.** On a machine with no idle time, sealing now competes with the controllers. Work that has begun at the lowest priority must end there, since no process may raise its own.
+
+**Still open.** The script still fails. The longest journal now had 26 MiB, and memory stayed near 1,250 MiB for half a minute, but its peak of 1,642 is over twice the 637 of calm running.
+
+**Test:** `a_volume_that_is_late_waits_for_no_idle_processor`.
