@@ -19,6 +19,8 @@ pub enum Cause {
     Hung(usize),
     /// A recorder answers, and its disk keeps it from doing its part, which the other two do.
     HungDisk(usize),
+    /// A recorder listens, and does not answer.
+    Mute(usize),
     /// Two media, of which one or both do not hear the other.
     LinkDown(usize, usize),
     Starting(usize),
@@ -147,6 +149,7 @@ impl Cause {
             Self::Paused(node) => ("paused", format!("{} is paused", name(node))),
             Self::CutOff(node) => ("cut_off", format!("{} is cut off", name(node))),
             Self::Hung(node) => ("hung", format!("{} has stopped triggering", name(node))),
+            Self::Mute(node) => ("hung", format!("{} runs, but does not answer", name(node))),
             Self::LinkDown(a, b) => {
                 ("link_down", format!("the link between {} and {} is down", name(a), name(b)))
             }
@@ -308,6 +311,7 @@ impl Cause {
             | &Self::CutOff(node)
             | &Self::Hung(node)
             | &Self::HungDisk(node)
+            | &Self::Mute(node)
             | &Self::Starting(node)
             | &Self::CatchingUp(node)
             | &Self::OldLog(node)

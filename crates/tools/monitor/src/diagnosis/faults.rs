@@ -261,6 +261,7 @@ fn own_fault(survey: &Survey, alive: &[bool], node: usize) -> Option<Cause> {
         _ if now.cut => Cause::CutOff(node),
         _ if survey.hung.get(node) == Some(&true) => Cause::Hung(node),
         _ if role == Role::Recorder && has_hung_disk(survey, node) => Cause::HungDisk(node),
+        _ if survey.saved.mute.iter().any(|it| it == survey.name(node)) => Cause::Mute(node),
         _ => is_starting().then_some(Cause::Starting(node))?,
     })
 }

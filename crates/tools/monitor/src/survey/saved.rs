@@ -34,6 +34,8 @@ pub struct Saved {
     pub recorders: Vec<Status>,
     /// The names of the others, in a survey of a running cluster.
     pub(crate) silent: Vec<String>,
+    /// Those that have let the question time out. One that has yet to listen refuses it.
+    pub(crate) mute: Vec<String>,
     /// By zone and seat: the ticks that each of them vouches for, summed over its columns.
     pub(crate) reach: HashMap<(u32, u8), u64>,
     /// By stream: whether the recorders stored more of it during the survey. They are asked that only while a host
@@ -64,6 +66,7 @@ impl Saved {
             gaps: manifest.gaps.clone(),
             recorders,
             silent: Vec::new(),
+            mute: Vec::new(),
             reach,
             has_moved: HashMap::new(),
         }
@@ -176,7 +179,8 @@ impl Saved {
         let zones = (0..)
             .zip(&manifest.zones)
             .map(|(zone, seats)| ask_zone(client, patience, (zone, seats), stragglers));
-        Self::of(manifest, join_all(zones).await.into_iter().flatten())
+        let (statuses, mute): (Vec<_>, Vec<_>) = join_all(zones).await.into_iter().unzip();
+        Self { mute: mute.concat(), ..Self::of(manifest, statuses.into_iter().flatten()) }
     }
 
     /// From the disks of a local run that has stopped, as far as they can be read in time.
@@ -228,6 +232,7 @@ impl Saved {
             inputs: progress(&chapter.inputs, Column::Input),
             recorders: Vec::new(),
             silent: Vec::new(),
+            mute: Vec::new(),
             reach: HashMap::new(),
             has_moved: HashMap::new(),
             gaps: BTreeMap::new(),
@@ -273,22 +278,26 @@ fn read_zone(cluster: &Cluster, disks: &deploy::ZoneDisks) -> Option<Status> {
     None
 }
 
+/// Also gives the names of those that are [mute](Saved::mute).
 async fn ask_zone(
     client: &Client,
     patience: &Patience,
     (zone, seats): (u32, &[Service]),
     stragglers: Duration,
-) -> Vec<Status> {
+) -> (Vec<Status>, Vec<String>) {
     // A faulty recorder may be wrong even about its seat.
     let ask = |(seat, &Service { endpoint, .. })| {
         let status = patience
             .wait(move || client.get_packed::<Status>(endpoint, api::PACKED_STATUS, AT_MOST));
-        status.map_ok(move |status| Status { zone, seat, ..status })
+        status.map_ok(move |status| Status { zone, seat, ..status }).map_err(move |it| (seat, it))
     };
     let mut asked: FuturesUnordered<_> = (0..).zip(seats).map(ask).collect();
-    let (mut statuses, mut witnesses) = (Vec::new(), 0);
+    let (mut statuses, mut mute, mut witnesses) = (Vec::new(), Vec::new(), 0);
     let limit = |witnesses| if witnesses < WITNESSES { AT_MOST } else { stragglers };
     while let Ok(Some(answer)) = timeout(limit(witnesses), asked.next()).await {
+        if let Err((seat, net::Error::TimedOut)) = answer {
+            mute.push(seats[usize::from(seat)].name.clone());
+        }
         let Ok(status) = answer else { continue };
         if status.phase == Phase::Serving
             && status.columns.iter().all(|column| column.next.is_some())
@@ -297,5 +306,5 @@ async fn ask_zone(
         }
         statuses.push(status);
     }
-    statuses
+    (statuses, mute)
 }
