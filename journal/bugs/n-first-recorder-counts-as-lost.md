@@ -59,3 +59,13 @@ Tests: `a_host_that_fails_while_the_plan_which_gives_it_a_recorder_is_staged_is_
 
 If a peer dies before such a host is back, the zone stands until that peer is back or replaced. Model-run outside testing found that this now holds also for a host that had made its store, which went on before.
 It stays, since a stall is better than a lost disk that passes for whole. `a_host_that_has_missed_the_change_which_gives_it_a_recorder_serves_beside_a_dead_host` is expected to fail.
+
+### Two histories that look alike
+
+N gets its first recorder while it is off. Its peers are A and B, and B is now dead. Suppose that N could go on beside one peer.
+
+1. N has never come back until now. Its empty store is as good as whole, and A has everything.
+2. N came back while A was off, greeted B, and committed with B. It was then wiped, and started again on its old bundle.
+
+A has the same disk in both, N has no store and no note that a recorder has run, and only B knows N's earlier disk number. To go on is right in the first, and loses saved ticks in the second, after one lost disk.
+`status` now names the remedy: start B, or `replace --wiped` it.

@@ -8,7 +8,9 @@ Only A and C were cut from each other, so nobody was written off. The recorders 
 - **Fix.** A start that was sure of its disk, and ends closed without copying, stays sure.
 - **Test.** `two_recorders_restart_although_one_cannot_reach_the_third`, in `quorum`, also without its rule.
 
-## Still open
+## Open in 0.5.0
+
+[A detour](k2-restarts-beside-a-cut-link.md) has since ended both.
 
 If both hosts reboot, neither is sure, and A waits for the link. It cannot go on with B alone: B's disk may be old, and lack what it committed with C. Nor can B's word for C do, since only C may know the number of an earlier
 start of A. B would have to carry A's questions to C, which was not tried.

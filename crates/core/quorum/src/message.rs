@@ -53,6 +53,11 @@ impl Request {
         matches!(self.question, Question::Fetch(_) | Question::Examine { .. })
     }
 
+    /// Whether it may be as long as a controller's program, and take long to make.
+    pub fn is_examination(&self) -> bool {
+        matches!(self.question, Question::Examine { .. })
+    }
+
     /// Who must answer: a peer, or a recorder of another zone.
     pub fn to(&self) -> Address {
         self.route.to

@@ -76,6 +76,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     if is_founder {
         // It may have been too late for the old plan's last volumes, which the mender fetches.
         while !store.is_complete()? && !mender.is_finished() {
+            port.cells().beat();
             store.tend()?;
             std::thread::sleep(LOCK_POLL);
         }
@@ -101,6 +102,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             match message {
                 Message::Reply(reply) => core.receive(reply),
                 Message::Paused(peer) => core.note_life(peer),
+                Message::Arriving(peer) => core.note_arrival(peer),
                 Message::Request(request, asker) => questions.push((request, asker)),
                 Message::Notice => alert_until = began + ALERT,
                 Message::Proposal(ending, eras, asker) => {
@@ -109,6 +111,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 }
             }
         }
+        port.cells().beat();
         port.cells().warm();
         port.warm();
         port.cells().begin_batch();
@@ -128,7 +131,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             let zone = config.image.zone;
             store::say(format!("zone {zone} has written off its silent recorder in seat {seat}"));
         }
-        requests.into_iter().for_each(|request| peers.send(request));
+        requests.into_iter().for_each(|request| peers.send(request, core.era().is_some()));
         if update(&mut readiness, &core, &config) {
             store.announce(readiness.clone());
         }

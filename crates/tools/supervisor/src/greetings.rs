@@ -157,7 +157,7 @@ pub fn explain(host: &Host, wait: &Wait) -> String {
     match wait {
         Wait::Begin => "this disk is empty and no neighbour knows of an earlier one, so its recorders wait for `lockstep begin`, which works only for a new deployment".into(),
         Wait::EmptyDisk(hosts) => format!("this disk is empty, so its recorders wait to hear from {}", list(hosts)),
-        Wait::Copy(hosts) => format!("this host's data has been moved or put back, and may be from before a change, so its recorders wait to hear from {}", list(hosts)),
+        Wait::Copy(hosts) => format!("this host's data has been moved or put back, and may be from before a change, so its recorders wait to hear from {}: start each such host, or `replace` it", list(hosts)),
         Wait::Dispute(other) => format!(
             "this host's data has been moved or put back, and host {} has another history, so its recorders wait; one of the two is from a change that was undone",
             find(other).unwrap_or_default().name
@@ -166,6 +166,6 @@ pub fn explain(host: &Host, wait: &Wait) -> String {
             "this host's other files have not had the change that {} is from, so its recorder waits to hear that the zone's two other disks have not had it either",
             host.bundle.disk_of(disk).display()
         ),
-        Wait::MissedChange => "this host has missed the change that gave it recorders, so they wait to hear from the two other hosts of their zone".into(),
+        Wait::MissedChange => "this host has missed the change that gave it recorders, so they wait to hear from the two other hosts of their zone: start any that is down, or `replace --wiped` it".into(),
     }
 }

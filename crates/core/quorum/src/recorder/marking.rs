@@ -11,7 +11,7 @@ use crate::era::audit::Opening;
 use crate::era::ending::{Proposal, Setback};
 use crate::era::report::{Evidence, Inquiry, LogReport, Report};
 use crate::lineage::{Ending, Fate};
-use crate::message::{EraStatus, Stage};
+use crate::message::{Address, EraStatus, Stage};
 use crate::standing::Standing;
 use crate::store::{Store, look_up, read_all};
 use alloc::collections::BTreeMap;
@@ -176,6 +176,11 @@ impl Recorder {
             }
         }
         Ok(evidence)
+    }
+
+    /// For as long as the reply to an [examination](crate::Request::is_examination) keeps arriving, several times a second.
+    pub fn note_arrival(&mut self, from: Address) {
+        self.membership.note_arrival(from, &self.tuning, self.now);
     }
 
     /// Whether a word from an opener is for this start.

@@ -331,6 +331,10 @@ impl Membership {
         Verdict::Stay
     }
 
+    pub fn note_arrival(&mut self, from: Address, tuning: &Tuning, now: Duration) {
+        self.opener.iter_mut().for_each(|opener| opener.note_arrival(from, tuning, now));
+    }
+
     /// Decides what a closed recorder does, and lets its opener go on.
     pub fn advance(
         &mut self,

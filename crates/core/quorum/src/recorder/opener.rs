@@ -84,6 +84,8 @@ struct Member {
     /// What the audit still needs of it.
     inquiry: Option<Inquiry>,
     ask_at: Duration,
+    /// Until then, its evidence is taken to be on its way.
+    arrives_until: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -257,6 +259,7 @@ impl Opener {
                 (member.ask_at, self.moved_at) = (now, now);
             }
             Answer::Evidence { attempt, era: of, evidence } if *of == era => {
+                member.arrives_until = Duration::ZERO;
                 let testimony =
                     member.testimony.as_mut().filter(|it| it.report.attempt == *attempt);
                 if let Round::Promise(has_news) = &mut self.round
@@ -266,6 +269,15 @@ impl Opener {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Evidence has whole programs, and on a slow link it takes longer than any patience.
+    pub fn note_arrival(&mut self, from: Address, tuning: &Tuning, now: Duration) {
+        let Ok(place) = self.zones.binary_search(&from.zone) else { return };
+        let member = &mut self.members[SEATS * place + usize::from(from.seat)];
+        if member.inquiry.is_some() && matches!(self.round, Round::Promise(_)) {
+            (member.arrives_until, self.moved_at) = (now + tuning.patience, now);
         }
     }
 
@@ -496,6 +508,8 @@ impl Opener {
                 (Round::Accept(ending), Some(attempt), None) => {
                     Question::Accept { attempt, era, ending: ending.clone() }
                 }
+                // It must go on hearing of this opener, or it would become one itself.
+                (Round::Promise(_), ..) if now < member.arrives_until => canvass(),
                 (Round::Promise(_), Some(attempt), _) if member.inquiry.is_some() => {
                     Question::Examine {
                         attempt,

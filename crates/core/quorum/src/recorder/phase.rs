@@ -55,7 +55,7 @@ impl RecorderPhase {
                     [seat] => format!("the recorder in seat {seat}"),
                     _ => "both other recorders".into(),
                 };
-                format!("waiting for {who} of its zone, on an empty disk if need be")
+                format!("waiting for {who} of its zone: mend any cut link, `restart` a recorder that hangs, and start a host that is down, on an empty disk if need be, or `replace` it")
             }
             Self::WrittenOff { seat } => format!(
                 "waiting for the recorder in seat {seat} of its zone, which wrote it off while it was away: start that one's host, or `replace` it"
@@ -64,7 +64,7 @@ impl RecorderPhase {
             Self::Refused { whole } => {
                 format!("refusing to start: {} of its zone's 3 disks are lost", 3 - whole.len())
             }
-            Self::Opening { silent } if silent.is_empty() => "opening a new era".into(),
+            Self::Opening { silent } if silent.is_empty() => "opening a new era: if that lasts, stop one recorder's host at a time, since one may keep computing wrongly".into(),
             Self::Opening { silent } => {
                 format!("waiting for the recorders of {}, to open a new era", names(silent))
             }

@@ -544,3 +544,8 @@ fn rule_21_a_recorder_adopts_only_a_log_that_a_peer_holds_too() {
 fn an_era_opens_although_summaries_and_counts_take_longer_than_anybody_waits() {
     assert_eq!(the_auditor_is_slow(), Ok(()));
 }
+
+#[test]
+fn an_era_opens_although_evidence_takes_longer_to_arrive_than_anybody_waits() {
+    assert_eq!(outages::evidence_is_slow(), Ok(()));
+}

@@ -2,7 +2,7 @@
 
 use super::scripts::{Outcome, asks, is_fetch};
 use super::world::{AUDITOR_CALLS, Harm, ROUND, World, ZONES, recorders};
-use crate::message::Question;
+use crate::message::{Answer, Question};
 use crate::tests::zone::Message;
 use crate::{MemoryStore, Recorder, SEATS, Store};
 
@@ -176,6 +176,44 @@ pub fn a_recorder_that_is_behind_takes_a_writers_place() -> Outcome {
     (world.controllers[0], world.carries_receipts) = (None, true);
     (0..200).try_for_each(|_| world.round_with(|it| !is_fetch(it)))?;
     world.heal()
+}
+
+/// Evidence from another recorder takes half a minute to arrive, and that one is not examined again meanwhile.
+pub fn evidence_is_slow() -> Outcome {
+    let (mut world, mut on_the_way) = (World::sound()?, Vec::<(u32, crate::Reply)>::new());
+    world
+        .zones
+        .iter_mut()
+        .for_each(|it| it.recorders.iter_mut().flatten().for_each(Recorder::doubt));
+    for round in 0..8_000 {
+        for message in std::mem::take(&mut world.messages) {
+            let is_open = |route: &crate::message::Route| {
+                on_the_way
+                    .iter()
+                    .any(|(_, it)| (it.route.from, it.route.to) == (route.from, route.to))
+            };
+            match message {
+                Message::Request(it) if it.is_examination() && is_open(&it.route) => {}
+                Message::Reply(it) if matches!(it.answer, Answer::Evidence { .. }) => {
+                    on_the_way.push((round + 1_200, it))
+                }
+                message => world.messages.push(message),
+            }
+        }
+        for (_, crate::Reply { route, .. }) in &on_the_way {
+            let asker =
+                &mut world.zones[route.from.zone as usize].recorders[usize::from(route.from.seat)];
+            asker.iter_mut().for_each(|it| it.note_arrival(route.to));
+        }
+        on_the_way
+            .extract_if(.., |it| it.0 == round)
+            .for_each(|it| world.deliver(Message::Reply(it.1)));
+        world.run_recorders()?;
+        if round > 1_200 && recorders().all(|(zone, seat)| world.zones[zone].era(seat).is_some()) {
+            return world.heal();
+        }
+    }
+    Err(Harm::Stuck)
 }
 
 /// A recorder does nothing else while its auditor works, which takes twenty seconds each time.
