@@ -552,4 +552,14 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K41, open: under overload, upgrades with no fault dropped lamps](k41-upgrades-under-overload.md)
 - [A recorder that had missed an era left a standby unheard](p-stale-recorder-gives-standby-an-old-era.md)
 - [A recorder with flipped bits falls silent for good](p-flipped-recorder-falls-silent.md)
+- [A standby with no quorum kept deposing its leader](p-standby-without-a-quorum.md)
+- [A new plan's recorder wrote off a peer at once](p-founder-writes-off-at-once.md)
+- [A dead home's last note delayed its return](p-dead-homes-last-note.md)
+- [K2: restarted hosts waited for one cut link](k2-restarts-beside-a-cut-link.md)
+- [K4: an audit never ended on slow links](k4-audit-repeats-its-transfers.md)
+- [K5: a history that was never written kept a zone from starting](k5-unwritten-history-is-a-rival.md)
+- [K36: `status` called a silent recorder "starting"](k36-silent-recorder-is-starting.md)
+- [K118: a busy machine's recorders kept growing](k118-busy-machine-grows-recorders.md)
+- [K158: one cut link stalled two hosts that stand by for each other](k158-cut-between-paired-hosts.md)
+- [K159: a longer route was taken for a queue](k159-longer-route-is-no-queue.md)
 

@@ -8,16 +8,29 @@ The test gave up waiting for a recorder to serve. We repeated its trial, ten at 
 
 In all eleven, a flipped recorder was alive, but `status` had no answer from it after a minute. In two, another recorder had to start again, and the zone stalled.
 
-## Cause
+## The first fix, and why it was not enough
 
-By reading, nothing ends a recorder that hangs: the supervisor's watchdog covers only controllers, media and feeders. We have not seen where the recorder hangs.
+The supervisor ended a recorder that let four questions in a row time out, unless a thread of it was stopped or waited for a disk. That was made by reading alone. The trial then passed 84 times in a row, which proves little.
+So we flipped eight bits in one recorder again and again, and attached a debugger to each that had not served for 6 s. Of 1,947 such faults, 6 left it so, and the first fix ended only 2 of those.
+
+| What the debugger showed | Why it lived on |
+|---|---|
+| The main thread spun in a damaged channel, or slept in the join of a thread that did. | Nothing watched a recorder's loop. It was ended only if its server happened to hang too. |
+| The server waited for a lock, while the main thread went on committing. | A thread that commits is mostly found waiting for the disk, so four questions in a row never counted. |
+| A thread had panicked, and every question then panicked on the poisoned lock. | Only a release aborts at a panic, and the tests use another build. A broken connection was no time-out. This may be why the trial failed more often than on the release. |
+| A flipped offset had the journal list blank pages without end, at over 100 MB a second. | As in the first row. |
 
 ## Fix
 
-The supervisor asks each of its recorders for its status, and ends one that listens but leaves four questions in a row unanswered, which takes about 20 s. A question does not count if a thread of the recorder is stopped or waits for a disk, or if the host cannot reach its own supervisor either.
+- A recorder shows a pulse, and the watchdog ends it after 15 s of sleep or of processor time without one, also before it listens. That doubles each time, so a long audit is finished in the end.
+- Any failure of a question counts, unless the host is to blame or the server is crowded. A main thread whose pulse moves is not taken to be held up.
+- A node aborts at a panic in every build.
+- A journal whose offset is far beyond its file ends the recorder as faulty.
 
-That does not cover a recorder that hangs before it listens, or that answers while its main loop hangs.
+Of 2,734 such faults since, 8 left a recorder not serving for 6 s, and each was ended within 23 s.
 
-## Test
+**Cost.** A recorder whose disk hangs in a way that the kernel shows as plain sleep is started again after 15 s.
 
-Only the trial above shows the bug, and only now and then.
+## Tests
+
+`a_recorder_that_sleeps_for_ever_before_it_listens_is_ended_and_started_again` on real processes, and the allowances in `watchdog.rs`. The other three parts have only the trial above.

@@ -9,6 +9,7 @@ mod support;
 use deploy::api::Action;
 use fixture::{RUN, sandbox, steps};
 use serde_json::Value;
+use std::process::Command;
 use support::{Sandbox, eventually};
 
 const STANDBY: &str = "model.lus --placement placement.csv --standby --no-restart";
@@ -241,4 +242,41 @@ fn a_switch_keeps_a_home_away_through_its_restart_until_it_is_switched_home() {
         site.output("switch --dir run --home");
         home().filter(|&(is_kept_away, ..)| !is_kept_away)
     });
+}
+
+/// It runs itself again in a network of its own, where routing rules cut the link.
+#[test]
+fn streams_go_on_while_the_link_between_two_hosts_that_stand_by_for_each_other_is_cut() {
+    const INSIDE: &str = "LOCKSTEP_TEST_NETWORK";
+    const RULES: &str =
+        "ip link set lo up; ip rule add pref 9 lookup local; ip rule del pref 0; exec \"$@\"";
+    if std::env::var_os(INSIDE).is_none() {
+        let isolated = || {
+            let mut command = Command::new("unshare");
+            command.args(["--map-root-user", "--net", "sh", "-ec", RULES, "sh"]).env(INSIDE, "1");
+            command
+        };
+        if !isolated().arg("true").status().is_ok_and(|status| status.success()) {
+            return support::skip("cannot make a network namespace with routing rules");
+        }
+        let mut again = isolated();
+        again.arg(std::env::current_exe().unwrap()).arg("streams_go_on_while_the_link");
+        return assert!(again.status().unwrap().success());
+    }
+    let site = Sandbox::new();
+    let address = |host: usize| format!("{}.1{host}", site.subnet());
+    let host =
+        |(it, rest)| format!("[[host]]\nname = 'h{it}'\naddress = '{}'\n{rest}\n", address(it));
+    let hosts = ["standby = 'h1'", "standby = 'h0'", "controllers = []"].into_iter().enumerate();
+    site.write("hosts.toml", &format!("standby = true\n{}", String::from_iter(hosts.map(host))));
+    site.ok("generate line --controllers 8 --out .");
+    site.ok("bundle model.lus --placement placement.csv --hosts hosts.toml --out b");
+    let _hosts = [0, 1, 2].map(|host| site.spawn(&format!("host b/hosts/h{host}")));
+    site.ok("begin --bundles b");
+    site.await_more("b/client", 50);
+    for [from, to] in [[0, 1], [1, 0]].map(|it| it.map(address)) {
+        let rule = ["rule", "add", "pref", "1", "from", &from, "to", &to, "blackhole"];
+        assert!(Command::new("ip").args(rule).status().unwrap().success());
+    }
+    site.await_more("b/client", 150);
 }

@@ -27,7 +27,9 @@ use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
 use crate::entry::Leap;
 use crate::field::FieldImage;
-use crate::health::{self, Failing, HEALTH_INTERVAL, Health, Item, Lapses, Speedometer, Summary};
+use crate::health::{
+    self, Failing, HEALTH_INTERVAL, Health, Item, Lapses, OtherInstance, Speedometer, Summary,
+};
 use crate::homing::Homing;
 use crate::image::ControllerImage;
 use crate::inviter::Inviter;
@@ -441,10 +443,10 @@ impl Controller {
             false => self.punctuality.timing(stands_by, || others),
         };
         writer.set_note(Note { timing, unheard, ..note });
-        if others.is_some_and(|it| it.timing == Timing::Ready)
-            && self.running.is_some()
+        let home_asks = others.is_some_and(|it| it.timing == Timing::Ready);
+        if self.running.is_some()
             && self.summary.hold.is_none()
-            && self.homing.gives_way()
+            && self.homing.gives_way(home_asks, writer.has_resigned())
         {
             writer.resign();
         }
@@ -548,6 +550,16 @@ impl Controller {
         }
     }
 
+    fn other_instance(&self) -> Option<OtherInstance> {
+        let missed = self.probe.as_ref().filter(|_| self.running.is_some())?.unheard().count();
+        let notes = || self.log.writer.other_notes();
+        Some(OtherInstance {
+            is_no_better: missed.is_some() && notes().any(|it| it.unheard.count() >= missed),
+            lacks_more: notes().any(|it| it.lacks > self.summary.lacks),
+            is_faulty: !self.punctuality.is_faulty && notes().any(|it| it.timing == Timing::Faulty),
+        })
+    }
+
     fn report(&mut self, port: &mut impl Port, now: Duration) {
         if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
             self.summary.at_ms = Some(now.as_millis() as u64);
@@ -562,12 +574,15 @@ impl Controller {
             }
             self.summary.substitutes = self.log.substitutes;
             self.summary.falls = self.io.falls();
+            let other = self.other_instance().map(Item::Other);
             let engine = self.running.as_mut().map(|(Running { engine, speedometer, .. }, _)| {
                 let speeds = speedometer.read(now, self.summary.triggers, engine.rings());
                 engine.health(&self.log).chain(speeds)
             });
-            let items =
-                [Item::Summary(self.summary)].into_iter().chain(engine.into_iter().flatten());
+            let items = [Item::Summary(self.summary)]
+                .into_iter()
+                .chain(other)
+                .chain(engine.into_iter().flatten());
             health::show(port, self.image.health.clone(), items);
         }
         self.summary.triggers += 1;

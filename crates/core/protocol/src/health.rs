@@ -32,6 +32,19 @@ pub struct Health {
     pub streams: Vec<StreamHealth>,
     /// Empty for the first few seconds.
     pub speeds: Vec<Speed>,
+    /// Only its own host has a use for this.
+    #[serde(skip)]
+    pub other: OtherInstance,
+}
+
+/// What any recorder has told a leader of the other instance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherInstance {
+    /// The leader misses some neighbours, and the other has been found to miss no fewer.
+    pub is_no_better: bool,
+    pub lacks_more: bool,
+    /// Its machine is, and the leader's is not.
+    pub is_faulty: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,10 +165,11 @@ pub(crate) enum Item {
     Buffer(BufferHealth),
     Stream(StreamHealth),
     Speed(Speed),
+    Other(OtherInstance),
 }
 
 pub(crate) fn cells_for(buffers: usize, streams: usize) -> usize {
-    // The summary takes the room of three items.
+    // The summary takes the room of three items, and one is about the other instance.
     (4 + buffers + streams + buffers.min(streams)).div_ceil(ITEMS_PER_CELL)
 }
 
@@ -180,7 +194,7 @@ impl Health {
     /// `None` if the controller has not written them yet.
     pub fn sample(port: &mut impl Port, cells: impl IntoIterator<Item = usize>) -> Option<Self> {
         let (mut summary, mut buffers, mut streams) = (None, Vec::new(), Vec::new());
-        let mut speeds = Vec::new();
+        let (mut speeds, mut other) = (Vec::new(), OtherInstance::default());
         for cell in cells {
             let mut bytes = port.sample(cell).unwrap_or_default();
             while let Ok((item, rest)) = postcard::take_from_bytes(bytes) {
@@ -190,9 +204,10 @@ impl Health {
                     Item::Buffer(item) => buffers.push(item),
                     Item::Stream(item) => streams.push(item),
                     Item::Speed(item) => speeds.push(item),
+                    Item::Other(item) => other = item,
                 }
             }
         }
-        Some(Self { summary: summary?, buffers, streams, speeds })
+        Some(Self { summary: summary?, buffers, streams, speeds, other })
     }
 }

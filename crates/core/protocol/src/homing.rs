@@ -22,9 +22,24 @@ pub struct Homing {
     /// Triggers in a row at which it has stood by, and at which it was a home that might lead again.
     stood_by: u32,
     rested: u32,
-    /// A standby's resignations since the last that lasted, and the triggers until it may resign again.
-    resignations: u32,
+    /// A standby's wait after each return since the last that lasted.
+    returns: BackOff,
+    /// Its wait after each resignation that nobody has taken up. A home's last note outlives it.
+    offers: BackOff,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct BackOff {
+    times: u32,
+    /// The triggers that are left.
     wait: u32,
+}
+
+impl BackOff {
+    fn begin(&mut self) {
+        self.times = MOST_DOUBLINGS.min(self.times + 1);
+        self.wait = REST << self.times;
+    }
 }
 
 impl Homing {
@@ -34,9 +49,14 @@ impl Homing {
         self.stood_by = if stands_by { self.stood_by.saturating_add(1) } else { 0 };
         let is_rested = self.stood_by >= REST && is_sound_home();
         self.rested = if is_rested { self.rested.saturating_add(1) } else { 0 };
-        self.wait = self.wait.saturating_sub(1);
+        if stands_by && core::mem::take(&mut self.offers).times > 0 {
+            self.returns.begin();
+        }
+        for back_off in [&mut self.returns, &mut self.offers] {
+            back_off.wait = back_off.wait.saturating_sub(1);
+        }
         if self.stood_by >= LASTING {
-            (self.resignations, self.wait) = (0, 0);
+            self.returns = BackOff::default();
         }
     }
 
@@ -52,13 +72,16 @@ impl Homing {
         self.rested >= PROBING + controller % TURNS * TURN
     }
 
-    /// For a leader whose home asks for the lead. Returns whether to resign now.
-    pub fn gives_way(&mut self) -> bool {
-        if self.wait > 0 {
-            return false;
+    /// For a leader, at each trigger. Returns whether to resign now.
+    #[inline]
+    pub fn gives_way(&mut self, home_asks: bool, has_resigned: bool) -> bool {
+        if !home_asks && !has_resigned {
+            self.offers = BackOff::default();
         }
-        self.resignations = MOST_DOUBLINGS.min(self.resignations + 1);
-        self.wait = REST << self.resignations;
-        true
+        let gives_way = home_asks && self.returns.wait == 0 && self.offers.wait == 0;
+        if gives_way {
+            self.offers.begin();
+        }
+        gives_way
     }
 }

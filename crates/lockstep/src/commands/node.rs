@@ -29,6 +29,7 @@ pub struct Args {
 pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
     end_with(parent)?;
     rustix::thread::set_name(c"lockstep")?;
+    abort_at_any_panic();
     let be = || match kind {
         Kind::Controller => at(Rank::Trigger, load_controller(&file, wait)?).run(),
         Kind::Medium => anyhow::Ok(node::medium::run_after(deploy::read(&file)?, || {
@@ -66,6 +67,15 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         node::fault::end(fault);
     }
     outcome.with_context(|| file.file_stem().unwrap_or_default().display().to_string())
+}
+
+/// As a release does anyway. In any other build, a node would run on without the thread, and with its locks poisoned.
+fn abort_at_any_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort()
+    }));
 }
 
 /// A node gets its priority once it is loaded, so that loading delays no node that is running.

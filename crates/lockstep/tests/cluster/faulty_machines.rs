@@ -215,6 +215,26 @@ fn a_node_that_spins_for_ever_is_ended_and_started_again() {
     assert_eq!(await_restart(&site, "c1", 1), "was ended because it hung");
 }
 
+#[test]
+fn a_recorder_that_sleeps_for_ever_before_it_listens_is_ended_and_started_again() {
+    let site = sandbox();
+    let _run = start(&site, "");
+    site.order("run", deploy::api::Action::Hold, "rec-0b");
+    let [file, aside] = ["run/recorders/rec-0b/store/identity", "identity"].map(|it| site.path(it));
+    fs::rename(&file, &aside).unwrap();
+    assert!(Command::new("mkfifo").arg(&file).status().unwrap().success());
+    site.order("run", deploy::api::Action::Restart, "rec-0b");
+    // Nothing is ever written to the pipe, which can be opened in this way only once it has a reader.
+    let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK;
+    let _pipe =
+        eventually("it reads", || rustix::fs::open(&file, flags, rustix::fs::Mode::empty()).ok());
+    fs::rename(&aside, &file).unwrap();
+    let node = eventually("it serves", || {
+        site.node("run", "rec-0b").filter(|it| it["disk"].is_object() && it["starting"].is_null())
+    });
+    assert_eq!(node["last_exit"], "was ended because it hung");
+}
+
 const HOSTS: [&str; 3] = ["east", "north", "west"];
 
 /// Three hosts with standbys. On the `bad` ones, channel B gets `a` wrong from tick 128 on, at every start.

@@ -19,7 +19,7 @@ pub struct Instruments {
     media: BTreeMap<u32, (Panel, Cuts)>,
     /// Each node's segment, and its port's name unless it is the medium.
     places: HashMap<String, (u32, Option<NodeId>)>,
-    /// Each node that has a pulse, with the longest that its timer lets it sleep.
+    /// Each node's pulse, with the longest that its timer lets it sleep.
     pulses: Vec<(String, Observer, Duration)>,
 }
 
@@ -44,7 +44,9 @@ impl Instruments {
             Config::Feeder(config) => {
                 (Observer::open(&config.port, &config.image.layout)?, config.clock)
             }
-            Config::Recorder(_) => return Ok(()),
+            Config::Recorder(config) => {
+                (Observer::open(&config.port, &config.image.layout)?, config.clock)
+            }
         };
         self.pulses.push((node.name.clone(), observer, clock.longest_gap()));
         Ok(())

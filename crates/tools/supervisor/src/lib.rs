@@ -10,6 +10,7 @@ pub mod checker;
 mod claims;
 pub mod crosscheck;
 mod crowding;
+mod cut_pairs;
 mod doubts;
 mod driver;
 mod events;
@@ -346,6 +347,7 @@ impl Supervisor {
         tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
         tasks.spawn(faults::keep_judging(host.clone(), faults));
+        tasks.spawn(cut_pairs::keep_watching(host.clone()));
         tasks.spawn(mute_recorders::keep_watching(host.clone()));
         tasks.spawn(watchdog::keep_watching(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;

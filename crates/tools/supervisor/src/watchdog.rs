@@ -1,9 +1,10 @@
-//! Ends a controller, medium or feeder whose loop no longer goes round, as one damaged bit can bring about.
+//! Ends a node whose loop no longer goes round, as one damaged bit can bring about.
 //!
 //! Such a node either sleeps for ever or spins. A node that is paused, waits for a disk, or gets no turn on the
 //! processor is left alone.
 
 use super::Host;
+use deploy::Role;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,9 @@ const PERIOD: Duration = Duration::from_secs(1);
 const FIRST_ALLOWANCE: Duration = Duration::from_secs(2);
 /// The processor time that it may take to load. That doubles in the same way.
 const FIRST_LOADING_ALLOWANCE: Duration = Duration::from_secs(20);
+/// A recorder's step may audit a large zone, or wait for its other threads. So it has this long to spin or to sleep, also
+/// while it loads, and twice as long each time that it has been ended.
+const FIRST_RECORDERS_ALLOWANCE: Duration = Duration::from_secs(15);
 
 /// What the kernel says of a process's main thread.
 #[derive(Clone, Copy)]
@@ -36,8 +40,18 @@ impl Activity {
     }
 }
 
+/// Whether any thread of a process is stopped, or waits for a disk. A main thread that `has_beaten` lately is not, although
+/// it is mostly found in a commit.
+pub(crate) fn is_held_up(pid: u32, has_beaten: bool) -> bool {
+    let Ok(threads) = std::fs::read_dir(format!("/proc/{pid}/task")) else { return true };
+    let threads = threads.flatten().filter(|it| !has_beaten || it.file_name() != *pid.to_string());
+    let mut states = threads.flat_map(|it| std::fs::read_to_string(it.path().join("stat")));
+    states.any(|it| it.rsplit_once(") ").is_some_and(|it| it.1.starts_with(['T', 't', 'D'])))
+}
+
 #[derive(Default)]
 struct Watch {
+    is_recorder: bool,
     pulse: u64,
     pid: Option<u32>,
     /// Whether this process has shown a pulse. Until then it is loading, and may sleep for any time.
@@ -64,10 +78,16 @@ impl Watch {
             return false;
         };
         let (used_before, slept) = self.stopped.get_or_insert((used, Duration::ZERO));
-        *slept = if is_asleep && self.has_begun { *slept + PERIOD } else { Duration::ZERO };
+        let should_wake = self.has_begun || self.is_recorder;
+        *slept = if is_asleep && should_wake { *slept + PERIOD } else { Duration::ZERO };
+        let (spun, factor) = (used.saturating_sub(*used_before), 1 << self.times_ended.min(16));
+        if self.is_recorder {
+            let is_wedged = spun.max(*slept) >= FIRST_RECORDERS_ALLOWANCE * factor;
+            self.times_ended += u32::from(is_wedged);
+            return is_wedged;
+        }
         let allowance = if self.has_begun { FIRST_ALLOWANCE } else { FIRST_LOADING_ALLOWANCE };
-        let spins =
-            used.saturating_sub(*used_before) >= allowance * (1 << self.times_ended.min(16));
+        let spins = spun >= allowance * factor;
         self.times_ended += u32::from(spins);
         spins || *slept > longest_sleep + FIRST_ALLOWANCE
     }
@@ -81,7 +101,16 @@ pub async fn keep_watching(host: Arc<Host>) -> anyhow::Result<()> {
         for (name, pulse, longest_sleep) in instruments.pulses() {
             let Some(index) = processes.find(name) else { continue };
             let signs = (processes.pid(index), pulse);
-            if watches.entry(index).or_default().is_wedged(signs, longest_sleep, Activity::of) {
+            let is_recorder = processes.status(index).role == Role::Recorder;
+            let activity = |pid| {
+                let main = Activity::of(pid)?;
+                Some(Activity {
+                    is_asleep: main.is_asleep && !(is_recorder && is_held_up(pid, false)),
+                    ..main
+                })
+            };
+            let watch = watches.entry(index).or_insert(Watch { is_recorder, ..Watch::default() });
+            if watch.is_wedged(signs, longest_sleep, activity) {
                 processes.end_wedged(index);
             }
         }
@@ -114,6 +143,15 @@ mod tests {
     fn a_node_that_spins_before_its_first_pulse_is_ended_but_not_one_that_waits() {
         let ended = |is_asleep, percent| ended_at(&mut Watch::default(), 0, is_asleep, percent);
         assert_eq!([ended(false, 100), ended(true, 0)], [Some(21), None]);
+    }
+
+    #[test]
+    fn a_recorder_gets_longer_to_spin_or_sleep_also_before_its_first_pulse() {
+        let mut watch = Watch { is_recorder: true, ..Watch::default() };
+        let cases = [(0, true, 0), (1, false, 100), (2, true, 0), (3, false, 0)];
+        let ends =
+            cases.map(|(pid, is_asleep, percent)| ended_at(&mut watch, pid, is_asleep, percent));
+        assert_eq!(ends, [Some(15), Some(31), Some(60), None]);
     }
 
     #[test]

@@ -101,3 +101,15 @@ fn a_home_that_loses_each_lead_again_waits_twice_as_long_each_time() {
         stall(&mut hosts);
     }
 }
+
+#[test]
+fn a_home_that_died_while_it_asked_for_its_lead_gets_it_half_a_minute_after_it_is_back() {
+    let mut hosts = away(stall);
+    assert!(is_home_after(&mut hosts, 35));
+    stall(&mut hosts);
+    assert!(!is_home_after(&mut hosts, 40));
+    hosts.cluster.kill(Controller(1));
+    assert!(!is_home_after(&mut hosts, 30));
+    hosts.cluster.start(Controller(1));
+    assert!(!is_home_after(&mut hosts, 25) && is_home_after(&mut hosts, 10));
+}

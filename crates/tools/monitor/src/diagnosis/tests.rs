@@ -82,6 +82,7 @@ pub(super) fn healthy() -> Survey {
         }],
         streams: Vec::new(),
         speeds: Vec::new(),
+        other: Default::default(),
     };
     let medium = |segment| {
         let silent_ms = (0..3).filter(|&peer| peer != segment).map(|peer| (peer, Some(10)));
@@ -354,6 +355,8 @@ fn a_recorder_that_runs_and_has_not_answered_is_not_taken_for_sound() {
     let mut survey = healthy();
     survey.saved.silent = vec!["rec-1".into()];
     assert_eq!(survey.summary(), "rec-1 is starting; no stream waits on it");
+    survey.saved.mute = vec!["rec-1".into()];
+    assert_eq!(survey.summary(), "rec-1 runs, but does not answer; no stream waits on it");
 }
 
 #[test]

@@ -116,6 +116,10 @@ impl Half {
 
     /// Makes sure that the disk has ready pages for record `number`, and one more for a start to look at.
     pub fn make_room(&mut self, number: u64, bytes: usize) -> Result<()> {
+        // It would otherwise fill its memory and its disk with blank pages.
+        if self.offset > self.size.saturating_add(GROWTH) {
+            return Err(Error::Faulty("the end of its journal has changed in memory".into()));
+        }
         let unready = self.unready.range(self.offset.max(PAGE)..).next();
         let (ready, needed) = (*unready.unwrap_or(&self.size), self.offset + bytes + PAGE);
         if ready < needed + MARGIN {
