@@ -10,4 +10,4 @@ Found by model-run outside testing. It showed in three ways.
 
 A listener that is paused still makes its host wait.
 
-Test: `a_driver_beside_a_standby_fails_when_its_reader_dies_and_counts_as_absent_while_that_hangs`. The third has only the outside script.
+Tests: `a_driver_beside_a_standby_fails_when_its_reader_dies_and_counts_as_absent_while_that_hangs` and `a_listener_whose_pipe_is_full_keeps_no_change_waiting`.

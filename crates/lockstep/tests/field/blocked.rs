@@ -223,3 +223,21 @@ fn a_driver_beside_a_standby_fails_when_its_reader_dies_and_counts_as_absent_whi
     drop(lines);
     assert_eq!(eventually("it ends", || home.0.try_wait().unwrap()).code(), Some(1));
 }
+
+#[test]
+fn a_listener_whose_pipe_is_full_keeps_no_change_waiting() {
+    let (site, _run) = lamps(1, "--standby");
+    let sensors = Field::start(&site, "");
+    sensors.scan(r#"{"a": true}"#);
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    rustix::pipe::fcntl_setpipe_size(&writer, 4_096).unwrap();
+    let mut field = site.command("field --dir run x");
+    let _field = Process(field.stdin(Stdio::null()).stdout(writer).spawn().unwrap());
+    reader.read_exact(&mut [0]).unwrap();
+    site.await_more("run", 100);
+
+    // The host waits for the locks on its last catalogue.
+    let catalogue = std::fs::File::open(site.path("run").join(field::catalogue::FILE)).unwrap();
+    site.ok("change --dir run model.lus --placement placement.csv --yes");
+    eventually("it has joined", || (!cells::lock::has_locks(&catalogue).unwrap()).then_some(()));
+}

@@ -141,7 +141,26 @@ impl Move {
         // An old source that has since missed a train has been marked anew, which makes its earlier totals too high.
         let since = meetings.clone().map(|it| it.2).max()?;
         let total = meetings.clone().map(|it| it.1).max()?.min(old.total.saturating_sub(since));
-        Some(Mark::new(best.new, total + meetings.map(|it| it.0.extra).min()?))
+        let mark = Mark::new(best.new, total + meetings.map(|it| it.0.extra).min()?);
+        // The old source that has seen such a train need not be among those meetings.
+        let most = self.unseen(source, latest, old).map_or(u64::MAX, |it| old.total + it);
+        Some(Mark::new(
+            best.new,
+            mark.total.saturating_sub(mark.tally(latest).saturating_sub(most)),
+        ))
+    }
+
+    /// At most so many of a new source's trains are missing from the old total, since some old source has counted the others.
+    fn unseen(&self, source: usize, latest: Watch, old: &Ledger) -> Option<u64> {
+        let bounds = (0..SOURCES).filter_map(|other| {
+            let (meeting, (now, _)) = (self.meetings[source][other]?, self.known[0][other]?);
+            let is_counted = old.marks[other]?.boot == now.boot;
+            (is_counted && latest.follows(meeting.new) && now.follows(meeting.old)).then(|| {
+                let gained = latest.count - meeting.new.count;
+                meeting.extra + gained.saturating_sub(now.count - meeting.old.count)
+            })
+        });
+        bounds.min()
     }
 
     /// Whether the sources of the next plan, as `later` has heard them, are all behind a train that an old source
@@ -222,6 +241,27 @@ mod tests {
             for rounds in [[[0; 3], [0; 3], counts], [[0; 3], counts, counts]] {
                 assert_eq!(heard(&rounds).carry(old, ORIGINS).tally(0, watch(2, 1)), Some(1));
             }
+        }
+    }
+
+    #[test]
+    fn a_train_that_one_old_source_misses_is_not_repeated_while_the_other_scans_too_seldom_to_meet()
+    {
+        let counts = [0, 1, 1];
+        for (last, rounds) in [([0; 3], 1), (counts, 2)] {
+            let mut heard = heard(&[[0; 3], [0; 3]]);
+            let mut hear = |second, counts: [u64; 3], late_by| {
+                let sight = |it: usize| {
+                    let age = Duration::from_secs(if it == 1 { late_by } else { 0 });
+                    Some(Sighting { watch: watch(it, counts[it]), age })
+                };
+                let (time, old) = (Duration::from_secs(second), [sight(0), sight(1)]);
+                heard.hear(Round { began: time, ended: time, old, new: [sight(2), None] });
+            };
+            (0..rounds).for_each(|round| hear(3 + round, last, 3));
+            hear(5, counts, 3);
+            let carried = heard.carry(aligned(counts), ORIGINS);
+            assert_eq!(carried.tally(0, watch(2, 1)), Some(1), "{last:?}");
         }
     }
 
