@@ -6,6 +6,7 @@ The model check and the simulator share their rules with the product. `scripts/c
 ```sh
 scripts/check-trains trial --seconds 200 --seed 1     # about 24,000 trains
 scripts/check-trains trial --forge                    # judges that record again, and tests the judge
+scripts/check-trains late --delay-ms 8                # datagrams come late, and a tenth come again
 ```
 
 ## The trial
@@ -42,7 +43,7 @@ range, and 2,048 inputs. [Two did not](bugs/n-trains-that-are-not-counted.md).
 
 Of 120 forged records of each kind, it found 113 with a missed train, 111 with a merged one, 110 with a repeated one, and all 120 with a valid substitute. In that trial 8% of the trains passed where a break was
 allowed, which fits the share that it did not find. It takes a struck host for unheard until `status` is healthy again, which is somewhat longer than the truth. It demands a break only
-for silences of over 500 ms. The network has no delay, and no clock stands still.
+for silences of over 500 ms. The network has no delay without `--delay-ms`, and no clock stands still.
 
 Its first version blamed the product wrongly in four ways. It counted a new host's driver as a source before that host had the plan. It expected a train on time that only an absent host or a new host
 had seen. It ended a lone driver's break before the leader could have heard that driver. It also did not know the guide's two trains that look like one.

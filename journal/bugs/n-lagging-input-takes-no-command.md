@@ -11,6 +11,8 @@ The promise is that of two commands to one controller, the later gets a later ti
 | Let `x` catch up | A region would tick faster than its clock, and its timers would run short. |
 | Stall `ahead` together with `x` | A fault in one region would drop the lamps of another. |
 
+A second look found no fourth option. The command needs a tick above 30,000 within its time-out, and `x` may take only 50 ticks a second. To queue it for ten minutes would latch it long after its time-out.
+
 We kept the promise. A `change` to a model that joins the two inputs, if only by an `assert`, brings them to one tick, and so ends the wait.
 
 A restore, or a change that goes round a dead controller, begins each region at its own tick. The new plan [is told of the last commands](k16-later-command-earlier-tick.md).

@@ -146,6 +146,18 @@ fn a_command_gets_a_later_tick_than_the_last_one_before_a_restore_whose_regions_
     assert!(earlier < set("x"));
 }
 
+#[test]
+#[ignore = "expected to fail: journal/bugs/k16-later-command-earlier-tick.md"]
+fn a_command_gets_a_later_tick_than_the_last_one_to_an_input_that_has_left_its_controller() {
+    let (site, _run) = with_inputs_apart();
+    let set = |it| site.ok(&format!("set --dir run {it} 1")).trim().parse::<u64>().unwrap();
+    site.order("run", Action::Hold, "east");
+    let earlier = set("ahead");
+    site.write("m.csv", "signal,controller\nx,west\nahead,north\nz,north\ny,east\n");
+    site.ok("change --dir run m.lus --placement m.csv --yes");
+    assert!(earlier < set("x"));
+}
+
 /// Both are on one controller, and `x` has lost three seconds.
 fn with_inputs_apart() -> (Sandbox, Background) {
     let site = Sandbox::new();
