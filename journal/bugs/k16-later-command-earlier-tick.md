@@ -11,3 +11,6 @@ Found by reading, in [an earlier account](n-lagging-input-takes-no-command.md).
   `a_command_gets_a_later_tick_than_the_last_one_to_an_input_that_has_left_its_controller` is expected to fail.
 
 Test: `a_command_gets_a_later_tick_than_the_last_one_before_a_restore_whose_regions_are_apart`.
+
+Model-run outside testing found a fault of that fix: a command that `--keep` had dropped passed for unreadable, so after a restore a lagging input refused commands for as long as it lagged.
+The search now reads no volume that ends before the lagging input's tick, which also bounds it. `each_command_of_a_long_chain_is_found_and_a_lost_one_is_never_taken_for_absent` tests that.

@@ -92,5 +92,10 @@ mod tests {
         std::fs::remove_file(shelf.path(heads[25].name)).unwrap();
         assert_eq!(find(INPUT, 5), None);
         assert_eq!([all(0), all(30)], [None, Some((6..9).map(command).collect())]);
+
+        let last = |from| library().last_command(&heads[69], INPUT, from).ok();
+        assert_eq!([last(64), last(65)], [Some(Some(64)), Some(None)]);
+        heads[..=64].iter().for_each(|it| _ = std::fs::remove_file(shelf.path(it.name)));
+        assert_eq!([last(60), last(67)], [None, Some(None)]);
     }
 }

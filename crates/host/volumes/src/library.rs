@@ -176,6 +176,28 @@ impl Library {
         find(volume.contents()).map(Some).ok_or(failure.unwrap_or(Error::Lost(volume.name)))
     }
 
+    /// The tick of an input's last command in a chain, if that is `from` or later. It reads no volume that ends
+    /// before then, or below the floor.
+    pub fn last_command(
+        &self,
+        head: &Head,
+        input: Column,
+        from: u64,
+    ) -> Result<Option<u64>, Error> {
+        let Some(number) = head.contents.commands.last_number(input) else { return Ok(None) };
+        let find = |it: &Contents| it.commands.of(input).find(|it| it.number == number);
+        let (mut found, reach) = (find(&head.contents), from.max(head.floor()));
+        if let Some(&previous) =
+            head.links.last().filter(|it| found.is_none() && !it.is_below(reach))
+        {
+            let reaches = |it: &Opened| it.contents().commands.reach(input, number);
+            let (volume, failure) = self.seek((previous, reach), reaches)?;
+            found = find(volume.contents());
+            failure.filter(|_| found.is_none()).map_or(Ok(()), Err)?;
+        }
+        Ok(found.map(|it| it.tick).filter(|&it| it >= from))
+    }
+
     /// Of a stream's values before a tick that the chain has. Those may be gone.
     pub fn sum_before(&self, head: Name, column: Column, tick: u64) -> Result<Sum, Error> {
         let last = self.open(head)?;

@@ -37,9 +37,9 @@ impl<'a> LastCommands<'a> {
             else {
                 return Some(last);
             };
-            if let Some(command) = head.contents.commands.last_number(column) {
-                let found = library.command(head, column, command).ok().flatten();
-                return Some(found.map_or(last, |it| it.tick.min(last))).filter(|&it| it >= from);
+            if head.contents.commands.last_number(column).is_some() {
+                let found = library.last_command(head, column, from).unwrap_or(Some(last));
+                return found.map(|it| it.min(last));
             }
         }
         None

@@ -260,8 +260,9 @@ impl Inputs {
             let good = line.point.filter(|_| line.blind == 0);
             let reading = good.and_then(|it| Some((it.bits?, it.taken)));
             let is_needed = is_in_need(line);
-            let borrowed = line.lead.loan.take(is_needed, is_whole, patience);
-            let seat = borrowed.map_or(line.seat, |_| LENT_SEAT);
+            let borrowed = line.lead.loan.take(is_needed, is_whole, (patience, now));
+            let seat = borrowed.map_or(line.seat, |it| LENT_SEAT + it.seat);
+            let borrowed = borrowed.map(|it| (it.bits, it.scanned));
             let sensor = engine.sensor(line.buffer).0;
             sensor.offer_reading(seat, reading.or(borrowed));
             sensor.trunk = line.trunk;
@@ -336,7 +337,9 @@ impl Inputs {
         if let Some(reports) = self.reports.as_mut().filter(|_| lives[other] != Life::Silent) {
             let agree = sources.agree(&ledger);
             lead.differs &= !agree;
-            if verdict.is_stuck || lead.loan.is_taken || !agree && now >= sources.stirred + UNASKED
+            if verdict.is_stuck
+                || lead.loan.is_wanted()
+                || !agree && now >= sources.stirred + UNASKED
             {
                 reports.want(at);
             }
@@ -362,7 +365,12 @@ impl Inputs {
                 let point = line.safe.and(line.point)?;
                 let (Point { watch, taken, .. }, is_link) = (point, line.link_limit.is_some());
                 let bits = point.bits.filter(|_| !is_link && taken >= self.last_thaw);
-                Some(Own { watch, taken: (line.blind == 0).then_some(taken), bits })
+                Some(Own {
+                    watch,
+                    taken: (line.blind == 0).then_some(taken),
+                    bits,
+                    seat: line.seat,
+                })
             });
         }
         if let Some(time) = self.thawed.take() {

@@ -68,7 +68,7 @@ pub const MAX_DRIVERS: usize = 16;
 pub const TRUNK_SLACK: u32 = 8;
 /// The seat of the inputs that no driver has.
 pub(crate) const NO_SEAT: u8 = MAX_DRIVERS as u8;
-/// That of the inputs whose readings the other instance lends.
+/// The other instance's seats follow from here, for the readings that it lends.
 pub(crate) const LENT_SEAT: u8 = NO_SEAT + 1;
 /// The most field inputs of one controller. A whole scan of them fits its log's tail.
 pub const MAX_INPUTS: usize = 2_048;

@@ -9,7 +9,7 @@
 //! tick while the two drivers do not agree, or it borrows the readings. Each cell stands alone, so none waits for another.
 
 use super::cells::{put_time, take_time};
-use super::{FieldImage, MAX_INPUTS, Report, Watch};
+use super::{FieldImage, MAX_INPUTS, NO_SEAT, Report, Watch};
 use crate::age::{Lead, Stamp};
 use alloc::vec;
 use alloc::vec::Vec;
@@ -28,7 +28,7 @@ const URGENT: Duration = Duration::from_millis(30);
 const UNREAD: u8 = 0;
 const STALE: u8 = 1;
 const GOOD: u8 = 2;
-/// The reading then follows the watch, in the room that its two counts leave.
+/// The reading then follows the watch, in the room that its two counts leave. Its driver's seat is added to this.
 const LENT: u8 = 3;
 
 /// The size of each report cell of a controller with so many inputs, any of which drivers may come to supply.
@@ -82,6 +82,7 @@ pub(super) struct Told {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Lent {
     pub bits: u64,
+    pub seat: u8,
     /// It was taken after this time, on the leader's clock.
     pub scanned: Duration,
     /// The same for all reports of one trigger, and so for all readings of one scan.
@@ -95,6 +96,7 @@ pub(super) struct Own {
     pub taken: Option<Duration>,
     /// The reading, if that time is sure.
     pub bits: Option<u64>,
+    pub seat: u8,
 }
 
 impl Reports {
@@ -187,14 +189,15 @@ impl Reports {
             let state = bytes.number::<u8>()?;
             let watch =
                 if state == UNREAD { None } else { Some(Watch::take(&mut boot, &mut bytes)?) };
-            let bits = if state == LENT { Some(bytes.number::<i64>()? as u64) } else { None };
+            let bits = if state >= LENT { Some(bytes.number::<i64>()? as u64) } else { None };
+            let seat = state.saturating_sub(LENT).min(NO_SEAT - 1);
             // The age is that of the good readings only.
             let scanned = made.saturating_sub(age) * u32::from(state >= GOOD);
             let trigger = (echo, held);
             let told = watch.map(|watch| Told {
                 report: Report { watch, echo, scanned },
                 live_until: (state >= GOOD && is_own).then_some(made + self.lease),
-                lent: bits.filter(|_| is_own).map(|bits| Lent { bits, scanned, trigger }),
+                lent: bits.filter(|_| is_own).map(|bits| Lent { bits, seat, scanned, trigger }),
             });
             own.is_wanted |= !visit(input, told);
         }
@@ -272,13 +275,13 @@ impl Reports {
             let slip = Duration::from_millis(self.lead.slips.since(Stamp::at(oldest)) as u64);
             put_time(out, now.saturating_sub(oldest) + slip);
             for input in inputs.iter().map(&watch) {
-                let Some(Own { watch, taken, bits }) = input else {
+                let Some(Own { watch, taken, bits, seat }) = input else {
                     out.put(UNREAD);
                     continue;
                 };
                 let has_room = (watch.lapses | watch.count) >> u32::BITS == 0;
                 let bits = taken.and(bits).filter(|_| has_room);
-                out.put(bits.map_or(taken.map_or(STALE, |_| GOOD), |_| LENT));
+                out.put(bits.map_or(taken.map_or(STALE, |_| GOOD), |_| LENT + seat));
                 watch.put(&mut boot, out);
                 bits.into_iter().for_each(|bits| out.put(bits as i64));
             }

@@ -4,6 +4,7 @@ mod breaks;
 mod counts;
 mod flags;
 mod leaps;
+mod loans;
 mod reports;
 mod resumes;
 mod takeovers;
