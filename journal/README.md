@@ -186,6 +186,7 @@ outdated, with the test that keeps its scenario.
 | [surveys](surveys.md) | How does one client hear 168 servers within a second? |
 | [live-page](live-page.md) | What may the page call live, and where are incidents kept? |
 | [events](events.md) | Where are events stored, and how does a value keep its time when a recorder was away? |
+| [outages-from-saved-times](outages-from-saved-times.md) | How do the saved times decide on outages, without reading months of them? |
 | [events-without-guesses](events-without-guesses.md) | How is every outage recorded, with no wall clock and no guessed grouping? |
 | [commands-from-the-log](commands-from-the-log.md) | How is each latched command listed exactly once? |
 | [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |

@@ -529,6 +529,19 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A frozen leader that led again listed a stall that its standby had made up for](p-woken-leader-lists-a-false-stall.md)
 - [A stall stayed open for good after its host's cells were deleted](p-deleted-cells-leave-a-stall-open.md)
 - [An outage of 11.6 s was listed as 1.4 s, since the last recorder had restarted](p-restarted-recorder-witnesses-no-outage.md)
+- [A backup that overlapped a change had no events](p-backup-beside-a-change-has-no-events.md)
+- [Outages were unlisted if the leader was deposed in their first second](p-deposed-leader-leaves-an-outage-unlisted.md)
+- [A host that was late for a change listed a stall that never was](p-late-host-lists-a-false-stall.md)
+- [A stall counted more streams than the model has](p-restart-counts-streams-twice.md)
+- [`status` gave too short a length for an outage in which a host restarted](p-status-shortens-an-outage.md)
+- [A lead moved with no `takeover` event](p-lead-moves-with-no-takeover.md)
+- [A doubt was promised an outcome, and lost with a failing disk](p-doubt-on-a-failing-disk.md)
+- [`--keep` revived a command that a restore had undone](p-keep-revives-an-undone-command.md)
+- [`status` took 1.3 s if hosts fell silent in turn](p-status-waits-in-turn.md)
+- [K155: a denied command to another area was no event](k155-denial-in-another-area.md)
+- [K156: the page listed a change at the first tick of each page of a signal's past](k156-page-invents-a-change.md)
+- [K157: the page showed false faults (partly open)](k157-page-shows-false-faults.md)
+- [K36: `status` called a silent recorder "starting", and blamed a busy host for a slow link or disk](k36-status-names-a-wrong-cause.md)
 
 ### Recovery
 

@@ -6,4 +6,4 @@ It came with the recorders' self-checks, and no release had it.
 - **Cause.** The check decoded a whole log while it held the lock that clients need. Its pause counted from its start, so a check that took 100 ms was followed by the next at once.
 - **Fix.** The check decodes copies, and then pauses for twenty times as long as it took, up to 3 s.
 - **Test.** `a_slow_check_is_not_followed_by_another_at_once` covers the pause. Only the outside script `export_times_blinds_recorders` covers the lock.
-- **Still so.** `status` calls a recorder that does not answer "starting".
+- **Later.** `status` also called a recorder that does not answer "starting", which is [K36](k36-status-names-a-wrong-cause.md).

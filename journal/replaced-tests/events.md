@@ -13,3 +13,11 @@
 
 Checked by a model that did not write them, for the stall, outpost and farewell tests: each scenario is kept, and is as strict. Stalls that an earlier release stored name nothing that they wait for,
 so they are now joined only by a common cause or start. The test of the page was not checked.
+
+## Words that changed
+
+| Test | What differs |
+|---|---|
+| `the_waits_that_a_deposed_leader_left_behind_raise_nothing` | It expects the alarm's new words. |
+| `no_client_shows_what_only_one_recorder_says_and_that_recorder_heals` | Its forger finds the head by the whole appendix, which now has lulls too. |
+| `the_stored_bytes_change_only_with_the_version` | Its sample volume lists lulls, so store format 7 has another digest. No release has had that format. |

@@ -24,9 +24,17 @@ pub(crate) struct Caller {
 /// The header with the caller's [`crate::Directory::plan`].
 pub(crate) const PLAN: &str = "lockstep-plan";
 /// What a caller of another plan may still ask: to learn of this one, to end it, or to hear of its end. It may
-/// also report a command, since a change can come between that command and its report.
-const OF_ANY_PLAN: [&str; 6] =
-    ["/v1/plan/", FOR_ANY_HOST, "/v1/stop", "/v1/ending", "/v1/command", "/v1/doubt"];
+/// also report a command, since a change can come between that command and its report, and read the logbook, which is of
+/// all plans.
+const OF_ANY_PLAN: [&str; 7] = [
+    "/v1/plan/",
+    FOR_ANY_HOST,
+    "/v1/stop",
+    "/v1/ending",
+    "/v1/command",
+    "/v1/doubt",
+    "/v1/logbook.packed",
+];
 /// For all hosts of the deployment, since one that has missed a change has other neighbours.
 const FOR_ANY_HOST: &str = "/peer/plan/";
 /// The headers with the pass of the caller's certificate, and with that of the operator for whom a console acts.

@@ -100,6 +100,7 @@ fn main() -> Result<()> {
         floor: 0,
         dir,
         identity,
+        controllers: (0..LOGS).collect(),
         columns,
         origins: Default::default(),
         inherited: Vec::new(),

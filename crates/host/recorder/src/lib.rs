@@ -139,6 +139,7 @@ impl Config {
             trail: self.trail.clone(),
             identity: self.identity(),
             columns: self.image.logs.iter().map(|log| columns(log).collect()).collect(),
+            controllers: self.image.logs.iter().map(|log| log.controller).collect(),
             origins: self.origins.clone(),
             inherited: self.inherited.clone(),
             floor: self.floor,

@@ -5,7 +5,8 @@
 
 use crate::columns::{Column, Extent, Run, Steps};
 use crate::file::{Index, Label, Name, Volume, compress, pack};
-use crate::{Commands, Sum};
+use crate::lulls::Finder;
+use crate::{Commands, Lulls, Sum};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,9 @@ pub struct Contents {
     /// They are stored after the sums, unless there are none.
     #[serde(skip)]
     pub commands: Commands,
+    /// They are stored after the commands. Releases up to 0.5.0 listed none.
+    #[serde(skip)]
+    pub lulls: Option<Lulls>,
 }
 
 /// What a volume may add to its chain besides values. Each is left out unless it is later than the
@@ -57,9 +61,10 @@ pub(crate) const CHECKPOINT_PART: usize = 0;
 impl Contents {
     /// The bytes of what earlier releases did not store. Those releases pass over them.
     pub fn appendix(&self) -> Vec<u8> {
-        let bytes = match self.commands.is_empty() {
-            true => postcard::to_stdvec(&self.sums),
-            false => postcard::to_stdvec(&(&self.sums, &self.commands)),
+        let bytes = match &self.lulls {
+            Some(lulls) => postcard::to_stdvec(&(&self.sums, &self.commands, lulls)),
+            None if self.commands.is_empty() => postcard::to_stdvec(&self.sums),
+            None => postcard::to_stdvec(&(&self.sums, &self.commands)),
         };
         bytes.expect("a vector has room")
     }
@@ -69,7 +74,10 @@ impl Contents {
             (self.sums, bytes) = postcard::take_from_bytes(bytes)?;
         }
         if !bytes.is_empty() {
-            self.commands = postcard::from_bytes(bytes)?;
+            (self.commands, bytes) = postcard::take_from_bytes(bytes)?;
+        }
+        if !bytes.is_empty() {
+            self.lulls = Some(postcard::from_bytes(bytes)?);
         }
         Ok(())
     }
@@ -106,7 +114,7 @@ pub struct Head {
 impl Head {
     pub(crate) fn of(name: Name, index: &Index) -> Option<Self> {
         let Label::Ticks(contents) = &index.label else { return None };
-        Some(Self { name, contents: contents.clone(), links: index.links.clone() })
+        Some(Self { name, contents: Contents::clone(contents), links: index.links.clone() })
     }
 
     /// The tick below which its chain has been dropped.
@@ -133,7 +141,20 @@ impl Volume {
         last: Option<&Head>,
         columns: impl Iterator<Item = (Extent, Run)>,
         cuts: Vec<Cut>,
+        marks: Marks,
+    ) -> Self {
+        let streams = last.into_iter().flat_map(Head::streams);
+        let owners = FxHashMap::from_iter(streams.map(|(owner, it)| (it.column, owner)));
+        Self::owned_after(last, columns, cuts, marks, |it| owners.get(&it).copied())
+    }
+
+    /// The same, where `owner` gives each output's controller. The volume lists its [`Lulls`] if it does.
+    pub fn owned_after(
+        last: Option<&Head>,
+        columns: impl Iterator<Item = (Extent, Run)>,
+        cuts: Vec<Cut>,
         Marks { checkpoint, base }: Marks,
+        owner: impl Fn(Column) -> Option<u32>,
     ) -> Self {
         let (number, mut links) = (last.map_or(1, |it| it.contents.number + 1), Vec::new());
         if let Some(Head { name, links: earlier, .. }) = last {
@@ -146,9 +167,14 @@ impl Volume {
 
         let (earlier, mut sums) = (last.map(Head::sums).unwrap_or_default(), Vec::new());
         let mut commands = last.map(|it| it.contents.commands.carried()).unwrap_or_default();
+        let mut lulls = Some(Finder::after(last));
         let steps = |(extent, run): (Extent, Run)| {
             commands.add(extent.column, run.commands);
-            if !extent.column.is_input() {
+            if let Column::Output(output) = extent.column {
+                match lulls.as_mut().zip(owner(extent.column)) {
+                    Some((lulls, owner)) => lulls.add(owner, output, &run.times_ms),
+                    None => lulls = None,
+                }
                 let first = extent.next - run.values.len() as u64;
                 let before = earlier.get(&extent.column).filter(|it| it.0 == first);
                 sums.push(before.map_or(Sum::at(first), |it| it.1).with(first, &run.values));
@@ -170,11 +196,12 @@ impl Volume {
             base: base.max(last.and_then(|it| it.contents.base)),
             sums,
             commands,
+            lulls: lulls.map(Finder::finish),
         };
         let ends = contents.columns.iter().map(|it| it.0.next).chain(contents.checkpoint);
         let reach = ends.chain(links.iter().chain(&contents.base).map(|it| it.reach)).max();
         let kept = 1 + 2 * inputs.len().div_ceil(BLOCK);
-        Self::new((reach.unwrap_or(0), links), Label::Ticks(contents), &parts, kept)
+        Self::new((reach.unwrap_or(0), links), Label::Ticks(contents.into()), &parts, kept)
     }
 
     /// None for a volume of files.

@@ -73,7 +73,7 @@ pub(crate) struct Index {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Label {
-    Ticks(Contents),
+    Ticks(Box<Contents>),
     /// A name for each part.
     Files(Vec<String>),
 }

@@ -287,9 +287,10 @@ fn walk_after(
     let Some(Index { links, label, .. }) = read(name, number).map(Volume::into_index) else {
         return;
     };
-    let Label::Ticks(Contents { number, .. }) = label else {
+    let Label::Ticks(contents) = label else {
         return links.into_iter().for_each(|link| walk(link, read));
     };
+    let number = contents.number;
     for (number, link) in Contents::linked(number).zip(links) {
         if number > done {
             walk_after(std::mem::replace(&mut done, number), (link, Some(number)), read);

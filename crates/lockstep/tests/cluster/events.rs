@@ -4,7 +4,7 @@
 use crate::fixture::{MODEL, RUN, await_standstill, sandbox};
 use crate::support::{Background, Sandbox, eventually, signal};
 use deploy::api::Action;
-use deploy::events::unix_ms;
+use deploy::events::{Fact, Logbook, Observation, unix_ms};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
@@ -103,6 +103,44 @@ fn all_that_happens_on_one_machine_outlives_a_crash_a_stop_a_backup_and_a_restor
     site.await_more("backup", 1);
     assert!(site.events("backup").starts_with(&all));
     drop(restored);
+}
+
+#[test]
+fn an_outage_that_no_host_has_noted_has_its_saved_length_after_a_change_and_a_prune() {
+    let (site, model) = (sandbox(), "model.lus --placement placement.csv --random-inputs");
+    let run = site.start(model);
+    site.await_more("run", 10);
+    site.order("run", Action::Pause, "c2");
+    let middle = unix_ms() + 1_000;
+    sleep(Duration::from_secs(2));
+    site.order("run", Action::Resume, "c2");
+    site.await_more("run", 25);
+    let tick = site.ok("change --dir run model.lus --placement placement.csv --yes");
+    site.await_more("run", 25);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    site.ok(&format!("prune --dir run --before {}", tick.trim()));
+    let logbook = Logbook::within(&site.path("run"));
+    for page in logbook.pages().into_keys() {
+        let blank = |it: Observation| match it.fact {
+            Fact::Stalled { .. } => {
+                Observation { fact: Fact::Saved { controller: 0 }, ..it }.line()
+            }
+            _ => it.line(),
+        };
+        let lines = Vec::from_iter(Observation::all_in(&logbook.read(page)).flat_map(blank));
+        logbook.delete(page);
+        logbook.append(page, &lines).unwrap();
+    }
+    let events = site.events("run");
+    let is_it = |it: &Value| {
+        let [began, ms] = ["time_ms", "duration_ms"].map(|key| it[key].as_u64().unwrap_or(0));
+        it["kind"] == "stall"
+            && it["nodes"][0] == "c2"
+            && began < middle - 500
+            && middle + 500 < began + ms
+    };
+    assert!(events.iter().any(is_it), "{events:#?}");
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn falsify(site: &Sandbox) {
         (site.path("run/recorders/rec-0a"), deploy::Cluster::read(&site.path("run")));
     let (shelf, path) = (Shelf::within(&disk), disk.join("store/checkpoint"));
     let library = Library::new(Sources::new([shelf.clone()]), 0);
-    let stored = |head: &Head| checked::encode(&(head, &head.contents.sums));
+    let stored = |head: &Head| [checked::encode(head), head.contents.appendix()].concat();
     let bytes = fs::read(&path).unwrap().split_off(size_of::<u64>());
     let mut heads = shelf.names().map(|name| library.head(name).unwrap());
     let head = heads.find(|head| bytes.ends_with(&stored(head))).unwrap();

@@ -45,6 +45,18 @@ fn a_doubt_with_no_feeder_is_refused_and_a_stored_one_stops_no_start() {
     assert!(!it.path("data-h1/doubts/0000000000000001.json").exists());
 }
 
+#[test]
+fn a_host_that_cannot_keep_a_doubt_does_not_promise_its_outcome() {
+    let it = deployment(3);
+    let feeders = cluster(&it, "client").manifest.feeders;
+    let doubt = doubt(&it, json!([feeders[0].endpoint]));
+    it.write("data-h1/doubts", "no directory");
+    assert_eq!(
+        [1, 1, 2].map(|host| post(&it, "client", host, api::DOUBT, &doubt)),
+        [503, 503, 200]
+    );
+}
+
 /// Gives some of the fields an extreme value of their own type.
 fn distort(value: &mut Value, random: &mut StdRng) {
     let choice = random.random_range(0..12);

@@ -5,6 +5,7 @@ use crate::support::{Sandbox, eventually, signal};
 use deploy::events::unix_ms;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 
 const PLAN: &str = "m.lus --placement m.csv";
 
@@ -101,6 +102,21 @@ fn a_stall_ends_although_the_hosts_cells_were_deleted_in_it() {
 }
 
 #[test]
+fn a_backup_that_a_change_overtakes_gets_the_events_and_fails_if_no_host_answers() {
+    let mut it = deployment();
+    let overtaken = deploy::Cluster::open(&it.path("client")).unwrap();
+    it.ok(&format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes"));
+    it.await_health();
+    assert_eq!(overtaken.back_up_events(&it.path("backup")).unwrap(), [].into());
+    let kept = deploy::events::Logbook::within(&it.path("backup"));
+    let hosts = BTreeSet::from_iter(kept.latest(usize::MAX).into_iter().map(|it| it.host));
+    assert_eq!(hosts, ["h1", "h2", "h3", "h4"].map(String::from).into());
+    crate::files::cut_power(&mut it, [1, 2, 3, 4]);
+    let refusal = overtaken.back_up_events(&it.path("backup")).unwrap_err().to_string();
+    assert!(refusal.contains("no host has given its events"), "{refusal}");
+}
+
+#[test]
 fn a_frozen_host_is_named_as_the_cause_of_its_stall() {
     let mut it = deployment();
     crate::files::cut_power(&mut it, [2]);
@@ -147,4 +163,34 @@ fn status_follows_a_takeover_onto_a_host_whose_supervisor_is_paused() {
     assert!(
         status["alarms"].as_array().unwrap().iter().any(|it| it["kind"] == "supervisor_silent")
     );
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k157-page-shows-false-faults.md"]
+fn a_planned_change_shows_no_fault() {
+    let it = deployment();
+    std::thread::scope(|scope| {
+        let change = format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes");
+        let (site, mut kinds): (&Sandbox, _) = (&it, BTreeSet::new());
+        let change = scope.spawn(move || site.ok(&change));
+        while !change.is_finished() {
+            let causes = it.status_of("client").and_then(|it| it["causes"].as_array().cloned());
+            kinds.extend(causes.iter().flatten().map(|it| it["kind"].as_str().unwrap().to_owned()));
+        }
+        kinds.remove("changing");
+        assert_eq!(kinds, [].into());
+    });
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k35-command-with-no-event.md"]
+fn a_command_keeps_its_operator_if_all_hosts_crash_before_any_has_noted_it() {
+    let mut it = deployment();
+    let cluster = deploy::Cluster::open(&it.path("client")).unwrap();
+    let setter = client::Setter::new(&cluster).unwrap();
+    it.hosts[..2].iter().flatten().for_each(|host| signal(host.pid(), Signal::STOP));
+    setter.set("a", "7", crate::support::PATIENCE).unwrap();
+    crate::files::cut_power(&mut it, [1, 2, 3, 4]);
+    (1..=4).for_each(|host| it.start(host));
+    assert_eq!(it.await_event("client", "command", &["a to 7 at tick"])["operator"], "client");
 }

@@ -108,6 +108,7 @@ export interface PastPage {
   from: number;
   to: number;
   changes: { tick: number; value: string; time_ms: number | null }[];
+  held?: string;
   gaps: { from: number; to: number }[];
 }
 

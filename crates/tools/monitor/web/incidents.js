@@ -49,7 +49,7 @@ export class Incidents {
     this.#from = page.from;
     this.#earlier.disabled = page.from === 0;
     const range = page.total ? `${page.from + 1} to ${page.to} of ${page.total}` : "None found";
-    const doubt = page.may_lack_commands ? " Commands may be missing." : "";
+    const doubt = page.may_lack_commands ? " Commands may be missing, and so may stalls." : "";
     show(page.incidents, `${range}. New events are not added.${doubt}`, page.silent_hosts);
   }
 }

@@ -41,7 +41,9 @@ export class Past {
     if (request !== this.#requests) return;
     if (typeof page === "string") return setText(byId("past-range"), page);
     const range = `Its changes from tick ${page.from} to ${page.to - 1}, with when each was saved.`;
-    setText(byId("past-range"), page.changes.length ? range : "No value is kept for those ticks.");
+    const held = page.held === undefined ? "" : ` It was already ${page.held} before those.`;
+    const hasValues = page.changes.length || held;
+    setText(byId("past-range"), hasValues ? range + held : "No value is kept for those ticks.");
     const gaps = page.gaps.map(({ from }) => ({ tick: from, time_ms: null, value: "no value" }));
     const changes = [...page.changes, ...gaps].sort((a, b) => b.tick - a.tick);
     const rows = changes.map(({ tick, time_ms, value }) => {

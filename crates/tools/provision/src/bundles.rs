@@ -130,7 +130,7 @@ pub fn write(
             inherit(ended, &manifest, shelf)?;
             let mut keepers =
                 dirs.iter().zip(&shares).filter(|it| it.1.first_zone_seat().is_some());
-            keepers.try_for_each(|(dir, _)| ended.back_up_events(dir))?;
+            keepers.try_for_each(|(dir, _)| ended.back_up_events(dir).map(drop))?;
             files.insert(names::PAST.into(), stored::encode(&handover.past));
         }
         let clients = [names::client_dir(draft), names::reader_dir(draft)];

@@ -35,7 +35,7 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
     if let Some(earlier) = &earlier {
         keep_starts(earlier, &mut resumption.cluster, out)?;
     }
-    write(&resumption.cluster, earlier.as_ref(), out).map_err(|error| {
+    write(&resumption.cluster, earlier.as_ref(), out, tell).map_err(|error| {
         let Error::Deploy(deploy::Error::Volume(volumes::Error::Lost(name))) = error else {
             return error;
         };
@@ -131,7 +131,7 @@ fn copy_chain(
     outcome
 }
 
-fn write(ended: &Cluster, earlier: Option<&Cluster>, out: &Path) -> Result<(), Error> {
+fn write(ended: &Cluster, earlier: Option<&Cluster>, out: &Path, tell: Tell) -> Result<(), Error> {
     let libraries = Libraries::new(ended);
     let fill = |dir: &Path| {
         let (shelf, sources) = (Shelf::within(dir), |zone| libraries.of(zone).sources());
@@ -144,7 +144,15 @@ fn write(ended: &Cluster, earlier: Option<&Cluster>, out: &Path) -> Result<(), E
             };
             at_once(0..chapter.heads.len() as u32, copy).into_iter().collect::<Result<(), _>>()?;
         }
-        ended.back_up_events(dir)?;
+        for (host, cause) in ended.back_up_events(dir)? {
+            tell(
+                &format!(
+                    "what host {host} saw last may be missing from the backup's events: {cause}"
+                ),
+                0,
+                0,
+            );
+        }
         ended.write_backup(dir)?;
         // Its past now has any prune that its shelf told of.
         Ok::<_, Error>(shelf.forget_prune()?)

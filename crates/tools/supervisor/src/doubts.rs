@@ -48,24 +48,22 @@ pub fn service(host: Arc<Host>) -> (Router, impl Future<Output = anyhow::Result<
         check(&taker, &doubt)?;
         claims::ration(&by, &doubt.attempt.what)?;
         doubt.attempt.operator = by.name();
-        if !admitted.admit(&doubt.attempt, by.is_limited())? {
-            return Ok(Json(()));
-        }
+        let is_new = admitted.admit(&doubt.attempt, by.is_limited())?;
         // A client that hangs up now cannot stop this halfway.
         let host = taker.clone();
         let take = move || {
-            if let Err(refusal) =
-                taker.events.take(Fact::Notice(Notice::InDoubt(doubt.attempt.clone())))
-            {
+            let note = || taker.events.take(Fact::Notice(Notice::InDoubt(doubt.attempt.clone())));
+            if let Some(Err(refusal)) = is_new.then(note) {
                 admitted.all().remove(&doubt.attempt.id);
                 return Err(refusal);
             }
-            if let Err(cause) = doubt.keep(&taker.bundle.data) {
-                tracing::warn!("a command in doubt will not be followed past a restart: {cause}");
-            }
-            // Otherwise the next supervisor finds its file.
-            let _ = sender.send(doubt);
-            Ok(())
+            let kept = doubt.keep(&taker.bundle.data);
+            // If this fails, the next supervisor finds its file.
+            is_new.then(|| sender.send(doubt).is_ok());
+            // It is followed all the same, but not past a restart. So the client must tell another host.
+            kept.map_err(|cause| {
+                (StatusCode::SERVICE_UNAVAILABLE, format!("this host cannot keep a doubt: {cause}"))
+            })
         };
         tokio::task::spawn_blocking(take).await.or(Err(StatusCode::SERVICE_UNAVAILABLE))??;
         axum::response::Result::<_>::Ok(Json(crate::events::vouch(&host).await?))

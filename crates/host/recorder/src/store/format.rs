@@ -45,7 +45,7 @@ fn samples() -> Vec<u8> {
     };
     let cuts = vec![Cut { entries: 20, digest: 21 }];
     let marks = Marks { checkpoint: Some((22, &[23])), base: Some(Volume::base(2, &[24]).name()) };
-    let volume = Volume::after(None, [(extent, run)].into_iter(), cuts, marks);
+    let volume = Volume::owned_after(None, [(extent, run)].into_iter(), cuts, marks, |_| Some(25));
     let journal = std::fs::read(dir.path().join("journal-0")).unwrap();
     checked::encode(&(journal, Checkpoint { state, head: volume.head() }.encode(), volume.bytes()))
 }
@@ -53,7 +53,7 @@ fn samples() -> Vec<u8> {
 #[test]
 fn the_stored_bytes_change_only_with_the_version() {
     let digest = xxhash_rust::xxh3::xxh3_64(&samples());
-    assert_eq!((FORMAT, volumes::FORMAT, digest), (7, 5, 0xb4ac1cd6a0c6093b));
+    assert_eq!((FORMAT, volumes::FORMAT, digest), (7, 5, 0x1a62b1fdfa0ebaf8));
 }
 
 #[test]

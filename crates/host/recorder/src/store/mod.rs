@@ -96,6 +96,8 @@ pub struct Settings {
     pub identity: Identity,
     /// By log.
     pub columns: Vec<Vec<Column>>,
+    /// By log.
+    pub controllers: Vec<u32>,
     pub origins: Origins,
     /// The volumes of earlier plans that it keeps, with all that they link to.
     pub inherited: Vec<Name>,
@@ -218,7 +220,7 @@ impl Store {
         let [one, other] = journal.paths().map(PathBuf::from);
         custody.keep(&[one, other, directory.identity()])?;
 
-        let layout = Layout::new(&settings.columns, &settings.origins);
+        let layout = Layout::new(settings);
         let sealed = Arc::new(Sealed::new(&layout, head));
         let ((updates, queue), (jobs, inbox)) = (mpsc::channel(), mpsc::channel());
         let mirror = Mirror::new(sealed.clone(), state.clone(), identity.seat, queue);

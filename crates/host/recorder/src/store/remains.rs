@@ -46,7 +46,7 @@ impl Remains {
 
     /// The chain of this plan and zone, among these volumes, whose values were stored last.
     pub fn of_volumes(settings: &Settings, heads: impl Iterator<Item = Head>) -> Self {
-        let layout = Layout::new(&settings.columns, &settings.origins);
+        let layout = Layout::new(settings);
         let is_of_plan = |head: &Head| {
             let chain = Sealed::new(&layout, Some(head.clone()));
             !settings.inherited.contains(&head.name)
@@ -71,7 +71,7 @@ impl Remains {
 
     /// A reader of its settled values, which takes each volume from any of these sources.
     pub fn reader(&self, settings: &Settings, sources: &Sources) -> Arc<Reader> {
-        let layout = Layout::new(&settings.columns, &settings.origins);
+        let layout = Layout::new(settings);
         let (sealed, mut state) = (Sealed::new(&layout, self.head.clone()), self.state.clone());
         for (number, log) in state.logs.iter_mut().enumerate() {
             if !sealed.leads_into(number, log) {

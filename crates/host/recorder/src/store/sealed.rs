@@ -1,5 +1,6 @@
 //! How far a store's chain of volumes has come in each of its logs.
 
+use super::Settings;
 use super::state::Log;
 use super::tally::Tally;
 use crate::error::{Error, Result};
@@ -7,6 +8,7 @@ use quorum::{Digest, Prefix};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use volumes::{Column, Cut, Extent, Head, Name, Stop};
 
 /// Where an earlier plan left a column, and so where an empty log takes it up.
@@ -24,11 +26,12 @@ pub struct Layout {
     pub origins: Vec<Tally>,
     /// Each column's log and slot.
     pub homes: FxHashMap<Column, (usize, usize)>,
+    /// Each column's controller.
+    pub owners: Arc<FxHashMap<Column, u32>>,
 }
 
 impl Layout {
-    /// `columns` goes by log.
-    pub fn new(columns: &[Vec<Column>], origins: &Origins) -> Self {
+    pub fn new(Settings { columns, controllers, origins, .. }: &Settings) -> Self {
         let extent = |&column: &Column| {
             let Origin { tick, stop } = origins.get(&column).copied().unwrap_or_default();
             Extent { column, next: tick, last_ms: None, stop }
@@ -40,7 +43,8 @@ impl Layout {
             homes.extend(extents.iter().enumerate().map(|(slot, it)| (it.column, (log, slot))));
             tallies.push(Tally { extents });
         }
-        Self { origins: tallies, homes }
+        let owners = homes.iter().map(|(&column, &(log, _))| (column, controllers[log])).collect();
+        Self { origins: tallies, homes, owners: Arc::new(owners) }
     }
 
     /// Whether a volume is of a zone with these logs.

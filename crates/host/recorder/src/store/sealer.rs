@@ -269,6 +269,7 @@ mod tests {
             let (columns, origins, inherited, floor, earlier_plans, trail) = Default::default();
             let (dir, identity) = (root.path().into(), Identity { run: 1, zone: 0, seat: 0 });
             let settings = Settings {
+                controllers: vec![0],
                 dir,
                 identity,
                 columns,

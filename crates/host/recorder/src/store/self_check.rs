@@ -105,6 +105,7 @@ mod tests {
             dir: root.path().into(),
             identity: Identity { run: 1, zone: 0, seat: 0 },
             columns: vec![vec![Column::Output(0)]],
+            controllers: vec![0],
             checkpoint_bytes: u64::MAX / 2,
             origins,
             inherited,

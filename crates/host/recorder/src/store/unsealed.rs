@@ -6,13 +6,15 @@ use super::state::{Log, Stored, unsound_log};
 use super::tally::{Tally, value_of};
 use crate::error::{Error, Result};
 use protocol::entry::{Record, SetId};
+use rustc_hash::FxHashMap;
 use std::sync::Arc;
-use volumes::{Command, Marks, Run, Volume};
+use volumes::{Column, Command, Marks, Run, Volume};
 
 pub struct Unsealed {
     pub sealed: Arc<Sealed>,
     /// Each with the entries from its cut on, and where those end.
     logs: Vec<(Log, u64)>,
+    owners: Arc<FxHashMap<Column, u32>>,
 }
 
 impl Reader {
@@ -23,7 +25,11 @@ impl Reader {
         let logs = logs.map(|((log, view), cut)| {
             (!view.has_gap).then(|| (log.part(cut.length..view.counted), view.counted))
         });
-        Some(Unsealed { logs: logs.collect::<Option<_>>()?, sealed: mirror.sealed.clone() })
+        Some(Unsealed {
+            logs: logs.collect::<Option<_>>()?,
+            sealed: mirror.sealed.clone(),
+            owners: self.layout.owners.clone(),
+        })
     }
 }
 
@@ -40,7 +46,8 @@ impl Unsealed {
             tally.extents.into_iter().zip(runs)
         });
         let cuts = self.logs.iter().map(|(log, end)| cut(log.prefix(*end).expect("it ends there")));
-        let volume = Volume::after(self.sealed.head.as_ref(), columns, cuts.collect(), marks);
+        let (last, owner) = (self.sealed.head.as_ref(), |it| self.owners.get(&it).copied());
+        let volume = Volume::owned_after(last, columns, cuts.collect(), marks, owner);
         match self.logs.iter().position(|(log, _)| !log.matches_digests()) {
             Some(log) => Err(Error::Faulty(unsound_log(log))),
             None => self.sealed.check().map(|()| volume),

@@ -29,6 +29,7 @@ pub fn settings(root: &Path, seat: u8) -> Settings {
         dir: root.join(format!("seat-{seat}")),
         identity: Identity { run: RUN, zone: 0, seat },
         columns: (0..LOGS).map(columns).collect(),
+        controllers: (0..LOGS as u32).collect(),
         trail: None,
         checkpoint_bytes: 1 << 40,
     }

@@ -247,6 +247,7 @@ fn one_token_holds_in_every_area_of_a_railways_console_until_it_is_revoked() {
     }
     assert_eq!(["east", "west"].map(|it| order("eastern", it, "heal")), ["200", "403"]);
     site.await_event("desk", "command", &["heal rec-0a, by eastern"]);
+    site.await_event("desk", "denied", &["eastern"]);
     site.ok("issue eastern --bundles bundles/areas/west --out other --may stop");
     let listing = site.ok("operators --bundles bundles");
     let both = "eastern  may read; heal (in east)\neastern  may read; stop (in west)\n";

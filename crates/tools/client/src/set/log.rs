@@ -25,10 +25,14 @@ impl<'a> CommandLog<'a> {
     }
 
     /// Gives `take` all that were stored from a time on, in no order. It calls that after each step, even with none.
-    pub fn since(&self, time_ms: u64, take: impl Fn(Vec<Latched>) + Sync) -> Result<(), Error> {
+    /// `rests` has the last volume of each zone under the present plan.
+    pub fn since(
+        &self,
+        rests: &[Volume],
+        time_ms: u64,
+        take: impl Fn(Vec<Latched>) + Sync,
+    ) -> Result<(), Error> {
         let Cluster { manifest, past, .. } = self.cluster;
-        let rests = self.cluster.has_logs().then(|| Archive::new(self.cluster).rests(|_| true));
-        let rests = rests.transpose()?.unwrap_or_default();
         let floors = rests.iter().filter_map(Volume::head).map(|it| it.floor());
         let floor = floors.fold(past.floor(), u64::max);
         // Says whether an earlier volume may have more.

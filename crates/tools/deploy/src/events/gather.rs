@@ -93,14 +93,23 @@ impl Cluster {
     }
 
     /// Gives the logbook of a backup or a bundle all that it lacks, and notes there whose last it may lack still.
-    pub fn back_up_events(&self, dir: &Path) -> Result<(), Error> {
+    /// Returns those hosts, each with the cause.
+    pub fn back_up_events(&self, dir: &Path) -> Result<BTreeMap<String, String>, Error> {
         let logbook = Logbook::within(dir);
         let own = logbook.pages();
         let first_difference = |theirs: Lengths| {
             let page = theirs.into_iter().find(|(page, bytes)| own.get(page) != Some(bytes));
             page.map_or(u64::MAX, |it| it.0.day)
         };
-        let Gathered { excerpts, lacking, .. } = self.gather_events_from(&first_difference)?;
+        let Gathered { excerpts, lacking, running } = self.gather_events_from(&first_difference)?;
+        let is_asked = !self.manifest.local && !self.is_stopped();
+        if let Some((host, cause)) =
+            lacking.first_key_value().filter(|_| is_asked && running.is_empty())
+        {
+            return Err(Error::Refused(format!(
+                "no host has given its events, so try again; host {host}: {cause}"
+            )));
+        }
         let note = |fact| Observation::lone(String::new(), fact);
         // First, so that a backup which is cut short does not pass for whole.
         let silent = lacking.keys().map(|host| note(Fact::Unheard { host: host.clone() }));
@@ -113,7 +122,8 @@ impl Cluster {
             let settles = open.iter().filter_map(|it| it.id()).collect();
             Some(note(Fact::Heard { host: host.name, settles }))
         });
-        logbook.add_page(&Vec::from_iter(heard))
+        logbook.add_page(&Vec::from_iter(heard))?;
+        Ok(lacking)
     }
 }
 

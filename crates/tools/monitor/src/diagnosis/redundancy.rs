@@ -25,6 +25,7 @@ pub fn alarms(survey: &Survey, faults: &Faults, raise: &mut impl FnMut(&'static 
     let lost = Vec::from_iter(faults.lost_standbys().filter(|it| !is_starting(it)));
     if let Some(&first) = lost.first() {
         let (count, first) = (counted(lost.len(), "standby"), name(first));
-        raise(KIND, format!("{count} could not take over, {first} first"));
+        let are = if lost.len() == 1 { "is" } else { "are" };
+        raise(KIND, format!("{count} {are} not ready for a takeover, {first} first"));
     }
 }

@@ -85,6 +85,8 @@ struct Suspects {
     triggers: Option<Cause>,
     slow_disks: Option<Cause>,
     link: Option<Cause>,
+    /// A link or disks that lag where no host is busy, which a busy host does not explain.
+    elsewhere: Option<Cause>,
     busy_host: Option<Cause>,
     lagging_link: Option<Cause>,
     lagging_disks: Option<Cause>,
@@ -102,7 +104,17 @@ impl Suspects {
         let busy_host = busy_host(survey, &segments);
         let worst = zones.iter().map(|&zone| (quorum_commit_ms(survey, zone), zone)).max();
         let (ms, zone) = worst.unwrap_or_default();
+        let is_calm = |segment: &u32| self::busy_host(survey, &[*segment].into()).is_none();
+        let seats = survey.recorders_of(zone);
+        let lagging = survey.saved.recorders.iter().filter(|it| {
+            it.zone == zone
+                && f64::from(it.disk.commit_ms) > TICK_MS
+                && seats.get(usize::from(it.seat)).is_some_and(|&it| is_calm(&nodes[it].segment))
+        });
+        let calm = segments.iter().copied().filter(is_calm).collect();
+        let calm_disks = (lagging.count() >= 2).then_some(Cause::SlowDisks { zone, ms });
         Self {
+            elsewhere: slow_link(survey, &calm, TICK_MS / 2.0).or(calm_disks),
             triggers: missed_triggers(survey, &controllers),
             slow_disks: slow_disks(survey, zone),
             // A medium that rests may keep a datagram waiting for a tick, each way.
@@ -119,8 +131,10 @@ impl Suspects {
     }
 
     fn likely(&self) -> Cause {
-        let found =
-            [&self.busy_host, &self.lagging_link, &self.lagging_disks].into_iter().flatten().next();
+        let found = [&self.elsewhere, &self.busy_host, &self.lagging_link, &self.lagging_disks]
+            .into_iter()
+            .flatten()
+            .next();
         found.cloned().unwrap_or(Cause::SlowRegion(self.region))
     }
 }

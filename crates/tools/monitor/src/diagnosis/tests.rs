@@ -360,6 +360,26 @@ fn a_recorder_that_runs_and_has_not_answered_is_not_taken_for_sound() {
 }
 
 #[test]
+fn a_busy_host_is_not_blamed_for_a_link_or_disks_that_lag_elsewhere() {
+    let with_busy = |segment, mut survey: Survey| {
+        survey.media.get_mut(&segment).unwrap().late_percent = 40;
+        survey.summary()
+    };
+    let mut survey = healthy().running_at(30, [50; 6]);
+    let disks = || survey.clone().committing_in([1, 40, 40]);
+    assert!(with_busy(0, disks()).starts_with("the disks of zone 0 take 40 ms"));
+    assert!(with_busy(1, disks()).contains("is short of CPU"));
+    let medium = survey.node_named("med-2");
+    std::sync::Arc::make_mut(&mut survey.manifest).nodes[medium].host = 1;
+    std::sync::Arc::make_mut(&mut survey.manifest).hosts = 2;
+    survey.hosts.push(survey.hosts[0].clone());
+    let link = node::medium::Quality { full_percent: 0, round_trip_ms: 20, lost_percent: 0 };
+    survey.media.get_mut(&1).unwrap().links.insert(2, link);
+    assert!(with_busy(0, survey.clone()).starts_with("the link from med-1 to med-2 is slow"));
+    assert!(with_busy(2, survey).contains("is short of CPU"));
+}
+
+#[test]
 fn a_slow_disk_that_costs_no_rate_is_no_fault() {
     assert_eq!(healthy().running_at(49, [50; 6]).committing_in([300; 3]).summary(), "healthy");
 }

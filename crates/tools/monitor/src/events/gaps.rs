@@ -37,7 +37,8 @@ pub(super) fn events(
             && last.is_none_or(|it| !it.boot.has_stopped())
             && let Some(note) = note()
         {
-            let from = last.and_then(|it| it.seen.last()).unwrap_or(note);
+            // If nothing of that host is here, all that it ever saw may be missing.
+            let from = last.and_then(|it| it.seen.last()).unwrap_or(&timeline.all[0]);
             all.push(gap(host, from, note.at, "a backup or a change went on without it"));
         }
     }

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
 /// Events that begin further apart did not happen together.
-const TOGETHER_MS: u64 = 250;
+pub(super) const TOGETHER_MS: u64 = 250;
 /// The same for what a host finds only at its next look or its next try of a link, such as an end.
 pub(super) const LOOK_MS: u64 = 1_200;
 
@@ -17,6 +17,16 @@ pub(super) enum End {
     Unseen,
     Seen,
     NotYet,
+}
+
+impl End {
+    pub fn words(self, length_ms: u64) -> String {
+        match self {
+            Self::Seen => format!("for {}", seconds(length_ms)),
+            Self::Unseen => format!("for at least {}", seconds(length_ms)),
+            Self::NotYet => "until now".into(),
+        }
+    }
 }
 
 /// The time that an event took.
@@ -60,11 +70,7 @@ impl<'a> Span<'a> {
     }
 
     pub fn words(&self) -> String {
-        match self.end {
-            End::Seen => format!("for {}", seconds(self.length())),
-            End::Unseen => format!("for at least {}", seconds(self.length())),
-            End::NotYet => "until now".into(),
-        }
+        self.end.words(self.length())
     }
 
     pub fn event(&self, kind: &'static str, text: String) -> Event {

@@ -9,9 +9,12 @@ mod gaps;
 mod groups;
 mod hosts;
 mod leaps;
+mod lines;
 mod models;
 mod notices;
+mod outages;
 mod places;
+mod saved;
 mod sets;
 mod spells;
 mod stalls;
@@ -24,6 +27,7 @@ mod vacancies;
 pub(crate) use models::Models;
 pub(crate) use takeovers::TAKEOVER_CAUSES;
 
+use client::Lulls;
 use deploy::events::{Command, Fact, Gathered, Observation, Page};
 use deploy::{Cluster, Manifest, STANDBY_SUFFIX};
 use faults::Faults;
@@ -154,7 +158,7 @@ pub struct Events(pub Vec<Event>);
 pub struct Lacks {
     /// The hosts whose last events may be missing, with the cause.
     pub hosts: BTreeMap<String, String>,
-    /// Why the saved history could not be read, if it may have commands that no host has noted.
+    /// Why the saved history could not be read, if it may have commands or outages that no host has noted.
     pub commands: Option<String>,
 }
 
@@ -169,12 +173,16 @@ impl Events {
         // If no host answers, neither does a recorder.
         let is_in_reach =
             cluster.is_stopped() || gathered.lacking.len() < cluster.network.directory.all().len();
-        let (mut saved, failure) =
-            if is_in_reach { sets::read(cluster, span.start) } else { Default::default() };
+        let mut observations = gathered.observations();
+        let asked_ms =
+            (!gathered.running.is_empty()).then(|| outages::last_change_of_lead(&observations));
+        let saved::Saved { commands: mut saved, lulls, failure } =
+            if is_in_reach { saved::read(cluster, span.start) } else { Default::default() };
         saved.retain(|it| it.latch.time_ms < span.end);
         // The hosts know who has sent those that were latched meanwhile.
-        if !gathered.running.is_empty() && sets::has_news(&saved, &gathered.observations()) {
+        if !gathered.running.is_empty() && sets::has_news(&saved, &observations) {
             gathered = gather(cluster, span.start)?;
+            observations = gathered.observations();
         }
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
         let context = Context {
@@ -187,24 +195,30 @@ impl Events {
             is_whole: true,
             grouping,
         };
-        let observations = gathered.observations();
         let timeline = Timeline::of(&observations, context.running);
-        let Self(mut all) = Self::along(&observations, &timeline, &context);
+        let Self(mut all) = Self::along(&observations, &timeline, &context, (&lulls, asked_ms));
         let mut listed = HashSet::<_>::from_iter(all.iter().filter_map(|it| it.latch.clone()));
         all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
         doubts::settle(&mut all, &observations, cluster);
         listed.extend(all.iter().filter_map(|it| it.latch.clone()));
         all.extend(sets::unlisted(&saved, &listed, &timeline));
         all.sort_by_key(|event| event.order);
-        let commands = failure.filter(|_| sets::may_be_unnoted(&timeline));
+        let commands = failure
+            .filter(|_| sets::may_be_unnoted(&timeline) || outages::may_be_unnoted(&timeline));
         Ok((Self(all), Lacks { hosts: gathered.lacking, commands }))
     }
 
     pub(crate) fn of(observations: &BTreeSet<Observation>, context: &Context) -> Self {
-        Self::along(observations, &Timeline::of(observations, context.running), context)
+        let timeline = Timeline::of(observations, context.running);
+        Self::along(observations, &timeline, context, (&Lulls::default(), None))
     }
 
-    fn along(observations: &BTreeSet<Observation>, timeline: &Timeline, context: &Context) -> Self {
+    fn along(
+        observations: &BTreeSet<Observation>,
+        timeline: &Timeline,
+        context: &Context,
+        lulls: (&Lulls, Option<u64>),
+    ) -> Self {
         let grouping = context.grouping;
         let (places, absences) = (&Places::of(timeline, context), &hosts::absences(timeline));
         let mut faults = Faults::of(timeline);
@@ -216,9 +230,10 @@ impl Events {
         all.extend(hosts::absence_events(absences, context));
         all.extend(faults.events(grouping));
         all.extend(takeovers::events(timeline, places, &mut faults, context));
-        let (stalled, substituted) = spells::all(timeline, places, context);
+        let (mut stalled, substituted) = spells::all(timeline, places, context);
+        let outages = outages::decide(lulls, &mut stalled, timeline, places);
         let suspects = stalls::Suspects { faults: &faults, absences };
-        all.extend(stalls::events(&stalled, &suspects, places, grouping));
+        all.extend(stalls::events((&stalled, &outages), &suspects, places, grouping));
         all.extend(spells::substitutions(&substituted, context));
         all.extend(falls(timeline, grouping));
         all.extend(notices(timeline));

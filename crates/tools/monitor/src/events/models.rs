@@ -20,6 +20,8 @@ pub(crate) struct Models {
     replans: BTreeMap<usize, u64>,
     /// By turn, for each plan that has ended: the first tick that each input lacks under it.
     pub(super) ends: Vec<HashMap<String, u64>>,
+    /// By turn, for each plan whose inputs `--keep` has forgotten: the least and the greatest that those ends may be.
+    pub(super) forgotten: HashMap<usize, [u64; 2]>,
 }
 
 /// Tells what hosts saw of ticks that came after a backup, in a run that has gone on from that backup.
@@ -32,19 +34,22 @@ pub(super) struct Restores<'a> {
 }
 
 impl Restores<'_> {
-    /// For a tick of an input that a host under this plan has heard of.
-    pub fn undo(&self, plan: u64, seen: &Seen, input: &str, tick: u64) -> bool {
-        let Models { plans, ends, .. } = self.models;
+    /// For a tick of an input that a host under this plan has heard of. None if nothing tells any more.
+    pub fn undo(&self, plan: u64, seen: &Seen, input: &str, tick: u64) -> Option<bool> {
+        let Models { plans, ends, forgotten, .. } = self.models;
         let is_restored_later = |it: &(u64, usize)| {
             !self.followed.contains(&it.0) && self.began.get(&it.0).is_some_and(|&at| at > seen.at)
         };
         match plans.iter().position(|it| it.0 == plan) {
-            Some(turn) => {
-                ends.get(turn).and_then(|it| it.get(input)).is_some_and(|&end| tick >= end)
-                    && is_restored_later(&plans[turn + 1])
+            Some(turn) if plans.get(turn + 1).is_some_and(is_restored_later) => {
+                let known = ends.get(turn).and_then(|it| it.get(input)).map(|&it| [it; 2]);
+                let [least, most] =
+                    known.or(forgotten.get(&turn).copied()).unwrap_or([u64::MAX; 2]);
+                (!(least..most).contains(&tick)).then_some(tick >= most)
             }
+            Some(_) => Some(false),
             // The original had a change while the backup was taken.
-            None => plans.iter().any(is_restored_later),
+            None => Some(plans.iter().any(is_restored_later)),
         }
     }
 }
@@ -63,11 +68,18 @@ impl Models {
         let replans = (1..).zip(chapters).filter_map(|(turn, chapter): (usize, _)| {
             Some((turn, chapter.least().filter(|_| plans[turn].1 == chapter.edition)?))
         });
-        let editions = cluster.editions()?.into_iter().map(edition).collect();
+        let replans = BTreeMap::from_iter(replans);
+        let editions = Vec::from_iter(cluster.editions()?.into_iter().map(edition));
+        let dropped = chapters.iter().enumerate().filter(|it| it.1.is_below(cluster.past.floor()));
+        let forgotten = HashMap::from_iter(dropped.map(|(turn, chapter)| {
+            let next = editions.get(plans[turn + 1].1).map_or(0, |it| it.1);
+            let least = replans.get(&(turn + 1)).copied().unwrap_or(next);
+            (turn, [least, chapter.heads.iter().map(|it| it.reach).fold(least, u64::max)])
+        }));
         let ends = chapters.iter().map(|chapter| {
             chapter.inputs.iter().map(|it| (it.column.name.clone(), it.ticks.end)).collect()
         });
-        Ok(Self { editions, replans: replans.collect(), plans, ends: ends.collect() })
+        Ok(Self { editions, replans, plans, ends: ends.collect(), forgotten })
     }
 
     pub(super) fn restores(&self, timeline: &Timeline) -> Restores<'_> {

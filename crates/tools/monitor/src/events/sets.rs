@@ -5,17 +5,9 @@
 
 use super::timeline::{Seen, Timeline};
 use super::{Event, Models, notices};
-use client::{CommandLog, Latched};
-use deploy::Cluster;
+use client::Latched;
 use deploy::events::{Attempt, Fact, Notice, Observation};
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::mpsc;
-use std::time::Duration;
-
-/// The events are wanted most while recorders are down, so they wait no longer than this for any step of the reading.
-const LIMIT: Duration = Duration::from_secs(3);
-/// The same for disks, which another command may have for a while.
-const DISK_LIMIT: Duration = Duration::from_secs(150);
 
 /// What a latched command is known by, such as "track_2 to true" and its tick.
 pub(super) type Key = (String, u64);
@@ -47,7 +39,7 @@ pub(super) fn noted(timeline: &Timeline, models: &Models) -> Vec<Event> {
     for (plan, seen) in timeline.lives.iter().flat_map(|it| it.under_plans()) {
         let Some((what, tick)) = latched(seen.fact) else { continue };
         let input = what.split(' ').nth(1).unwrap_or_default();
-        let is_undone = plan.is_some_and(|plan| restores.undo(plan, &seen, input, tick));
+        let is_undone = plan.map_or(Some(false), |plan| restores.undo(plan, &seen, input, tick));
         // The outcome of a doubt names its attempt.
         let rank = match seen.fact {
             Fact::Notice(Notice::Settled { attempt, .. }) if doubted.contains(&attempt.id) => 0,
@@ -60,14 +52,19 @@ pub(super) fn noted(timeline: &Timeline, models: &Models) -> Vec<Event> {
     notes.dedup_by(|a, b| a.0 == b.0);
     Vec::from_iter(notes.into_iter().map(|((key, is_undone), (rank, _), (what, seen))| {
         let of_notice = |it| seen.placed(notices::event(it, seen.host, seen.observation.time_ms));
-        let undone = || seen.event("command", format!("{what}, undone by a restore"));
-        match (seen.fact, is_undone) {
+        let undone = || match is_undone {
+            Some(_) => seen.event("command", format!("{what}, undone by a restore")),
+            None => seen.event("command", format!("{what}, perhaps undone by a restore")),
+        };
+        match (seen.fact, is_undone != Some(false)) {
             (Fact::Command(it), true) => undone().by(&it.operator),
             (Fact::Command(it), false) => {
                 Event { latch: Some(key), ..seen.event("command", it.verb.clone()) }
                     .by(&it.operator)
             }
-            (Fact::Notice(Notice::Settled { attempt, .. }), true) if rank == 0 => {
+            (Fact::Notice(Notice::Settled { attempt, .. }), true)
+                if rank == 0 && is_undone.is_some() =>
+            {
                 of_notice(&Notice::Settled { attempt: attempt.clone(), tick: None })
             }
             (Fact::Notice(Notice::Settled { attempt, .. }), true) => undone().by(&attempt.operator),
@@ -75,24 +72,6 @@ pub(super) fn noted(timeline: &Timeline, models: &Models) -> Vec<Event> {
             _ => unreachable!("no other fact tells of a tick"),
         }
     }))
-}
-
-/// Those that the saved history has from a time on, and why that may not be all.
-pub(super) fn read(cluster: &Cluster, from_ms: u64) -> (Vec<Latched>, Option<String>) {
-    let limit = if cluster.is_stopped() { DISK_LIMIT } else { LIMIT };
-    let ((sender, steps), cluster) = (mpsc::channel(), cluster.clone());
-    std::thread::spawn(move || {
-        let read = CommandLog::new(&cluster).since(from_ms, |more| drop(sender.send(Ok(more))));
-        drop(sender.send(Err(read.err().map(|it| it.to_string()))))
-    });
-    let mut all = Vec::new();
-    loop {
-        match steps.recv_timeout(limit) {
-            Ok(Ok(more)) => all.extend(more),
-            Ok(Err(failure)) => return (all, failure),
-            Err(_) => return (all, Some("the recorders do not answer".into())),
-        }
-    }
 }
 
 /// Whether the saved history has any that no observation says was latched.

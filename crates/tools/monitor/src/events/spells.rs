@@ -39,6 +39,10 @@ pub(super) struct Spell<'a> {
     is_deposed: bool,
     /// Whether it began with the end of its instance's host.
     pub is_vacancy: bool,
+    /// The boot that counted its streams. Another may have counted the same.
+    pub boot: Option<u64>,
+    /// Whether the saved times say what stood still then, so that it only gives a cause.
+    pub is_decided: bool,
 }
 
 impl Spell<'_> {
@@ -80,16 +84,27 @@ pub(super) fn all<'a>(
 ) -> (Vec<Spell<'a>>, Vec<Spell<'a>>) {
     let mut all = Vec::from_iter(timeline.lives.iter().flat_map(|it| seen(it, places, context)));
     let leads = Leads::of(timeline);
-    if context.is_whole {
-        add_vacancies(&mut all, leads.vacancies(timeline, places));
-    }
+    let hosts = context.hosts.values().filter(|_| !context.is_whole);
+    let whole_from = HashMap::<_, _>::from_iter(hosts.map(|it| (&**it, timeline.whole_from(it))));
+    let is_whole =
+        |host: &str, at| context.is_whole || whole_from.get(host).is_some_and(|&from| from <= at);
+    add_vacancies(&mut all, leads.vacancies(timeline, places, is_whole));
     // Whether the other instance's host would have told of a lead until this time.
     let would_tell = |spell: &Spell, at| {
         let other = other_than(&spell.node);
-        let host = places.instance(spell.term.plan, &other).filter(|_| context.is_whole);
+        let host = places
+            .instance(spell.term.plan, &other)
+            .filter(|it| is_whole(it.host, spell.span.began()));
         host.and_then(|it| timeline.has_lived_on(it.host, at)) == Some(true)
     };
     all.retain_mut(|spell| spell.end_at_next_lead(&leads, would_tell));
+    // A host that is late for a change goes on under the old plan.
+    for spell in all.iter_mut().filter(|it| matches!(it.subject, Subject::Streams(_))) {
+        let next = leads.after_plan(&spell.node, spell.term.plan, &context.models.plans);
+        if let Some(at) = next.filter(|&it| it < spell.span.ended) {
+            spell.span.close(at);
+        }
+    }
     // A host that has lived on has its own record.
     all.retain_mut(|spell| {
         let has_lived_on = spell
@@ -120,6 +135,8 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
             is_doubtful: false,
             is_deposed: false,
             is_vacancy: false,
+            boot: life.boot.number(),
+            is_decided: false,
         };
         let mut ended = Vec::new();
         match *seen.fact {
@@ -198,10 +215,9 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
 /// The stalls that a host had when it ended go on through the vacancy, and the instance's other streams begin one.
 fn add_vacancies<'a>(spells: &mut Vec<Spell<'a>>, vacancies: Vec<Vacancy<'a>>) {
     let mut unfinished = HashMap::<_, Vec<usize>>::new();
-    for (at, Spell { subject, node, span, .. }) in spells.iter().enumerate() {
+    for (at, Spell { subject, node, span, boot, .. }) in spells.iter().enumerate() {
         if matches!(subject, Subject::Streams(_)) && span.end == End::Unseen {
-            let boot = span.first.observation.id().map(|it| it.boot);
-            unfinished.entry((boot, node.to_string())).or_default().push(at);
+            unfinished.entry((*boot, node.to_string())).or_default().push(at);
         }
     }
     for Vacancy { node, first, boot, next } in vacancies {
@@ -221,6 +237,8 @@ fn add_vacancies<'a>(spells: &mut Vec<Spell<'a>>, vacancies: Vec<Vacancy<'a>>) {
             is_doubtful: false,
             is_deposed: false,
             is_vacancy: true,
+            boot,
+            is_decided: false,
         }));
     }
 }

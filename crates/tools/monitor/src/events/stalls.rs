@@ -6,14 +6,16 @@
 use super::faults::Faults;
 use super::groups::{LOOK_MS, Likeness, Span};
 use super::hosts::{self, Absence};
+use super::lines::{self, Part, lines};
+use super::outages::Outage;
 use super::places::Places;
 use super::spells::{Spell, Subject};
 use super::{AFTER_MS, Event, Grouping, controller_of, first_and_more, near, other_than, sorted};
 use deploy::events::{Awaited, STALL_MS};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::discriminant;
-use trace::counted;
+use std::ops::Range;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause<'a> {
@@ -35,7 +37,7 @@ pub(super) struct Suspects<'a> {
 }
 
 pub(super) fn events<'a>(
-    spells: &'a [Spell],
+    (spells, outages): (&'a [Spell], &'a [Outage]),
     suspects: &Suspects<'a>,
     places: &Places<'a>,
     grouping: Grouping,
@@ -49,7 +51,40 @@ pub(super) fn events<'a>(
             }))
         }
     };
-    stalls.iter().filter_map(|it| it.event(suspects)).collect()
+    let (mut of_spell, mut unnoted) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+    for outage in outages {
+        match outage.spell {
+            Some(at) => of_spell.entry(std::ptr::from_ref(&spells[at])).or_default().push(outage),
+            None => unnoted.push(outage),
+        }
+    }
+    let mut all = Vec::new();
+    for stall in &stalls {
+        let noted = stall.spells.iter().filter(|it| it.streams > 0 && !it.is_decided);
+        let saved = stall.spells.iter().flat_map(|&it| of_spell.get(&std::ptr::from_ref(it)));
+        let parts = noted
+            .map(|it| Part::noted(it))
+            .chain(saved.flatten().map(|it| Part::saved(it, spells)));
+        for line in lines(parts.collect(), |_, _| true) {
+            all.push(stall.event(&line, suspects));
+        }
+    }
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for outage in unnoted {
+        let cause = suspects.of_unnoted(outage, places);
+        by_cause.entry(cause).or_default().push(Part::saved(outage, spells));
+    }
+    for (cause, parts) in by_cause {
+        let coincides = |first: &Part, it: &Part| {
+            grouping == Grouping::Together
+                && (cause.is_some()
+                    || it.began <= first.began + LOOK_MS
+                        && it.ended.abs_diff(first.ended) <= LOOK_MS)
+        };
+        let stall = Stall { spells: Vec::new(), cause };
+        all.extend(lines(parts, coincides).iter().map(|it| stall.event(it, suspects)));
+    }
+    all
 }
 
 fn trace_to_origins<'a>(
@@ -163,6 +198,10 @@ fn join(stalls: Vec<Stall>) -> Vec<Stall> {
     all
 }
 
+fn times(spell: &Spell) -> Range<u64> {
+    spell.span.began()..spell.span.ended
+}
+
 impl<'a> Suspects<'a> {
     /// A fault of the spell's own instance, or an absence of its host while it did not run.
     fn own(&self, spell: &Spell<'a>) -> Option<Cause<'a>> {
@@ -170,7 +209,11 @@ impl<'a> Suspects<'a> {
             return Some(Cause::Host(spell.host));
         }
         let has_stopped = spell.awaited == Some(&Awaited::Itself);
-        self.likeliest(spell, |node| node == spell.node, |it| has_stopped && it.host == spell.host)
+        self.likeliest(
+            times(spell),
+            |node| node == spell.node,
+            |it| has_stopped && it.host == spell.host,
+        )
     }
 
     /// A fault of the kind of node that the spell waited for, or a silence that its own host heard.
@@ -190,25 +233,38 @@ impl<'a> Suspects<'a> {
             let is_its = |it: &Absence| {
                 is_heard_here(it) && hosts.iter().flatten().any(|host| host == it.host)
             };
-            self.likeliest(spell, |_| false, is_its)
+            self.likeliest(times(spell), |_| false, is_its)
         });
         of_awaited.or_else(|| {
             self.likeliest(
-                spell,
+                times(spell),
                 |node| prefixes.iter().any(|it| node.starts_with(it)),
                 is_heard_here,
             )
         })
     }
 
+    /// A fault of either instance, or an absence of either's host.
+    fn of_unnoted(&self, outage: &Outage, places: &Places) -> Option<Cause<'a>> {
+        let names = [outage.controller.to_owned(), other_than(outage.controller)];
+        let is_on = |host, name: &String| {
+            places.instance(outage.plan, name).is_some_and(|it| it.host == host)
+        };
+        self.likeliest(
+            outage.began..outage.ended,
+            |node| controller_of(node) == outage.controller,
+            |it| names.iter().any(|name| is_on(it.host.to_owned(), name)),
+        )
+    }
+
     /// Of those that began with the spell, the one that lasted through most of it. A fault that was over is no cause.
     fn likeliest(
         &self,
-        spell: &Spell,
+        Range { start: began, end }: Range<u64>,
         of_node: impl Fn(&str) -> bool,
         of_host: impl Fn(&Absence) -> bool,
     ) -> Option<Cause<'a>> {
-        let (began, faults) = (spell.span.began(), &self.faults.all);
+        let faults = &self.faults.all;
         let faults = near(faults, |it| it.began.at, began).map(|at| (at, &faults[at]));
         let faults = faults.filter(|(_, it)| of_node(it.node));
         let faults = faults.map(|(at, it)| (Cause::Fault(at), it.began.at, it.stalls_until()));
@@ -217,7 +273,7 @@ impl<'a> Suspects<'a> {
             .filter(|it| of_host(it))
             .map(|it| (Cause::Host(it.host), it.span.began(), it.span.ended));
         // Its end is seen a moment late, so all that last until then are as good.
-        let end = spell.span.ended.saturating_sub(AFTER_MS);
+        let end = end.saturating_sub(AFTER_MS);
         let lasting = absences.chain(faults).filter(|it| it.2 >= began + STALL_MS / 2);
         let is_fault = |cause| matches!(cause, Cause::Fault(_));
         Some(
@@ -233,17 +289,10 @@ impl<'a> Stall<'a> {
         Span::over(self.spells.iter().map(|it| it.span))
     }
 
-    /// None if no stream stood still.
-    fn event(&self, Suspects { faults, absences }: &Suspects) -> Option<Event> {
-        let spells = Vec::from_iter(self.spells.iter().copied().filter(|it| it.streams > 0));
-        spells.first()?;
-        let span = Span::over(spells.iter().map(|it| it.span));
-        let mut event = span.event(
-            "stall",
-            format!("{} stalled {}", counted(streams(&spells), "stream"), span.words()),
-        );
-        event.controllers = sorted(spells.iter().map(|it| controller_of(&it.node)));
-        event.text += &match (self.cause, self.spells[0].awaited) {
+    fn event(&self, parts: &[Part], Suspects { faults, absences }: &Suspects) -> Event {
+        let mut event = lines::event(parts);
+        let origin = self.spells.first();
+        event.text += &match (self.cause, origin.and_then(|it| it.awaited)) {
             (Some(Cause::Fault(at)), _) => {
                 let fault = &faults.all[at];
                 event.nodes.push(fault.node.into());
@@ -251,8 +300,11 @@ impl<'a> Stall<'a> {
             }
             (Some(Cause::Host(host)), _) => {
                 event.hosts.push(host.into());
-                let near =
-                    &absences[near(absences, |it| it.span.began(), self.spells[0].span.began())];
+                let near = &absences[near(
+                    absences,
+                    |it| it.span.began(),
+                    origin.map_or(parts[0].began, |it| it.span.began()),
+                )];
                 let stood_still = near.iter().any(|it| it.host == host && it.is_standstill());
                 format!(
                     ", after {} {}",
@@ -271,26 +323,9 @@ impl<'a> Stall<'a> {
             }
             (None, _) => String::new(),
         };
-        if spells.iter().all(|it| it.is_doubtful) {
-            event.text += &format!(", as far as host {} can tell", span.first.host);
+        if let Some(host) = lines::doubter(parts) {
+            event.text += &format!(", as far as host {host} can tell");
         }
-        Some(event)
+        event
     }
-}
-
-/// The sum over the controllers of the most streams that any one host saw stand still at once.
-fn streams(spells: &[&Spell]) -> usize {
-    let mut by_controller = BTreeMap::<_, Vec<&Spell>>::new();
-    spells.iter().for_each(|it| by_controller.entry(controller_of(&it.node)).or_default().push(it));
-    let most = |own: &Vec<&Spell>| {
-        let at_start_of = |one: &&Spell| {
-            let is_on = |it: &&&Spell| {
-                it.span.first.host == one.span.first.host
-                    && (it.span.began()..it.span.ended).contains(&one.span.began())
-            };
-            own.iter().filter(is_on).map(|it| it.streams as usize).sum::<usize>()
-        };
-        own.iter().map(at_start_of).max()
-    };
-    by_controller.values().filter_map(most).sum()
 }

@@ -107,7 +107,7 @@ pub(super) fn events(
     };
 
     let (mut things, mut switches) = (Vec::new(), HashMap::new());
-    let mut faulty_hosts = HashSet::new();
+    let (mut faulty_hosts, mut leads) = (HashSet::new(), HashMap::new());
     for &seen in &timeline.all {
         let Seen { at, host, fact, .. } = seen;
         match fact {
@@ -118,7 +118,27 @@ pub(super) fn events(
             Fact::Notice(Notice::HostFaulty { .. }) => _ = faulty_hosts.insert(host),
             _ => {}
         }
-        let Fact::Takeover { node: new_name, term } = fact else { continue };
+        let (Fact::Takeover { node: new_name, term } | Fact::Leading { node: new_name, term, .. }) =
+            fact
+        else {
+            continue;
+        };
+        let last = leads.insert(controller_of(new_name), (new_name, *term, seen));
+        // An instance that starts, or finds its recorders again, may get the lead without taking it from the other.
+        let is_new_lead = last.is_some_and(|(node, old, began)| {
+            let boot = |it: &Seen| it.observation.id().map(|it| it.boot);
+            let life =
+                timeline.lives_of(began.host).iter().find(|it| it.boot.number() == boot(&began));
+            let is_told = |it: &Vec<u64>| it.iter().any(|it| it.abs_diff(at) <= BEFORE_MS);
+            node != new_name
+                && old.plan == term.plan
+                && old < *term
+                && life.is_some_and(|it| it.ended.is_none_or(|ended| ended >= at))
+                && !returns.get(&**new_name).is_some_and(is_told)
+        });
+        if matches!(fact, Fact::Leading { .. }) && !is_new_lead {
+            continue;
+        }
         let (controller, old_name) = (controller_of(new_name), other_than(new_name));
         let [old, new] = [&*old_name, new_name].map(|name| places.instance(term.plan, name));
         let medium = old.map(|it| format!("med-{}", it.segment));

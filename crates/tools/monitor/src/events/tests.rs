@@ -2,6 +2,7 @@
 
 mod clocks;
 mod outages;
+mod saved;
 
 use super::*;
 use deploy::events::{Awaited, Failing, Id, Mishap, Stamp, Term};
@@ -68,6 +69,18 @@ fn written_by(host: &str, facts: &[(u64, Fact)]) -> Vec<Observation> {
 
 /// `observations` has each host's in the order in which they were written.
 fn events(running: &[&str], observations: &[Observation], grouping: Grouping) -> Vec<Event> {
+    with_context(running, observations, grouping, |observations, context| {
+        Events::of(observations, &context)
+    })
+    .0
+}
+
+fn with_context<T>(
+    running: &[&str],
+    observations: &[Observation],
+    grouping: Grouping,
+    read: impl FnOnce(&BTreeSet<Observation>, Context) -> T,
+) -> T {
     let boot = |host: &&str| Some(observations.iter().rfind(|it| it.host == *host)?.stamp?.boot);
     let context = Context {
         links: &Default::default(),
@@ -79,7 +92,7 @@ fn events(running: &[&str], observations: &[Observation], grouping: Grouping) ->
         is_whole: true,
         grouping,
     };
-    Events::of(&observations.iter().cloned().collect(), &context).0
+    read(&observations.iter().cloned().collect(), context)
 }
 
 fn texts_of(kind: &str, running: &[&str], observations: &[Observation]) -> Vec<String> {
@@ -370,4 +383,33 @@ fn a_set_that_several_hosts_have_noted_is_listed_once() {
     assert_eq!(texts("command", &ALL, &east, &east), [report]);
     let both = ["set x to 1, in doubt", report].map(|it| format!("{it} (attempt 00000009)"));
     assert_eq!(texts("command", &ALL, &east, &[doubt.clone(), doubt]), both);
+}
+
+#[test]
+fn all_that_a_host_ever_saw_may_be_missing_from_a_backup_that_has_nothing_of_it() {
+    let mut unheard = Observation::lone(String::new(), Fact::Unheard { host: "north".into() });
+    unheard.time_ms = TODAY + 60_000;
+    let all = events(&[], &[written_by("east", &[]), vec![unheard]].concat(), Grouping::Together);
+    let gap = all.iter().find(|it| it.is_gap()).unwrap();
+    assert_eq!((gap.time_ms, gap.duration_ms), (TODAY, Some(60_000)));
+}
+
+#[test]
+fn a_command_that_a_restore_has_undone_stays_undone_once_its_plan_is_forgotten() {
+    let set = |tick| (tick, Fact::Command(Command::plain(format!("set x to 1 at tick {tick}"))));
+    let placed = |at, plan| (at, Fact::Placed { plan, instances: Vec::new() });
+    let facts = [placed(1, 7), set(29), set(30), set(35), (100, started()), placed(101, 8)];
+    let mut models = Models::default();
+    (models.plans, models.forgotten) = (vec![(7, 0), (8, 0)], [(0, [30, 35])].into());
+    let all =
+        with_context(&ALL, &written_by("east", &facts), Grouping::Together, |all, context| {
+            Events::of(all, &Context { models: &models, ..context })
+        });
+    let commands = all.0.into_iter().filter(|it| it.kind == "command").map(|it| it.text);
+    let expected = [
+        "set x to 1 at tick 29",
+        "set x to 1, perhaps undone by a restore",
+        "set x to 1, undone by a restore",
+    ];
+    assert_eq!(Vec::from_iter(commands), expected);
 }

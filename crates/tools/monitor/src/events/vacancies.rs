@@ -2,9 +2,9 @@
 //!
 //! No instance sees streams stand still then. Such a time lasts until one is seen to lead.
 
-use super::controller_of;
 use super::places::Places;
 use super::timeline::{Life, Seen, Timeline};
+use super::{controller_of, other_than};
 use deploy::events::{Fact, Term};
 use std::collections::HashMap;
 
@@ -55,8 +55,20 @@ impl<'a> Leads<'a> {
         leads.filter(move |it| it.term.plan == term.plan && it.term > term).copied()
     }
 
-    /// The timeline must have whole pages, or it may lack a lead that ended a vacancy.
-    pub fn vacancies(&self, timeline: &Timeline<'a>, places: &Places) -> Vec<Vacancy<'a>> {
+    /// When either instance first led under a later plan. `plans` has them in their order.
+    pub fn after_plan(&self, node: &str, plan: u64, plans: &[(u64, usize)]) -> Option<u64> {
+        let later = &plans[plans.iter().position(|it| it.0 == plan)? + 1..];
+        let mut leads = self.0.get(controller_of(node)).filter(|_| !later.is_empty())?.iter();
+        Some(leads.find(|lead| later.iter().any(|it| it.0 == lead.term.plan))?.at)
+    }
+
+    /// `is_whole` says whether the timeline has all that a host saw from a time on. Otherwise it may lack a lead.
+    pub fn vacancies(
+        &self,
+        timeline: &Timeline<'a>,
+        places: &Places,
+        is_whole: impl Fn(&str, u64) -> bool,
+    ) -> Vec<Vacancy<'a>> {
         let changes = timeline.all.iter().filter(|it| matches!(it.fact, Fact::Followed { .. }));
         let changes = Vec::from_iter(changes.map(|it| it.at));
         let vacancy = |last: Option<&Lead>, next: Lead<'a>| {
@@ -67,18 +79,21 @@ impl<'a> Leads<'a> {
                 None => (controller_of(next.node).to_owned(), change()?),
             };
             let lives = timeline.lives_of(places.instance(next.term.plan, &node)?.host);
-            let place = lives.iter().rposition(|it| began(it) <= since)?;
+            let place = lives.iter().rposition(|it| it.began() <= since)?;
             let life = &lives[place];
             let stop = life.seen.last().filter(|it| *it.fact == Fact::Stopped);
             let first = *stop.or(lives.get(place + 1).map(|it| &it.seen[0]))?;
             let lived_through = |it: &Life| {
-                Some(began(it)) < life.ended && it.ended.is_none_or(|ended| ended >= next.at)
+                Some(it.began()) < life.ended && it.ended.is_none_or(|ended| ended >= next.at)
             };
             let has_stood_down = |it: &Seen| {
                 it.at > since && matches!(it.fact, Fact::Deposed { node: own, .. } if *own == node)
             };
             let is_vacant = (since..next.at).contains(&first.at)
                 && next.streams.is_some()
+                && [&node, &other_than(&node)].iter().all(|name| {
+                    places.instance(next.term.plan, name).is_none_or(|it| is_whole(it.host, since))
+                })
                 && life.under_plans().last()?.0.is_none_or(|it| it == next.term.plan)
                 && !life.seen.iter().any(has_stood_down)
                 && timeline.lives.iter().any(lived_through);
@@ -92,9 +107,4 @@ impl<'a> Leads<'a> {
         all.sort_by(|a, b| (a.first.order, &a.node).cmp(&(b.first.order, &b.node)));
         all
     }
-}
-
-/// 0 if its start is older than the observations.
-fn began(life: &Life) -> u64 {
-    if matches!(life.seen[0].fact, Fact::Started { .. }) { life.seen[0].at } else { 0 }
 }

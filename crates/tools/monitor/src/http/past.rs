@@ -29,8 +29,11 @@ pub struct Page {
     /// It covers `from..to`.
     from: u64,
     to: u64,
-    /// The latest first. The last is the value at `from`.
+    /// The latest first.
     changes: Vec<Change>,
+    /// The value at `from`, if the tick before had it too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    held: Option<String>,
     /// Where it has no value, as when a model lacked it. The first may begin before `from`.
     gaps: Vec<Gap>,
 }
@@ -77,21 +80,22 @@ fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::
     let (first, end) = (tracks[0].first(), tracks[0].end());
     let to = to.unwrap_or(end).min(end).max(first);
     let mut from = to.saturating_sub(TICKS).max(first);
-    let (mut changes, mut last) = (Vec::new(), None::<(u64, &trace::Kind, u64)>);
+    let mut values = Vec::new();
     for piece in &tracks[0].pieces {
-        for series in timeline.read(&[tracks[0].only(piece)], from..to, Detail::Times)?.concat() {
-            for ((tick, &bits), at) in (series.first..).zip(&series.values).zip(0..) {
-                let before = last.replace((tick, &piece.kind, bits)).filter(|it| it.0 + 1 == tick);
-                if before.and_then(|(_, kind, bits)| kind.convert(bits, &piece.kind)) != Some(bits)
-                {
-                    changes.push((tick, (&piece.kind, bits), series.times_ms.get(at).copied()));
-                }
-            }
+        // The tick before tells whether the first value is a change.
+        let ticks = from.saturating_sub(1)..to;
+        for series in timeline.read(&[tracks[0].only(piece)], ticks, Detail::Times)?.concat() {
+            let ticks = (series.first..).zip(&series.values).zip(0..);
+            values.extend(ticks.map(|((tick, &bits), at)| {
+                (tick, (&piece.kind, bits), series.times_ms.get(at).copied())
+            }));
         }
     }
+    let changes = changes_from(from, &values);
     if let Some(&(tick, ..)) = changes.iter().nth_back(CHANGES - 1) {
         from = tick;
     }
+    let held = values.iter().find(|it| it.0 == from && changes.iter().all(|it| it.0 != from));
     let change = |(tick, (kind, bits), time_ms): (_, (&trace::Kind, _), _)| Change {
         tick,
         value: kind.format(bits),
@@ -103,9 +107,40 @@ fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::
     let gaps = pieces.windows(2).map(|it| Gap { from: it[0].end, to: it[1].start });
     Ok(Page {
         gaps: gaps.filter(|it| it.from.max(from) < it.to.min(to)).rev().collect(),
+        held: held.map(|&(_, (kind, bits), _)| kind.format(bits)),
         first,
         from,
         to,
         changes: changes.into_iter().rev().take(CHANGES).map(change).collect(),
     })
+}
+
+/// A tick, its value and its time.
+type Value<'a> = (u64, (&'a trace::Kind, u64), Option<u64>);
+
+/// Those that differ from the value of the tick before, or that follow a tick with no value.
+fn changes_from<'a>(from: u64, values: &[Value<'a>]) -> Vec<Value<'a>> {
+    let earlier = [None].into_iter().chain(values.iter().map(Some));
+    let is_change = |&(&(tick, (kind, bits), _), before): &(&Value, Option<&Value>)| {
+        let before = before.filter(|it| it.0 + 1 == tick);
+        tick >= from
+            && before.and_then(|&(_, (old, bits), _)| old.convert(bits, kind)) != Some(bits)
+    };
+    values.iter().zip(earlier).filter(is_change).map(|it| *it.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_tick_of_a_page_is_a_change_only_if_the_tick_before_had_another_value() {
+        let values = [(4, 0), (5, 0), (6, 1), (7, 1), (9, 1)];
+        let values = values.map(|(tick, bits)| (tick, (&trace::Kind::Bool, bits), None));
+        let ticks = |from| Vec::from_iter(changes_from(from, &values).iter().map(|it| it.0));
+        assert_eq!(
+            [ticks(4), ticks(5), ticks(6), ticks(7)],
+            [&[4, 6, 9][..], &[6, 9], &[6, 9], &[9]]
+        );
+    }
 }

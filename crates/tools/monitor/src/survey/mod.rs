@@ -193,7 +193,7 @@ impl Surveyor {
             let saved = Saved::survey(client, patience, &cluster.manifest);
             let (answers, (mut saved, sample)) = tokio::join!(join_all(hosts), saved);
             if answers.iter().any(Result::is_err) && !saved.recorders.is_empty() {
-                saved.find_movement(client, &cluster.manifest, sample).await;
+                saved.find_movement(client, patience, &cluster.manifest, sample).await;
             }
             let has_other_plan =
                 |it: &_| matches!(it, &Err(net::Error::Refused { status: net::OTHER_PLAN, .. }));

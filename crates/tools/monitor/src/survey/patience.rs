@@ -16,6 +16,8 @@ const LULL: Duration = Duration::from_millis(200);
 const ASK_AGAIN: Duration = Duration::from_millis(60);
 /// An asker that wakes this late has not been running, and the rest get another lull.
 const OVERSLEPT: Duration = Duration::from_millis(100);
+/// Those that have answered and are asked again get only a lull once a survey is this old, so that waits do not add up.
+const SURVEY: Duration = Duration::from_millis(600);
 /// For one request, however many others are answered.
 pub const AT_MOST: Duration = Duration::from_secs(10);
 
@@ -23,6 +25,7 @@ pub struct Patience {
     began: Instant,
     /// How many times as long as usual it waits.
     factor: u32,
+    least: Duration,
     round_trips: net::RoundTrips,
     /// When anyone last answered, or the asker overslept.
     heard: Mutex<Option<Instant>>,
@@ -33,6 +36,7 @@ impl Patience {
         Self {
             began: Instant::now(),
             factor: 1,
+            least: AT_LEAST,
             round_trips: round_trips.clone(),
             heard: Mutex::default(),
         }
@@ -40,6 +44,21 @@ impl Patience {
 
     pub fn times(self, factor: u32) -> Self {
         Self { factor, ..self }
+    }
+
+    /// What is left of the survey's time.
+    pub fn rest(&self) -> Duration {
+        (SURVEY * self.factor).saturating_sub(self.began.elapsed())
+    }
+
+    /// For a later round of the same survey.
+    pub fn again(&self) -> Self {
+        Self { least: AT_LEAST.min(self.rest()), ..Self::begin(&self.round_trips) }
+    }
+
+    /// No answer that has come is younger.
+    pub fn last_heard(&self) -> Instant {
+        self.heard.lock().expect("nothing panics while it holds the time").unwrap_or(self.began)
     }
 
     /// `ask` may be called several times, so it must change nothing.
@@ -53,7 +72,7 @@ impl Patience {
         loop {
             let (now, last) = (Instant::now(), *heard());
             // A new connection takes a round trip for TCP, one for TLS and one for the request.
-            let least = (AT_LEAST * self.factor).max(3 * self.round_trips.longest() + LULL);
+            let least = (self.least * self.factor).max(3 * self.round_trips.longest() + LULL);
             let end = (self.began + least).max(last.unwrap_or(self.began) + LULL);
             if now >= end {
                 return Err(net::Error::TimedOut);
@@ -102,6 +121,14 @@ mod tests {
         assert_eq!((heard, ended), (vec![true, false], 400));
         let (heard, ended, _) = survey(&[&[350], &[500], &[650], &[5000]]).await;
         assert_eq!((heard, ended), (vec![true, true, true, false], 850));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_waits_for_servers_that_fall_silent_in_turn_do_not_add_up() {
+        let (first, began) = (Patience::begin(&Default::default()), Instant::now());
+        let silence = std::future::pending::<Result<(), net::Error>>;
+        assert!(first.wait(silence).await.is_err() && first.again().wait(silence).await.is_err());
+        assert_eq!((began.elapsed(), first.rest()), (SURVEY, Duration::ZERO));
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use recorder::api::{self, Column, History, Phase, Progress, Status};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// For opening a stopped run's disks.
 const DISK_LIMIT: Duration = Duration::from_millis(750);
@@ -41,6 +41,8 @@ pub struct Saved {
     /// By stream: whether the recorders stored more of it during the survey. They are asked that only while a host
     /// is silent, and a stream is missing if none of them answered twice.
     pub(crate) has_moved: HashMap<usize, bool>,
+    /// By zone and seat, those that answered at first and then did not.
+    lapsed: HashSet<(u32, u8)>,
     /// A stream that has had no value since its gap counts as it did before.
     gaps: BTreeMap<usize, Range<u64>>,
 }
@@ -69,6 +71,7 @@ impl Saved {
             mute: Vec::new(),
             reach,
             has_moved: HashMap::new(),
+            lapsed: HashSet::new(),
         }
     }
 
@@ -87,15 +90,15 @@ impl Saved {
             HashSet::<_>::from_iter(saved.recorders.iter().map(|it| recorder_name(manifest, it)));
         let names = manifest.zones.iter().flatten().map(|seat| &seat.name);
         saved.silent = names.filter(|name| !answered.contains(name.as_str())).cloned().collect();
-        let first = (Instant::now(), saved.streams.clone());
+        let first = (patience.last_heard(), saved.streams.clone());
         // While streams move, recorders have seldom committed all that they have stored.
-        saved.confirm(client, manifest).await;
+        saved.confirm(client, patience, manifest).await;
         (saved, first)
     }
 
     /// Asks again those that have answered, until each count that has a bound has reached it.
-    async fn confirm(&mut self, client: &Client, manifest: &Manifest) {
-        let (began, mut pause, mut is_last) = (Instant::now(), ASK_AGAIN, false);
+    async fn confirm(&mut self, client: &Client, patience: &Patience, manifest: &Manifest) {
+        let (began, mut pause, mut is_last) = (patience.last_heard(), ASK_AGAIN, false);
         while !is_last {
             let open = self.streams.iter().zip(&manifest.streams);
             let open = open.filter(|it| it.0.is_some_and(|it| it.next < it.stored));
@@ -106,7 +109,8 @@ impl Saved {
             sleep_until((Instant::now() + pause).min(began + CONFIRMATION)).await;
             // The time is the recorders' own, however slow this client or its network is.
             (pause, is_last) = (2 * pause, began.elapsed() >= CONFIRMATION);
-            let known = self.ask_again(client, manifest, |zone| zones.contains(&zone)).await;
+            let known =
+                self.ask_again(client, patience, manifest, |zone| zones.contains(&zone)).await;
             for it in self.streams.iter_mut().flatten() {
                 known.get(it.column, WITNESSES).inspect(|&later| Counts::renew(it, later));
             }
@@ -116,12 +120,12 @@ impl Saved {
     pub(super) async fn find_movement(
         &mut self,
         client: &Client,
+        patience: &Patience,
         manifest: &Manifest,
         (at, first): Sample,
     ) {
         sleep_until(at + MOVEMENT).await;
-        let later =
-            timeout_at(at + MOVEMENT + CONFIRMATION, self.ask_again(client, manifest, |_| true));
+        let later = timeout(CONFIRMATION, self.ask_again(client, patience, manifest, |_| true));
         let later = later.await.unwrap_or_default();
         let ticks = |it: Progress| it.stored.max(it.next);
         let has_moved = |(stream, &first): (usize, &Option<Progress>)| {
@@ -132,19 +136,24 @@ impl Saved {
 
     /// Asks those of some zones that have answered, and serve.
     async fn ask_again(
-        &self,
+        &mut self,
         client: &Client,
+        survey: &Patience,
         manifest: &Manifest,
         is_wanted: impl Fn(u32) -> bool,
     ) -> Counts {
-        let patience = Patience::begin(client.round_trips());
-        let ask = |it: &Status| {
+        let (patience, has_time) = (survey.again(), !survey.rest().is_zero());
+        let ask = |it: &&Status| {
             let seat = &manifest.zones[it.zone as usize][usize::from(it.seat)];
             patience
                 .wait(|| client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, AT_MOST))
         };
         let is_asked = |it: &&Status| is_wanted(it.zone) && it.phase == Phase::Serving;
-        let answers = join_all(self.recorders.iter().filter(is_asked).map(ask)).await;
+        let mut asked = Vec::from_iter(self.recorders.iter().filter(is_asked));
+        asked.retain(|it| has_time || !self.lapsed.contains(&(it.zone, it.seat)));
+        let answers = join_all(asked.iter().map(ask)).await;
+        let silent = asked.iter().zip(&answers).filter(|it| it.1.is_err());
+        self.lapsed.extend(silent.map(|(it, _)| (it.zone, it.seat)));
         let mut known = Counts::default();
         answers.into_iter().flatten().for_each(|status| known.add(status.seat, status.columns));
         known
@@ -235,6 +244,7 @@ impl Saved {
             mute: Vec::new(),
             reach: HashMap::new(),
             has_moved: HashMap::new(),
+            lapsed: HashSet::new(),
             gaps: BTreeMap::new(),
         }
         .for_good()

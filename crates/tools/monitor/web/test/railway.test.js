@@ -27,6 +27,8 @@ test("a railway's page shows each area with its links, and leads to an area's ow
 
   await page.getByRole("link", { name: "a1" }).click();
   await page.locator(".tile").first().waitFor();
+  await page.locator("#findings", { hasText: "fallen to" }).waitFor();
+  await page.locator('.tile[data-look="root"]').first().waitFor({ state: "detached" });
   await page.goBack();
   await page.getByRole("link", { name: "a1" }).waitFor();
   console.child.kill("SIGSTOP");

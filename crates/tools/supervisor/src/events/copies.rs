@@ -69,33 +69,45 @@ fn keepers(host: &Host) -> BTreeSet<u32> {
     all.filter(|&it| it != host.bundle.number()).collect()
 }
 
-/// Each keeper has rounds of its own, so a silent keeper delays no other.
 pub async fn keep_copying(host: Arc<Host>) -> anyhow::Result<()> {
     let (host, keepers) = (&*host, keepers(&host));
     // Until a keeper has the start, nothing would tell of this boot if the disk were lost.
     let is_boot = lock(&host.events.author).compared == 0;
-    // The rounds without a keeper count the pages' ages.
-    let copies = keepers.iter().copied().map(Some).chain([None]).map(|keeper| {
-        let round = move || copy_to(host, &host.bundle.network, keeper.into_iter().collect());
-        after_news(host, is_boot, round)
-    });
-    let clocks = after_news(host, is_boot, || async {
+    let news = &host.events.copies.news;
+    let copies =
+        copy_to_each(news, is_boot, &keepers, |it| copy_to(host, &host.bundle.network, it));
+    let clocks = after_news(news, is_boot, || async {
         clock::compare(host, &keepers).await;
         let author = lock(&host.events.author);
         author.compared == author.sequence
     });
     host.events.copies.stay();
-    tokio::join!(join_all(copies), clocks, keep_bequeathing(host));
+    tokio::join!(copies, clocks, keep_bequeathing(host));
     Ok(())
+}
+
+/// Each keeper has rounds of its own, so a silent keeper delays no other.
+async fn copy_to_each<Round: Future<Output = bool>>(
+    news: &watch::Sender<()>,
+    is_urgent: bool,
+    keepers: &BTreeSet<u32>,
+    round: impl Fn(BTreeSet<u32>) -> Round,
+) {
+    // The rounds without a keeper count the pages' ages.
+    let (round, each) = (&round, keepers.iter().copied().map(Some).chain([None]));
+    let rounds = |keeper: Option<u32>| {
+        after_news(news, is_urgent, move || round(keeper.into_iter().collect()))
+    };
+    join_all(each.map(rounds)).await;
 }
 
 /// Never returns. A round says whether it has done its work.
 async fn after_news<Round: Future<Output = bool>>(
-    host: &Host,
+    news: &watch::Sender<()>,
     mut is_urgent: bool,
     round: impl Fn() -> Round,
 ) {
-    let mut news = host.events.copies.news.subscribe();
+    let mut news = news.subscribe();
     loop {
         if !std::mem::take(&mut is_urgent) {
             tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
@@ -233,6 +245,30 @@ pub async fn take(
 mod tests {
     use super::*;
     use deploy::events::Fact;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frozen_keeper_delays_no_copy_to_another() {
+        let (news, copies) = (watch::Sender::new(()), &std::cell::Cell::new(0));
+        let round = |keepers: BTreeSet<u32>| async move {
+            copies.set(copies.get() + u32::from(keepers.contains(&2)));
+            if keepers.contains(&1) {
+                tokio::time::sleep(LIMIT).await;
+            }
+            !keepers.contains(&1)
+        };
+        let observe = async {
+            for count in 1..20 {
+                news.send_replace(());
+                tokio::time::sleep(Duration::from_millis(PAUSE_MS.end + 1)).await;
+                assert!(copies.get() >= count);
+            }
+        };
+        let keepers = [1, 2].into();
+        tokio::select! {
+            () = copy_to_each(&news, false, &keepers, round) => unreachable!("it never returns"),
+            () = observe => {}
+        }
+    }
 
     #[test]
     fn pages_that_are_longer_than_a_request_arrive_whole_from_any_byte_on() {

@@ -57,7 +57,7 @@ fn the_waits_that_a_deposed_leader_left_behind_raise_nothing() {
     committed.epoch = *latest;
     let survey = survey.with_leaders_first();
     assert_eq!(survey.summary(), "c0 has no standby; no stream waits on it");
-    assert_eq!(alarms(&survey), ["1 standby could not take over, c0+standby first"]);
+    assert_eq!(alarms(&survey), ["1 standby is not ready for a takeover, c0+standby first"]);
 }
 
 fn alarms(survey: &Survey) -> Vec<String> {

@@ -168,3 +168,74 @@ fn a_stall_that_a_takeover_ends_has_the_takeovers_cause() {
     let stalls = texts("stall", &ALL, &east, &[(13_000, takeover("c0+standby", 2))]);
     assert_eq!(stalls, ["1 stream stalled for 3 s, after c0 died"]);
 }
+
+#[test]
+fn streams_that_two_boots_of_a_host_saw_stand_still_count_once() {
+    let again = Fact::Stalled {
+        node: "c0".into(),
+        term: term(2),
+        streams: 2,
+        spell: 0,
+        awaited: Some(Awaited::Controller(1)),
+    };
+    let east = [
+        (500, leading("c0", 1)),
+        (10_000, waits("c0", 2, Awaited::Controller(1))),
+        (13_000, started()),
+        (13_200, again),
+        (13_500, leading("c0", 2)),
+        (17_000, moved("c0")),
+    ];
+    let west = [
+        (10_000, mishap("c1", Mishap::Paused)),
+        (10_000, waits("c1", 1, Awaited::Itself)),
+        (17_000, moved("c1")),
+    ];
+    assert_eq!(
+        texts("stall", &ALL, &east, &west),
+        ["3 streams stalled for 7 s, after c1 was paused"]
+    );
+}
+
+#[test]
+fn a_survey_has_an_outages_length_through_a_restart_unless_it_may_lack_a_lead() {
+    let stall = (10_000, waits("c0", 2, Awaited::Recorders));
+    let east = [(500, leading("c0", 1)), stall, (13_000, started()), (25_000, leading("c0", 3))];
+    let stalls = |west: &[Observation]| {
+        let all = [&written_by("east", &east), west].concat();
+        let Events(all) = with_context(&ALL, &all, Grouping::Together, |all, context| {
+            Events::of(all, &Context { is_whole: false, ..context })
+        });
+        Vec::from_iter(all.into_iter().filter(|it| it.kind == "stall").map(|it| it.duration_ms))
+    };
+    let west = written_by("west", &silence("north", 20_000, 30_000));
+    assert_eq!([stalls(&west), stalls(&west[2..])], [[Some(15_000)], [None]]);
+}
+
+#[test]
+fn a_lead_that_moves_while_the_recorders_are_away_is_a_takeover() {
+    let deposed = Fact::Deposed { node: "c0".into(), failing: None };
+    let east = [(500, leading("c0", 1)), (9_000, deposed)];
+    let west = [(10_000, leading("c0+standby", 2)), (10_000, takeover("c0+standby", 2))];
+    let expected = texts("takeover", &ALL, &east, &west);
+    assert_eq!((expected.len(), &expected), (1, &texts("takeover", &ALL, &east, &west[..1])));
+}
+
+#[test]
+fn the_stall_of_a_host_that_is_late_for_a_change_ends_when_the_new_plan_runs() {
+    let mut models = Models::default();
+    models.plans = vec![(0, 0), (5, 0)];
+    let east = [(10_000, waits("c0", 2, Awaited::Recorders)), (13_000, Fact::Replanned)];
+    let lengths = |at| {
+        let term = Term { plan: 5, ..term(1) };
+        let west = [(at, Fact::Leading { node: "c0+standby".into(), term, streams: 2 })];
+        let all = [written_by("east", &east), written_by("west", &west)].concat();
+        let Events(all) = with_context(&ALL, &all, Grouping::Together, |all, context| {
+            Events::of(all, &Context { models: &models, ..context })
+        });
+        Vec::from_iter(
+            all.into_iter().filter(|it| it.kind == "stall").flat_map(|it| it.duration_ms),
+        )
+    };
+    assert_eq!([10_200, 12_000, 14_000].map(lengths), [vec![], vec![2_000], vec![3_000]]);
+}

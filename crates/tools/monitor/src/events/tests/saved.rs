@@ -1,0 +1,65 @@
+//! The saved times decide on stalls.
+
+use super::*;
+use client::{Known, Lull};
+use deploy::events::Notice;
+
+/// Two streams of `c0` saved nothing in each of these times. All else is known from the first second to the 99th.
+fn stalls(lulls: &[(u64, Option<u64>)], is_seam: bool, hosts: [&[(u64, Fact)]; 2]) -> Vec<String> {
+    let owner = (0, 0);
+    let lull = |&(from, to): &(u64, Option<u64>)| {
+        let (from_ms, to_ms) = (TODAY + from, to.map(|it| TODAY + it));
+        (Lull { owner, heir: owner, from_ms, to_ms, is_seam }, 2)
+    };
+    let zone_ms = TODAY + 99_000;
+    let known = Known { from_ms: TODAY + 1_000, to_ms: Some(zone_ms), zone_ms };
+    let lulls = Lulls {
+        all: lulls.iter().map(lull).collect(),
+        known: [(owner, known)].into(),
+        failure: None,
+    };
+    let observations = [written_by("east", hosts[0]), written_by("west", hosts[1])].concat();
+    let Events(all) = with_context(&ALL, &observations, Grouping::Together, |all, context| {
+        Events::along(all, &Timeline::of(all, context.running), &context, (&lulls, Some(0)))
+    });
+    all.into_iter().filter(|it| it.kind == "stall").map(|it| it.text).collect()
+}
+
+fn noted(from: u64, to: u64) -> [(u64, Fact); 2] {
+    [(from, waits("c0", 2, Awaited::Recorders)), (to, moved("c0"))]
+}
+
+#[test]
+fn an_outage_that_no_host_has_noted_is_listed_with_any_fault_of_its_controller() {
+    let lulls = [(10_000, Some(17_000)), (20_000, Some(22_000)), (30_000, None)];
+    let died = [(20_100, mishap("c0+standby", Mishap::Died))];
+    let expected = ["for 7 s", "for 2 s, after c0+standby died", "until now"];
+    assert_eq!(
+        stalls(&lulls, false, [&[], &died]),
+        expected.map(|it| format!("2 streams stalled {it}"))
+    );
+}
+
+#[test]
+fn a_note_gives_only_the_cause_where_the_times_are_known() {
+    let expected = ["2 streams stalled for 7 s, waiting for the recorders"];
+    for east in [&noted(14_000, 15_500)[..], &noted(10_000, 50_000), &noted(10_000, 0)[..1]] {
+        assert_eq!(stalls(&[(10_000, Some(17_000))], false, [east, &[]]), expected);
+        assert_eq!(stalls(&[], false, [east, &[]]), [""; 0]);
+    }
+    for unknown in [noted(500, 7_500), noted(99_000, 106_000)] {
+        assert_eq!(stalls(&[], false, [&unknown, &[]]), expected);
+    }
+}
+
+#[test]
+fn neither_a_stop_of_all_hosts_nor_a_clock_makes_an_outage() {
+    let (lull, none) = ([(10_000, Some(21_000))], [""; 0]);
+    let down = [(10_100, Fact::Stopped), (20_000, started())];
+    assert_eq!(stalls(&lull, false, [&down, &down]), none);
+    assert_eq!(stalls(&lull, false, [&down, &[]]).len(), 1);
+    assert_eq!(stalls(&lull, true, [&[], &[]]), none);
+    let step = |by_ms| [(21_200, Fact::Notice(Notice::ClockStepped { by_ms }))];
+    assert_eq!(stalls(&lull, false, [&step(11_000), &[]]), none);
+    assert_eq!(stalls(&[], false, [&noted(20_000, 23_000), &step(-3_000)]).len(), 1);
+}
