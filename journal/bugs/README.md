@@ -485,6 +485,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A takeover at a link's output invented a train](p-takeover-at-the-output-invents-a-train.md)
 - [A former leader's linker kept a link from being passed on](p-former-leader-keeps-a-link-from-being-passed-on.md)
 - [A neighbour's earlier edit made `change` refuse a sound edit](p-earlier-edit-blocks-a-reader.md)
+- [A copy of `bundles` from 0.5.0 made a second root](p-old-copy-mints-a-second-root.md)
 
 ### Access
 

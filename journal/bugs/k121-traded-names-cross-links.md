@@ -22,7 +22,7 @@ Outside testing then traded two links that one junction signal reads, so that ne
 
 An edit may also invert a link's meaning at both ends, and keep all its readers. To refuse every edit that touches both ends would refuse each edit of a node that all signals share. To compare safe values would miss
 an engineer who forgets to invert that too, and the output's area does not store it. So `change` [tries the mixed models](../../docs/internals/links.md#edits-that-touch-both-ends) on random inputs. That is a search and no proof.
-The first trial ran only for an edited output with an edited reader within three `pre`s, and mixed all links at once. Outside testing passed it through a relaying area and behind four `pre`s. It now runs at every edit, on the models that the areas really have.
+The first trial ran only for an edited output with an edited reader within three `pre`s, and mixed all links at once. Outside testing passed it through a relaying area and behind four `pre`s. It now runs at every edit, on the models that the areas really have. On the generated line of 640 controllers in 16 areas it added 3 to 4 s to a change, on three busy cores, and passed three edits of shared constants.
 
 ## Cost
 

@@ -107,6 +107,13 @@ fn join(railway: &Path, drafts: &mut [Draft]) -> Result<()> {
         new.add(&provision::areas::join(railway, name, deployment)?);
     }
     drafts.iter_mut().map(|it| &mut it.run_options.field.links).try_for_each(|links| {
+        if links.railway.has_other_root(&new) {
+            tracing::warn!(
+                "this area's last plan knew another key than {} has, so its neighbours will not believe it. Bundle it \
+                 again into the copy of `bundles` from which they were last changed, or change each of them from this copy",
+                railway.join(deploy::names::LINK_SECRET).display()
+            );
+        }
         links.railway.replace(&new);
         Ok(provision::areas::introduce(railway, links)?)
     })

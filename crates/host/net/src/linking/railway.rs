@@ -63,6 +63,11 @@ impl Railway {
         *self == Self::default()
     }
 
+    /// Whether both have a root, and not the same.
+    pub fn has_other_root(&self, other: &Self) -> bool {
+        self.root.is_some() && other.root.is_some() && self.root != other.root
+    }
+
     /// Has the `root` make the deployment of an `authority` an incarnation of an area.
     pub fn with(
         mut self,

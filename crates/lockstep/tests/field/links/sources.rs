@@ -225,3 +225,17 @@ fn links_that_trade_names_are_refused_although_their_reader_is_renamed_too() {
     }
     site.stderr(2, &change("west"));
 }
+
+#[test]
+fn a_restore_from_a_copy_of_bundles_that_lacks_the_root_names_the_remedy() {
+    let site = sandbox();
+    let _hosts = start(&site, 1_500);
+    site.ok(&format!("backup --dir {WEST} --out copy"));
+    let root = std::fs::read(site.path("bundles/links.json")).unwrap();
+    let root: serde_json::Value = serde_json::from_slice(&root).unwrap();
+    std::fs::create_dir(site.path("old")).unwrap();
+    site.write("old/links.json", &root["authority"]["link_secret"].to_string());
+    let restore =
+        format!("bundle {FILES} {DECLARED} --hosts hosts.toml --area west --from copy --out old");
+    site.expect(0, "its neighbours will not believe it", &restore);
+}
