@@ -441,6 +441,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K109: the prover's file dropped a subrange](k109-prover-file-drops-a-subrange.md)
 - [Regression: a renumbering gave a property the past of another variable](p-renumbered-locks.md)
 - [Regression: a rename was refused while a sensor broke an `assert`](p-failed-sensor-blocks-a-rename.md)
+- [K24 to K26, open: what a change cannot know](k24-what-a-change-cannot-know.md)
 - [A change that ended a live stream only warned](p-change-ends-a-stream.md)
 - [A scenario passed although its stream had ended](p-scenario-passes-on-an-ended-stream.md)
 

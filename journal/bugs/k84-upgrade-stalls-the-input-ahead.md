@@ -6,6 +6,6 @@ Found by model-run outside testing of 0.5.0.
 - **Cause.** Inputs that are ahead wait for the rest of their scan, however far ahead they are.
 - **Fix.** An input's ledger says whether it has ever taken a tick with its whole scan. One that has not, and is over 15 ticks ahead, goes on as a scan of its own and skips one tick in seven until it is level. From then on it waits as any other does. Records and flags stay whole meanwhile.
 - **Rejected.** To let every input that is far ahead go on would tear scans that are whole today, after each [outage of a mixed driver](k14-wait-after-an-outage.md). To go by whether the ticks ahead were true readings fails, since a restart of the driver puts substitutes after them.
-- **Cost.** One bit in the ledger. The scans stay torn for six times the lead, where `18f93c1f` left them so for good. A restore has no ledgers, so inputs that its backup has far apart go on in the same way.
-- **Left.** The files of a change do not carry that bit, and take it to be set. So a change before the inputs are level brings back the wait for the rest of the lead. An input with no safe value has no ledger, and always waits.
+- **Cost.** One bit in the ledger, which a change carries in plan files of format 8. The scans stay torn for six times the lead, where `18f93c1f` left them so for good. A restore has no ledgers, so inputs that its backup has far apart go on in the same way.
+- **Left.** An input with no safe value has no ledger, and always waits.
 - **Test.** `inputs_that_have_never_been_level_come_together_with_no_stall_and_then_stay_whole` in `sim/tests/simulation/ties.rs`.

@@ -59,6 +59,7 @@ impl Mark {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Carried", into = "Carried")]
 pub struct Ledger {
     /// The value that stands for a train. None until the log has a ledger of the input.
     pub safe: Option<u64>,
@@ -72,20 +73,66 @@ pub struct Ledger {
     pub is_broken: bool,
     /// Whether a break has made it safe with no train owed, so that this pulse can stand for a train from the break.
     /// A change of plan forgets it, and that train then gets a pulse of its own.
-    #[serde(skip)]
     pub is_spare: bool,
     /// Whether the input has had neither a tick nor a live source, so that nothing was to be watched.
     pub is_new: bool,
     /// Whether the input is known to have taken a tick with all of its driver's scan. It then waits for that scan,
-    /// however far ahead it is. A change of plan takes that for granted.
-    #[serde(skip, default = "granted")]
+    /// however far ahead it is.
     pub has_been_level: bool,
     /// For a link: the tick of its output from which that had the last value to be offered.
     pub source_tick: u64,
 }
 
-fn granted() -> bool {
-    true
+/// What a change of plan keeps of a ledger.
+#[derive(Serialize, Deserialize)]
+struct Carried {
+    safe: Option<u64>,
+    total: u64,
+    owed: u8,
+    marks: [Option<Mark>; SOURCES],
+    is_safe: bool,
+    is_broken: bool,
+    past: Past,
+    source_tick: u64,
+}
+
+/// The first two have the bytes of [`Ledger::is_new`], which is what plan files of format 7 have.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Past {
+    Level,
+    None,
+    NeverLevel,
+}
+
+impl From<Ledger> for Carried {
+    fn from(it: Ledger) -> Self {
+        let Ledger { safe, total, owed, marks, is_safe, is_broken, source_tick, .. } = it;
+        let past = match (it.is_new, it.has_been_level) {
+            (true, _) => Past::None,
+            (false, true) => Past::Level,
+            (false, false) => Past::NeverLevel,
+        };
+        Self { safe, total, owed, marks, is_safe, is_broken, past, source_tick }
+    }
+}
+
+impl From<Carried> for Ledger {
+    fn from(it: Carried) -> Self {
+        let Carried { safe, total, owed, marks, is_safe, is_broken, past, source_tick } = it;
+        let (is_new, has_been_level) = (past == Past::None, past != Past::NeverLevel);
+        Self {
+            safe,
+            total,
+            owed,
+            marks,
+            is_safe,
+            is_broken,
+            is_spare: false,
+            is_new,
+            has_been_level,
+            source_tick,
+        }
+    }
 }
 
 const WORDS: usize = 4 + 4 * SOURCES + 1;
@@ -232,6 +279,20 @@ mod tests {
                 }
             },
         )
+    }
+
+    #[test]
+    fn a_change_keeps_whether_an_input_has_been_level_and_reads_what_format_7_kept() {
+        let read = |bytes: Vec<u8>| postcard::from_bytes::<Ledger>(&bytes).unwrap();
+        let level = Ledger { has_been_level: true, ..Ledger::unwatched(1) };
+        for ledger in [Ledger::new(1), Ledger::unwatched(1), level] {
+            assert_eq!(read(postcard::to_allocvec(&ledger).unwrap()), ledger);
+        }
+        for it in [Ledger::new(1), level] {
+            let old =
+                (it.safe, it.total, it.owed, it.marks, it.is_safe, it.is_broken, it.is_new, 0_u64);
+            assert_eq!(read(postcard::to_allocvec(&old).unwrap()), it);
+        }
     }
 
     proptest! {
