@@ -375,6 +375,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A running gateway kept an old safe value in silence](p-gateway-keeps-an-old-safe-value.md)
 - [Regression: a gateway's slow exit made a restart invent a train](p-slow-exit-of-a-gateway.md)
 - [Regression: a gateway that ended with its host put out the other host's lamps](p-shutdown-of-a-host-blinks-lamps.md)
+- [K20, open: A lamp with too little time for a takeover gets only a warning](k20-too-little-time-gets-a-warning.md)
 - [K19: Units that die together invented a train on a sound unit](k19-units-that-die-together.md)
 
 ### Trains and commands

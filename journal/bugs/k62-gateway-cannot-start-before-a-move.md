@@ -15,3 +15,4 @@ A run on one machine knows all names and refuses an unknown one, so a renamed in
 ## Test
 
 `a_gateway_that_is_started_ahead_of_a_move_waits_for_its_input_and_then_reads_it` in `crates/lockstep/tests/field/modbus`.
+`a_gateway_can_be_started_ahead_of_a_rename_on_one_machine` is expected to fail.

@@ -152,3 +152,12 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
     assert!(substitutes == 0 && dark_writes.is_empty(), "{}", gateway.stderr());
     site.ok("verify --dir run");
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k62-gateway-cannot-start-before-a-move.md"]
+fn a_gateway_can_be_started_ahead_of_a_rename_on_one_machine() {
+    let (site, _run) = hut(MODEL, "a x y", "a,true", "--field a");
+    let gateway = gateway(&site, device(Limits::default()).1, "signal,table,address\nb,discrete,0");
+    await_told(&gateway, "`b`");
+    assert!(gateway.stderr().contains("waiting for a change"), "{}", gateway.stderr());
+}

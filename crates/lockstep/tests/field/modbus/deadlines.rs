@@ -151,3 +151,16 @@ fn a_map_whose_lamp_would_fall_at_an_ordinary_takeover_is_refused() {
         site.spawn(&format!("modbus --dir run --map {map} --instance home")).expect(2, cause);
     }
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k20-too-little-time-gets-a-warning.md"]
+fn a_map_whose_lamp_would_fall_at_a_slow_takeover_is_refused() {
+    let model = "node main(a: bool) returns (x: bool); let x = a; tel";
+    let (site, _run) = hut(model, "a x", "x,false", "--field a --standby");
+    let (_device, address) = device(Limits::default());
+    let map = format!("{HEADER}\na,discrete,0,1,20,170,300\nx,coil,0,1");
+    let map = write_map(&site, address, &map);
+    let gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
+    await_told(&gateway, "--max-age-ms");
+    assert!(gateway.stderr().contains("misses the lamps' age limit"), "{}", gateway.stderr());
+}
