@@ -216,6 +216,7 @@ outdated, with the test that keeps its scenario.
 
 | File | Has |
 |---|---|
+| [cost-of-the-fixes](cost-of-the-fixes.md) | 0.5.0 timed in turn with the fixes of its bugs |
 | [figures-of-0.5](figures-of-0.5.md) | each timed run of 0.5.0, with its commit |
 | [figures-of-0.4](figures-of-0.4.md) | each timed run of 0.4.0, with its commit |
 | [figures-of-0.3](figures-of-0.3.md) | each timed run of 0.3.0, with its commit |
