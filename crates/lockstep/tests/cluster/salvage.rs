@@ -200,12 +200,14 @@ fn a_salvage_begins_at_the_first_of_several_plans_after_a_lost_volume() {
     let site = Sandbox::new();
     write_stations(&site, 0);
     let run = site.start(STATIONS);
-    site.await_more("run", 10);
+    // A volume ends at a snapshot.
+    site.await_more("run", 60);
     site.ok("stop --dir run");
     run.expect(0, "");
     site.ok("prune --dir run --before 0");
     let shelf = |name| Shelf::within(&disk(&site, name));
     let early = Vec::from_iter(shelf("0a").names());
+    assert!(early.iter().any(|it| it.reach > 0), "{early:?}");
     let run = site.start(STATIONS);
     site.await_more("run", 25);
     let ticks =

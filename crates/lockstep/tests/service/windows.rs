@@ -149,7 +149,8 @@ fn a_time_in_an_outage_does_not_count_by_a_stream_that_has_stayed_down() {
         Vec::from_iter(times.iter().map(|it| it.parse::<i64>().unwrap()))
     });
     let last = west.iter().chain(&east).max().unwrap();
-    let time = jiff::Timestamp::from_millisecond(last + 1).unwrap();
+    // Each recorder has its own time for a tick, and another may answer the next question.
+    let time = jiff::Timestamp::from_millisecond(last + 250).unwrap();
     site.signal("E", rustix::process::Signal::CONT);
     await_more(&site, "run", "east", 20);
     for command in ["export", "export west east", "export east west", "replay"] {
