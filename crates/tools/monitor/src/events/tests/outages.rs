@@ -239,3 +239,12 @@ fn the_stall_of_a_host_that_is_late_for_a_change_ends_when_the_new_plan_runs() {
     };
     assert_eq!([10_200, 12_000, 14_000].map(lengths), [vec![], vec![2_000], vec![3_000]]);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/p-deposed-leader-leaves-an-outage-unlisted.md"]
+fn the_notes_alone_have_the_time_from_a_leaders_standing_down_to_the_next_lead() {
+    let deposed = Fact::Deposed { node: "c0".into(), failing: None };
+    let (east, west) =
+        ([(500, leading("c0", 1)), (10_000, deposed)], [(16_000, leading("c0+standby", 2))]);
+    assert_eq!(texts("stall", &ALL, &east, &west), ["2 streams stalled for 6 s"]);
+}
