@@ -2,9 +2,9 @@
 
 ## The problem
 
-`events` took each outage from what the hosts had noted. Testers found eight ways in which that missed, shortened or invented one: standbys that led, a restart, a paused supervisor,
+`events` took each outage from what the hosts had noted. Model-run outside testing found eight ways in which that missed, shortened or invented one: standbys that led, a restart, a paused supervisor,
 a woken leader, deleted cells, a restarted recorder, a deposed leader and a host that was late for a change. The first six each got a rule of its own.
-Every tester found them by comparing `events` with `export --times`, so the product had the true answer all along.
+Each was found by comparing `events` with `export --times`, so the product had the true answer all along.
 
 ## Options
 
