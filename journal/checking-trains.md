@@ -79,6 +79,16 @@ A later trial at a load of 200 had 3 violations in 23,480 watched trains. In eac
 
 An alignment could force one safe tick without owing a train, which would end that repeat. But a train that only a new driver sees in a stall would then merge with the next, which is the worse error. The judge is unchanged, so it still reports all three.
 
+### With late datagrams
+
+Three later trials each had 4 cores of a machine whose load was 80 to 130. None has been made on quiet cores since.
+
+| Network | Faults, with moves | Trains watched | Violations |
+|---|---|---|---|
+| no delay | 53, 9 | 24,529 | 0 |
+| `--delay-ms 8` | 51, 7 | 23,211 | 1, [a repeat in a move](bugs/q-move-repeats-a-train-beside-a-slow-driver.md) |
+| the same, with that mended | 50, 9 | 20,056 | 0 |
+
 ## Speed, against the release
 
 Optimised builds ran alternately, three times each, before the two bugs were mended.
