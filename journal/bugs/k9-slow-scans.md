@@ -1,6 +1,6 @@
 # Two trains that slow drivers each saw one of were one pulse
 
-This is K9, from [checking trains](../checking-trains.md#drivers-that-scan-too-seldom). It is narrowed, and what is left cannot be fixed.
+This is K9, from [checking trains](../checking-trains.md#drivers-that-scan-too-seldom). It is narrowed, and still open. Some of what is left cannot be fixed.
 
 - **Cause.** A driver that had missed a train was marked anew only at a rest: both drivers had to scan 100 ms after the train's *end*. Until then, its next train passed for the one that it had missed.
 - **Fix.** It is marked anew once it alone has scanned 100 ms after the train's *beginning*. A sound sensor has shown that train by then, so the driver's next is another. Links keep the old rule.
@@ -20,3 +20,4 @@ Either answer is wrong for one of them. The drivers can measure their gaps, but 
 
 Tests: `a_driver_that_has_slept_through_a_train_counts_the_next_although_the_other_sleeps_then`, and the model check, which now lets the skew pass since a train's beginning alone.
 `two_trains_that_slow_drivers_each_see_one_of_are_two_pulses` has the history above, and is expected to fail.
+So is `two_trains_that_drivers_which_take_turns_each_see_one_of_are_two_pulses`, whose trains lie 130 ms apart. The second remedy would pass that test, at the cost that it names.

@@ -112,7 +112,7 @@ mod tests {
     use std::io::Write;
     use std::os::fd::{AsFd, OwnedFd};
 
-    /// A reader's and a writer's end of each kind that is no pipe. Sockets have the least room that can be asked for too.
+    /// A reader's and a writer's end of each kind that is no pipe. The last two have the least buffer on the side that decides.
     fn other_ends() -> [(OwnedFd, OwnedFd); 6] {
         let unix =
             |kind| socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None).unwrap();
@@ -162,12 +162,20 @@ mod tests {
 
     #[test]
     fn a_short_backlog_in_a_socket_or_terminal_has_held_up_no_writer() {
-        assert_eq!(were_full(25)[..5], [false, false, false, false, true]);
+        assert_eq!(were_full(25), [false, false, false, false, true, true]);
     }
 
     #[test]
     fn a_full_socket_or_terminal_may_have_held_up_the_next_line() {
         assert_eq!(were_full(usize::MAX), [true; 6]);
+    }
+
+    #[test]
+    fn a_look_that_was_paused_itself_trusts_no_room_and_is_full_until_its_end() {
+        let (reader, writer) = &other_ends()[0];
+        rustix::io::write(writer, b"a\n").unwrap();
+        let (mut pipe, now) = (Pipe::new(reader.as_fd()), since_boot());
+        assert!(pipe.read(now - LEASE).unwrap().unwrap().full_until >= Some(now));
     }
 
     #[test]

@@ -220,3 +220,17 @@ fn two_trains_that_slow_drivers_each_see_one_of_are_two_pulses() {
     let scans = |at, ms| if at == 0 { !(60..160).contains(&ms) } else { ms >= 60 };
     assert_eq!(pulses_of_slow_scans(1, [[0, 50], [100, 150]], scans), [2, 0]);
 }
+
+/// So does one train, if the second driver's sensor or program is 130 ms late.
+#[test]
+#[ignore = "expected to fail: journal/bugs/k9-slow-scans.md"]
+fn two_trains_that_drivers_which_take_turns_each_see_one_of_are_two_pulses() {
+    let mut track = Track::new(1, true, 0.0);
+    for witness in [0, 1] {
+        let other = track.drivers[1 - witness].take();
+        track.train(50);
+        track.run(80);
+        track.drivers[1 - witness] = other;
+    }
+    assert_eq!(track.trains(), [2, 0]);
+}
