@@ -9,3 +9,12 @@ Found by model-run outside testing of 0.5.0.
 - **Cost.** One bit in the ledger, which a change carries in plan files of format 8. The scans stay torn for six times the lead, where `18f93c1f` left them so for good. A restore has no ledgers, so inputs that its backup has far apart go on in the same way.
 - **Left.** An input with no safe value has no ledger, and always waits.
 - **Test.** `inputs_that_have_never_been_level_come_together_with_no_stall_and_then_stay_whole` in `sim/tests/simulation/ties.rs`.
+
+## A fault of that fix
+
+Model-run outside testing started a driver 3 s after an upgrade from 0.5.0, or after a restore. Its inputs had been level, but no ledger said so, and the one with a safe value had run ahead meanwhile. All 369 ticks then mixed scans up to 2.5 s apart.
+
+An input now counts as level if it is within 15 ticks of all the controller's field inputs when an engine takes over the log. And it goes on ahead only of an input that it was far ahead of at that moment.
+Scans are still torn if the inputs were truly apart in the backup. They are too if another input lags, and the controller restarts again before the late driver's first scan.
+
+Test: `inputs_that_were_level_at_an_upgrade_stay_whole_although_their_driver_is_late`.

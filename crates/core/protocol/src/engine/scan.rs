@@ -56,6 +56,16 @@ impl Engine {
         for group in &mut self.surplus.groups {
             group.is_scanned = group.sensors.iter().any(|it| scanned.contains(it));
         }
+        for it in &inputs {
+            let (sensor, ring) = self.sensor(it.buffer);
+            sensor.connected_at = sensor.logged(ring);
+        }
+        // Which inputs share a driver is not known yet, and a lead may arise before that is.
+        let least = inputs.iter().map(|it| self.sensor(it.buffer).0.connected_at).min();
+        for it in &inputs {
+            let sensor = self.sensor(it.buffer).0;
+            sensor.has_been_level |= least.is_some_and(|it| sensor.connected_at - it <= FAR_APART);
+        }
         self.scans = Scans {
             cohort: Vec::with_capacity(inputs.len()),
             present: Vec::with_capacity(inputs.len()),
@@ -105,8 +115,14 @@ impl Engine {
             if !first.may_be_apart() && first.ahead_at.is_none() {
                 continue;
             }
-            let (may_be, seat) = (first.may_be_apart(), first.seat);
+            let (may_be, seat, began) = (first.may_be_apart(), first.seat, first.connected_at);
             let far = if first.ahead_at.is_some() { 0 } else { FAR_APART };
+            // It may have been ahead only of another driver's inputs.
+            let may_be = may_be
+                && inputs.iter().any(|it| {
+                    let other = self.sensor(it.buffer).0;
+                    other.seat == seat && began - other.connected_at > FAR_APART
+                });
             let least = |inputs: &[Scanned]| {
                 let places = inputs.iter().filter_map(|it| self.place_in_scan(it.buffer));
                 places.filter(|it| Some(it.0.seat) == seat).map(|it| it.1).min()

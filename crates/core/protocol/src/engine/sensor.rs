@@ -63,6 +63,8 @@ pub struct Sensor {
     pub(super) ahead_at: Option<Tick>,
     /// Whether this boot has seen what [`crate::field::Ledger::has_been_level`] says.
     pub(super) has_been_level: bool,
+    /// For a field input, its next tick when this engine took over the log.
+    pub(super) connected_at: Tick,
     /// Another buffer of its seat, which keeps it from latching.
     pub(super) waits_for: Option<usize>,
     /// For a field input with a safe value.
@@ -100,6 +102,7 @@ impl Sensor {
             trunk: None,
             ahead_at: None,
             has_been_level: false,
+            connected_at: 0,
             waits_for: None,
             trains: None,
         }

@@ -9,10 +9,14 @@ const HOME: NodeId = NodeId::Controller(0);
 const MODEL: &str = "node main(a, b: int) returns (x, y: int); let x = a + 1; y = b * 2; tel";
 
 fn cluster(seed: u64) -> Cluster {
-    let graph = flatten::flatten(&lustre::load_text("m.lus", MODEL, None).unwrap()).unwrap();
+    cluster_of(MODEL, seed)
+}
+
+fn cluster_of(model: &str, seed: u64) -> Cluster {
+    let graph = flatten::flatten(&lustre::load_text("m.lus", model, None).unwrap()).unwrap();
     let placement = Placement::numbered(1, vec![0; graph.blocks.len()]);
     let plan = planner::plan(&graph, &placement, &Options::default()).unwrap();
-    let inputs = Inputs::Live(vec![vec![0; 2]]);
+    let inputs = Inputs::Live(vec![vec![0; graph.inputs.len()]]);
     let setup = Setup { inputs, tick_limit: None, ..Setup::standard(seed, vec![]) };
     Cluster::with_standbys(plan.programs, setup, false)
 }
@@ -118,4 +122,28 @@ fn inputs_that_have_never_been_level_come_together_with_no_stall_and_then_stay_w
     let [a, b] = &cluster.saved().inputs[..] else { panic!() };
     let mut ticks = a.values.iter().zip(&b.values).skip(level);
     assert!(ticks.len() > 200 && ticks.all(|(a, b)| a == b || *a == 0));
+}
+
+#[test]
+fn inputs_that_were_level_at_an_upgrade_stay_whole_although_their_driver_is_late() {
+    // No driver ever gives `c`, which so falls behind.
+    const WITH_A_THIRD: &str =
+        "node main(a, b, c: int) returns (x, y, z: int); let x = a + 1; y = b * 2; z = c; tel";
+    for (model, restarts) in [(MODEL, false), (MODEL, true), (WITH_A_THIRD, false)] {
+        let mut cluster = cluster_of(model, 1);
+        cluster.declare(|_| field(None));
+        let mut drivers = [(cluster.driver(HOME, 0), &[0, 1][..])];
+        drive(&mut cluster, &mut drivers, 2_000);
+        drive(&mut cluster, &mut [], 500);
+        cluster.declare_anew(HOME, |input| field((input == 0).then_some(0)));
+        restart(&mut cluster);
+        drive(&mut cluster, &mut [], 2_000);
+        restarts.then(|| restart(&mut cluster));
+        drive(&mut cluster, &mut [], 1_000);
+        assert!(lead(&cluster) > 100);
+        drive(&mut cluster, &mut drivers, 6_000);
+        let [a, b, ..] = &cluster.saved().inputs[..] else { panic!() };
+        let mut ticks = a.values.iter().zip(&b.values);
+        assert!(ticks.len() > 300 && ticks.all(|(a, b)| a == b || *a == 0), "{model}, {restarts}");
+    }
 }
