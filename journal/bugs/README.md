@@ -577,6 +577,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K5: a history that was never written kept a zone from starting](k5-unwritten-history-is-a-rival.md)
 - [K36: `status` called a silent recorder "starting"](k36-silent-recorder-is-starting.md)
 - [K118: a busy machine's recorders kept growing](k118-busy-machine-grows-recorders.md)
+- [K120: volumes lack half a minute](k120-volumes-lack-half-a-minute.md)
 - [K158: one cut link stalled two hosts that stand by for each other](k158-cut-between-paired-hosts.md)
 - [K159: a longer route was taken for a queue](k159-longer-route-is-no-queue.md)
 

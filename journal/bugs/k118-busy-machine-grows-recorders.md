@@ -10,4 +10,4 @@ Model-run outside testing of 0.5.0 found it, with the script `busy_machine_grows
 
 **Still open.** The script still fails. The longest journal now had 26 MiB, and memory stayed near 1,250 MiB for half a minute, but its peak of 1,642 is over twice the 637 of calm running.
 
-**Test:** `a_volume_that_is_late_waits_for_no_idle_processor`.
+**Test:** `a_volume_that_is_late_waits_for_no_idle_processor`. `recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory` is expected to fail.

@@ -285,3 +285,16 @@ fn a_salvage_begins_at_a_later_checkpoint_if_the_base_is_lost() {
     assert_eq!(site.ok("export --dir restored --to 40"), tail);
     site.ok("verify --dir restored");
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k120-volumes-lack-half-a-minute.md"]
+fn a_volume_is_sealed_within_15_seconds_however_short_the_journal() {
+    let site = sandbox();
+    let _run = site.spawn(&format!("{RUN} --random-inputs"));
+    site.await_saved(15 * 50);
+    let has_volume = |name| {
+        let shelf = disk(&site, name).join("volumes");
+        shelf.exists() && !files(&shelf).is_empty()
+    };
+    assert!(["0a", "0b", "0c"].into_iter().any(has_volume));
+}

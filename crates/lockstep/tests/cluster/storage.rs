@@ -196,3 +196,37 @@ fn a_value_keeps_its_time_although_the_recorder_that_answers_was_away_when_it_wa
     site.ok("backup --dir run --out stopped");
     ["run", "running", "stopped"].into_iter().for_each(check);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k118-busy-machine-grows-recorders.md"]
+fn recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    let site = Sandbox::new();
+    let model = "node main(step: subrange [0, 9] of int) returns (timers: int^4000); var n: int;
+        let n = 1 -> (pre n + step) mod 1000; timers = n^4000; tel";
+    site.write("wide.lus", model);
+    let _run = site.start("wide.lus --controllers 1 --random-inputs");
+    let pids = ["rec-0a", "rec-0b", "rec-0c"].map(|it| site.pid("run", it).unwrap());
+    let kib = |pid| {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find(|it| it.starts_with("RssAnon")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let peak = |seconds| {
+        let pauses =
+            (0..4 * seconds).map(|_| std::thread::sleep(std::time::Duration::from_millis(250)));
+        pauses.map(|()| pids.map(kib).iter().sum::<u64>()).max().unwrap()
+    };
+    let (calm, is_busy) = (peak(35), std::sync::Arc::new(AtomicBool::new(true)));
+    for _ in 0..4 * std::thread::available_parallelism().unwrap().get() {
+        let is_busy = is_busy.clone();
+        std::thread::spawn(move || {
+            while is_busy.load(Relaxed) {
+                std::hint::spin_loop()
+            }
+        });
+    }
+    let busy = peak(70);
+    is_busy.store(false, Relaxed);
+    assert!(busy < 2 * calm, "{busy} KiB, after {calm}");
+}
