@@ -11,4 +11,6 @@ repeated, so it gains no rule, and its model check is unchanged. Both B and C ch
 
 **Cost.** C takes B's word that a request is A's, and A takes B's that the reply is C's. That matters only if B's host is an attacker's, which was not covered before either. A long reply must reach B within 4 s. A host with an empty or moved disk still has to greet its peers directly.
 
+**Second reader.** A model that had not written the change found no way for it to lose a tick, or to let a replaced machine in. It noted that a long examination over a link that is slow, beside one that is cut, can still stall.
+
 **Tests.** `a_recorder_that_does_not_serve_hears_a_peer_across_a_cut_link` has the detour on real sockets. The two tests in `linked/cuts.rs` that were expected to fail [now model it](../replaced-tests/cut-link.md), and pass.

@@ -11,7 +11,7 @@ Model-run outside testing found it, with the script `audit_never_ends_on_slow_li
 
 The media's pacing has no part in it.
 
-**Fix.** One examination is open to each recorder at a time. While its reply keeps arriving, the opener waits, and canvasses that recorder so that it does not become an opener itself. Only time-outs have changed, and no rule of the audit.
+**Fix.** One examination is open to each recorder at a time. While its reply keeps arriving, the opener waits, and canvasses that recorder so that it does not become an opener itself. Only time-outs have changed, and no rule of the audit. A second model read the change, and found no fault.
 
 | With the longer wait | Until the streams moved | Sent |
 |---|---|---|

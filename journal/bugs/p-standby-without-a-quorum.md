@@ -4,7 +4,7 @@ Model-run outside testing found it. A standby reached one recorder of three, and
 
 **Cause.** One recorder elected on its own echo. The other two lent it their suspicion, which rested on the standby's old note. The standby could not start, the home was elected again and outdone again, and the time-out doubled each time.
 
-**Fix.** A recorder that still hears the leader shows its suspicion only once its own alert is answered. That covers a resignation too.
+**Fix.** A recorder that still hears the leader shows its suspicion only once its own alert is answered. That covers a resignation too. The echo counts for as long as the suspicion lasts: at first it grew old like the elector's, and on slow disks two never overlapped. A second model read the change, and found no fault.
 
 **Not chosen.** The report proposed that a standby echo only while two recorders alert it. A standby that hears all three and is heard by one would pass that, and every takeover could cost a trigger more.
 

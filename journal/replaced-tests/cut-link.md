@@ -4,3 +4,5 @@
 
 The fix is in the process that carries those messages. So for the 400 rounds after the restart they now pass a request of a recorder that does not serve, and its reply, as that process does. The cut, the restarts, the number of rounds and the rate that they demand are the same, and no
 message passes in the rounds that are measured.
+
+A model that had not written the change checked both, and found them as strict.
