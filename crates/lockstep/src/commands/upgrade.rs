@@ -6,12 +6,12 @@ use crate::handover::{self, Goals, Handover};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::upgrade::{Action, Event, Group, Layout, Member, Options, Upgrade};
 use deploy::api::Away;
-use deploy::upgrade::{Build, Builds, ROUTE, Restart};
-use deploy::{Cluster, Role, api};
+use deploy::upgrade::{Build, Builds, Look, ROUTE, Restart};
+use deploy::{Cluster, Instance, Role, api};
 use futures_util::future::join_all;
 use monitor::Surveyor;
 use provision::Deployment;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -59,9 +59,19 @@ pub fn run(args: Args) -> Result<()> {
     if areas.is_empty() {
         return upgrade_area(&args, &args.run.dir, domains.as_ref());
     }
-    areas.iter().try_for_each(|(name, dir)| {
+    areas.iter().enumerate().try_for_each(|(at, (name, dir))| {
         eprintln!("area {name}:");
-        upgrade_area(&args, dir, domains.as_ref()).with_context(|| format!("in area `{name}`"))
+        let tell_of_next = |_: &_| {
+            if let Some((name, dir)) = areas.get(at + 1) {
+                eprintln!(
+                    "the later areas are left as they are; `--dir {}` upgrades area {name} alone",
+                    dir.display()
+                );
+            }
+        };
+        upgrade_area(&args, dir, domains.as_ref())
+            .inspect_err(tell_of_next)
+            .with_context(|| format!("in area `{name}`"))
     })?;
     crate::areas::ensure_none_is_missed(&args.run.dir)
 }
@@ -135,7 +145,7 @@ impl Area<'_> {
             return Ok(());
         }
         let (mut surveyor, mut action) = (Surveyor::new(self.cluster)?.patient(), Action::Look);
-        let mut handed = BTreeSet::new();
+        let mut has_acted = false;
         let ended = |outcome: Result<()>| match outcome {
             Ok(()) => Event::Done,
             Err(error) => {
@@ -144,15 +154,13 @@ impl Area<'_> {
             }
         };
         loop {
+            has_acted |= !matches!(action, Action::Look | Action::Halt(_));
             let event = match action {
                 Action::Look => {
                     tokio::time::sleep(PAUSE).await;
                     Event::Looked(surveyor.look().await.redundancy(&self.cluster.settings))
                 }
-                Action::HandOver(goals) => {
-                    handed.extend(goals.keys());
-                    ended(self.hand_over(goals).await)
-                }
+                Action::HandOver(goals) => ended(self.hand_over(goals).await),
                 Action::RestartDrivers(group) => ended(self.restart_drivers(&group)),
                 Action::Restart(builds) => ended(self.restart(builds).await),
                 Action::Finish(troubles) => {
@@ -167,7 +175,12 @@ impl Area<'_> {
                     return Ok(());
                 }
                 Action::Halt(cause) => {
-                    handover::release(self.cluster, handed, Away::Upgrade).await;
+                    if has_acted {
+                        self.put_leads_back(
+                            surveyor.look().await.redundancy(&self.cluster.settings),
+                        )
+                        .await;
+                    }
                     bail!(
                         "the upgrade has halted, since {cause}\n`status` has each host's version. Give the same command to go on, or to go back once the earlier binary is installed again"
                     )
@@ -227,6 +240,21 @@ impl Area<'_> {
         let handover = Handover::check(self.cluster, goals).await?.require_all()?;
         eprintln!("handing over {count}");
         handover.make(Away::Upgrade).await.map(drop)
+    }
+
+    /// For a halt. It lifts the marks of an earlier command too, and relieves each switched home whose standby is fit.
+    async fn put_leads_back(&self, Look { marks, away, .. }: Look) {
+        let marked = |by| marks.iter().filter(move |it| *it.1 == by).map(|it| *it.0);
+        handover::release(self.cluster, marked(Away::Upgrade), Away::Upgrade).await;
+        let lent = marked(Away::Switch).filter(|it| !away.contains(it));
+        let goals = Goals::from_iter(lent.map(|it| (it, Instance::Standby)));
+        let relieve =
+            async |goals| Handover::check(self.cluster, goals).await?.make(Away::Upgrade).await;
+        if !goals.is_empty()
+            && let Err(error) = relieve(goals).await
+        {
+            eprintln!("warning: a home that was switched away still leads: {error:#}");
+        }
     }
 
     fn restart_drivers(&self, group: &Group) -> Result<()> {

@@ -292,6 +292,36 @@ fn a_stop_that_is_given_again_restarts_the_drivers_and_succeeds_only_if_they_hav
 }
 
 #[test]
+fn a_stop_with_no_earlier_survey_passes_over_dead_sensors_if_their_driver_has_joined() {
+    let railway = Railway::start("controllers = ['hut', 'post']");
+    // It has the lamp, and no reading.
+    let driver = Field::start_in(&railway.site, "b/hosts/main/data", "aspect --lamps west");
+    driver.until(is_live("Red"));
+    crate::support::until_met("nothing else is in trouble", || {
+        let output = railway.site.output("upgrade --dir b/client --stop --timeout 2");
+        let said = String::from_utf8_lossy(&output.stderr);
+        output.status.success() && said.contains("but hut on host main reads none of its sensors")
+    });
+}
+
+#[test]
+fn an_upgrade_that_halts_relieves_a_switched_home_which_it_has_made_lead() {
+    let railway = Railway::with_standbys();
+    let (site, _drivers) = (&railway.site, ["main", "spare"].map(|it| railway.drive(it)));
+    railway.await_redundancy();
+    let switch = || site.output("switch --dir b/client --away --host main").status.success();
+    eventually("main is switched away", || switch().then_some(()));
+    railway.shell("ln -sf new spare.bin");
+    crate::support::until_met("the standby leads again", || {
+        let mut upgrade = site.command(UPGRADE);
+        upgrade.args(["--restart-drivers", "false"]);
+        finish(Background::spawn(upgrade)).expect(1, "the command for the drivers of host spare");
+        site.node("b/client", "hut").is_some_and(|it| it["host"] == "spare")
+    });
+    assert_eq!(railway.marks(), [Some(Away::Switch); 2]);
+}
+
+#[test]
 fn an_order_whose_connection_breaks_is_sent_again() {
     let mut railway = Railway::start("controllers = ['hut', 'post']");
     let _driver = railway.drive("main");

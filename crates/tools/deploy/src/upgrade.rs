@@ -92,7 +92,7 @@ pub struct Look {
     pub away: BTreeSet<u32>,
     /// The controllers whose homes are kept away.
     pub marks: BTreeMap<u32, Away>,
-    /// While the deployment is fully redundant, these are of [`Loss::Sensors`] at most.
+    /// While the deployment is fully redundant, all of these are [of the field](Loss::is_of_field).
     pub troubles: Vec<Trouble>,
 }
 
@@ -127,6 +127,14 @@ pub enum Loss {
     Margin,
     /// A leader has no reading of any sensor, or of one that its streams wait for. It takes no redundancy away.
     Sensors,
+    /// A host leads controllers with sensors, and shows no sign of any driver. Nor does that.
+    Drivers,
+}
+
+impl Loss {
+    pub fn is_of_field(self) -> bool {
+        matches!(self, Self::Sensors | Self::Drivers)
+    }
 }
 
 #[cfg(test)]

@@ -81,11 +81,27 @@ impl Survey {
                 format!("takes {ms} ms to commit, so its zone cannot do without another recorder"),
             )
         }));
-        troubles.extend(self.blind_leaders(settings).map(|node| {
-            of_node(Loss::Sensors, node, "has no driver for any of its sensors".into())
-        }));
+        let sensors = self.sensors(settings);
+        let reads_none = |node: usize, all: u16| self.lacks(node).inputs >= all;
+        let mut streams = vec![0; self.plan_info.controllers.len()];
+        self.manifest.streams.iter().for_each(|it| streams[it.controller as usize] += 1);
+        let driven = streams.iter().enumerate().flat_map(|(controller, &streams)| {
+            let all = sensors.get(&(controller as u32)).copied().unwrap_or(0);
+            let instances = [controller].into_iter().chain(self.standby_of(controller));
+            let reporting = instances.filter(|&it| self.health[it].is_some());
+            reporting.filter(move |&it| !reads_none(it, all) || self.lacks(it).lamps < streams)
+        });
+        let driven = BTreeSet::from_iter(driven.map(host_of));
+        for (&leader, _) in sensors.iter().filter(|(it, all)| reads_none(**it as usize, **all)) {
+            troubles.push(match driven.contains(&host_of(leader as usize)) {
+                true => of_node(Loss::Sensors, leader, "reads none of its sensors".into()),
+                false => {
+                    of_node(Loss::Drivers, leader, "has no driver for any of its sensors".into())
+                }
+            });
+        }
         // A dead sensor is as dead after a takeover.
-        for it in troubles.iter_mut().filter(|it| it.loss == Loss::Sensors) {
+        for it in troubles.iter_mut().filter(|it| it.loss.is_of_field()) {
             let pairs = self
                 .manifest
                 .standbys
@@ -131,8 +147,8 @@ impl Survey {
         })
     }
 
-    /// The leaders that have sensors, and read none of them.
-    fn blind_leaders(&self, Settings { field, .. }: &Settings) -> impl Iterator<Item = u32> {
+    /// How many each controller has, if any.
+    fn sensors(&self, Settings { field, .. }: &Settings) -> BTreeMap<u32, u16> {
         let mut sensors = BTreeMap::<u32, u16>::new();
         for input in &self.manifest.inputs {
             if field.has_driver(&input.column.name) && !field.is_linked(&input.column.name) {
@@ -141,8 +157,5 @@ impl Survey {
             }
         }
         sensors
-            .into_iter()
-            .filter(|&(it, all)| self.lacks(it as usize).inputs >= all)
-            .map(|it| it.0)
     }
 }

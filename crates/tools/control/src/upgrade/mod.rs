@@ -205,10 +205,10 @@ impl Upgrade {
         {
             return Ok(action);
         }
-        if self.last.is_none() && self.trouble(look).is_some() {
+        if self.last.is_none() && self.trouble(look, now).is_some() {
             self.choose_group(look);
         }
-        if let Some(trouble) = self.trouble(look) {
+        if let Some(trouble) = self.trouble(look, now) {
             self.calm_since = None;
             return if self.is_overdue(self.acted_at, now) {
                 Err(trouble)
@@ -240,7 +240,7 @@ impl Upgrade {
 
     /// Notes a host's vitals. Fails if they show a mishap since the upgrade's first step.
     fn compare(&mut self, host: u32, now: &Vitals) -> Result<(), String> {
-        let was_sound = self.old_troubles.iter().all(|it| it.0 != host || it.1 == Loss::Sensors);
+        let was_sound = self.old_troubles.iter().all(|it| it.0 != host || it.1.is_of_field());
         let (is_watched, is_excused) =
             (self.last.is_some() && !self.options.is_stop, self.is_excused(host));
         let (name, mut before) = (self.layout.name(host), self.known.get(&host).cloned());
@@ -275,8 +275,8 @@ impl Upgrade {
     }
 
     /// What keeps the upgrade from its next step.
-    fn trouble(&self, look: &Look) -> Option<String> {
-        let found = look.troubles.iter().find(|it| self.holds_up(it, look));
+    fn trouble(&self, look: &Look, now: Duration) -> Option<String> {
+        let found = look.troubles.iter().find(|it| self.holds_up(it, look, now));
         let silent = self.layout.hosts.keys().find(|it| !look.hosts.contains_key(it));
         let late = self.ordered.first().filter(|_| self.progress.is_restarting);
         let say = |&host: &u32, what| format!("host {} {what}", self.layout.name(host));
@@ -290,10 +290,10 @@ impl Upgrade {
             })
     }
 
-    fn holds_up(&self, Trouble { hosts, loss, .. }: &Trouble, look: &Look) -> bool {
+    fn holds_up(&self, Trouble { hosts, loss, .. }: &Trouble, look: &Look, now: Duration) -> bool {
         let is_old = || hosts.iter().any(|&host| self.old_troubles.contains(&(host, *loss)));
         match (self.options.is_stop, loss) {
-            (false, Loss::Sensors) | (true, Loss::Margin) => false,
+            (false, Loss::Sensors | Loss::Drivers) | (true, Loss::Margin) => false,
             // A link that leads out of the group may be the way to its successors.
             (false, Loss::Part)
                 if !hosts.is_subset(&self.group) && self.layout.leads(&self.group, look) =>
@@ -302,7 +302,9 @@ impl Upgrade {
             }
             (false, _) => !hosts.iter().any(|&host| self.is_excused(host)),
             (true, Loss::Service) => true,
-            (true, Loss::Part | Loss::Sensors) => !is_old(),
+            (true, Loss::Part | Loss::Drivers) => !is_old(),
+            // Its driver may be slow to start. After that, it looks the same as a sensor that has long been dead.
+            (true, Loss::Sensors) => !is_old() && !self.is_overdue(self.acted_at, now),
         }
     }
 
@@ -327,7 +329,7 @@ impl Upgrade {
         }
         let pending = Group::from_iter(self.pending.keys().copied());
         // A failed link or a stalled stream names a sound host too, so the troubles with the fewest hosts decide.
-        let troubles = look.troubles.iter().filter(|it| it.loss != Loss::Sensors);
+        let troubles = look.troubles.iter().filter(|it| !it.loss.is_of_field());
         let troubled = troubles.map(|it| &it.hosts & &pending);
         let fewest = troubled.clone().map(|it| it.len()).filter(|&it| it > 0).min();
         let urgent = troubled.filter(|it| Some(it.len()) == fewest).flatten().collect();
@@ -350,7 +352,7 @@ impl Upgrade {
     /// The deployment is calm.
     fn advance(&mut self, look: &Look, now: Duration) -> Result<Action, String> {
         let finish = || Action::Finish(look.troubles.iter().map(|it| it.text.clone()).collect());
-        let is_redundant = look.troubles.iter().all(|it| it.loss == Loss::Sensors);
+        let is_redundant = look.troubles.iter().all(|it| it.loss.is_of_field());
         let goals = match self.pending.is_empty() {
             true if self.progress.is_home || !is_redundant => return Ok(finish()),
             true => self.layout.returning(look),

@@ -397,7 +397,8 @@ fn a_stop_waits_only_for_what_it_may_have_broken() {
     let cases = [
         (Loss::Margin, [true, true]),
         (Loss::Part, [true, false]),
-        (Loss::Sensors, [true, false]),
+        (Loss::Sensors, [true, true]),
+        (Loss::Drivers, [true, false]),
         (Loss::Service, [false, false]),
     ];
     for (loss, outcomes) in cases {

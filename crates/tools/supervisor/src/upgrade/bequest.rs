@@ -15,6 +15,7 @@ use std::process::Command;
 const VARIABLE: &str = "LOCKSTEP_BEQUEST";
 
 #[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Bequest {
     process: u32,
     protocol: u32,
@@ -60,8 +61,13 @@ impl Bequest {
     /// It is empty unless an upgrade has just replaced this process, which then ran the same plan.
     pub(crate) fn find(bundle: &HostBundle) -> Self {
         let found = std::env::var(VARIABLE).ok().and_then(|it| serde_json::from_str(&it).ok());
-        let own = (std::process::id(), port::PROTOCOL, bundle.plan());
-        found.filter(|it: &Self| (it.process, it.protocol, it.plan) == own).unwrap_or_default()
+        let own = (std::process::id(), bundle.plan());
+        let found = found.filter(|it: &Self| (it.process, it.plan) == own).unwrap_or_default();
+        // Another protocol may mean something else by a footprint.
+        match found.protocol == port::PROTOCOL {
+            true => found,
+            false => Self { switched: found.switched, ..Self::default() },
+        }
     }
 
     pub(crate) fn origin(&self) -> Origin {
