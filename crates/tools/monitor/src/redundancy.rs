@@ -6,6 +6,7 @@ use crate::diagnosis::{Cause, Diagnosis, Faults, StreamState};
 use crate::survey::Survey;
 use deploy::Settings;
 use deploy::upgrade::{Look, Loss, Trouble, Vitals, laggard};
+use protocol::health::Summary;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The alarms that cast doubt on the values themselves.
@@ -89,7 +90,8 @@ impl Survey {
             let all = sensors.get(&(controller as u32)).copied().unwrap_or(0);
             let instances = [controller].into_iter().chain(self.standby_of(controller));
             let reporting = instances.filter(|&it| self.health[it].is_some());
-            reporting.filter(move |&it| !reads_none(it, all) || self.lacks(it).lamps < streams)
+            let has_lamp = move |it: Summary| it.is_paired && it.undriven < streams;
+            reporting.filter(move |&it| !reads_none(it, all) || has_lamp(self.summary_of(it)))
         });
         let driven = BTreeSet::from_iter(driven.map(host_of));
         for (&leader, _) in sensors.iter().filter(|(it, all)| reads_none(**it as usize, **all)) {
