@@ -569,6 +569,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K41, open: under overload, upgrades with no fault dropped lamps](k41-upgrades-under-overload.md)
 - [One dead sensor made `upgrade --stop` from 0.5.0 fail for good](q-dead-sensor-strands-a-stop.md)
 - [An `upgrade` that halted left leads astray](q-halt-leaves-leads-astray.md)
+- [`upgrade --stop` exited 0 with a recorder lost, if another node of its host had been down](q-old-trouble-excuses-a-new-one.md)
 - [A recorder that had missed an era left a standby unheard](p-stale-recorder-gives-standby-an-old-era.md)
 - [A recorder with flipped bits falls silent for good](p-flipped-recorder-falls-silent.md)
 - [A standby with no quorum kept deposing its leader](p-standby-without-a-quorum.md)

@@ -144,12 +144,20 @@ fn switch_hands_nothing_over_to_a_paused_feeder_and_then_keeps_no_home_away() {
         site.output("switch --dir b/client --home").status.success().then_some(())
     });
     site.order("b/client", Action::Pause, &manifest.feeders[standby.feeder as usize].name);
+    let host_of = |node: u32| manifest.nodes[node as usize].host;
+    let homes =
+        manifest.standbys.iter().filter(|it| host_of(it.controller) == host_of(fed)).count();
     // A standby that has taken over by itself gives the lead up, for want of its feeder.
     support::until_met("the switch is refused", || {
         let output = site.output(&format!("switch --dir b/client --away --host {home}"));
         let is_refused = String::from_utf8_lossy(&output.stderr)
             .contains("has a feeder that is down, paused or cut off, so nothing");
         if !is_refused {
+            let all = format!("handed {homes} controller");
+            assert!(
+                !String::from_utf8_lossy(&output.stderr).contains(&all),
+                "the fed one has moved too"
+            );
             site.output("switch --dir b/client --home");
         }
         is_refused

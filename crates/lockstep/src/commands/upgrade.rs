@@ -248,8 +248,12 @@ impl Area<'_> {
         handover::release(self.cluster, marked(Away::Upgrade), Away::Upgrade).await;
         let lent = marked(Away::Switch).filter(|it| !away.contains(it));
         let goals = Goals::from_iter(lent.map(|it| (it, Instance::Standby)));
-        let relieve =
-            async |goals| Handover::check(self.cluster, goals).await?.make(Away::Upgrade).await;
+        let relieve = async |goals| {
+            let handover = Handover::check(self.cluster, goals).await?;
+            let unfit = handover.unfit.values().next().cloned();
+            handover.make(Away::Upgrade).await?;
+            unfit.map_or(Ok(()), |it| Err(anyhow!(it)))
+        };
         if !goals.is_empty()
             && let Err(error) = relieve(goals).await
         {

@@ -113,6 +113,8 @@ pub struct Vitals {
 pub struct Trouble {
     /// Losing one of these hosts would take nothing more away: that of a failed node, or either end of a link.
     pub hosts: BTreeSet<u32>,
+    /// Their names, which tell it from the same hosts' other troubles. An instance has its controller's.
+    pub nodes: BTreeSet<String>,
     pub loss: Loss,
     pub text: String,
 }

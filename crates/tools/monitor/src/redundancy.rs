@@ -38,6 +38,7 @@ impl Survey {
             }
         }
 
+        let name = |node: usize| crate::events::controller_of(self.name(node)).to_owned();
         let mut troubles = Vec::new();
         for host in &self.hosts {
             let silence = host.answer.as_ref().err();
@@ -46,7 +47,12 @@ impl Survey {
                 || host.faults.why_faulty().map(|it| (Loss::Margin, format!("is faulty: {it}")));
             if let Some((loss, what)) = silence.or_else(fault) {
                 let text = format!("host {} {what}", host.host.name);
-                troubles.push(Trouble { hosts: [host.number].into(), loss, text });
+                troubles.push(Trouble {
+                    hosts: [host.number].into(),
+                    nodes: BTreeSet::new(),
+                    loss,
+                    text,
+                });
             }
         }
         let diagnosis = Diagnosis::of(self);
@@ -68,12 +74,13 @@ impl Survey {
             // A log that commits nothing is no single host's trouble.
             nodes.retain(|_| !matches!(cause, Cause::NoQuorum { .. }));
             let text = cause.describe(self).text;
-            Trouble { hosts: nodes.into_iter().map(host_of).collect(), loss, text }
+            let hosts = nodes.iter().map(|&it| host_of(it)).collect();
+            Trouble { hosts, nodes: nodes.into_iter().map(name).collect(), loss, text }
         }));
         let of_node = |loss, node, what: String| {
             let host = &self.hosts[self.manifest.nodes[node as usize].host as usize];
             let text = format!("{} on host {} {what}", self.name(node as usize), host.host.name);
-            Trouble { hosts: [host.number].into(), loss, text }
+            Trouble { hosts: [host.number].into(), nodes: [name(node as usize)].into(), loss, text }
         };
         troubles.extend(self.laggards(settings).map(|(node, ms)| {
             of_node(
@@ -102,18 +109,10 @@ impl Survey {
                 }
             });
         }
-        // A dead sensor is as dead after a takeover.
-        for it in troubles.iter_mut().filter(|it| it.loss.is_of_field()) {
-            let pairs = self
-                .manifest
-                .standbys
-                .iter()
-                .filter(|pair| it.hosts.contains(&host_of(pair.controller as usize)));
-            it.hosts.extend(Vec::from_iter(pairs.map(|pair| host_of(pair.node as usize))));
-        }
         let alarms = diagnosis.alarms().into_iter().filter(|it| GRAVE.contains(&it.kind));
         troubles.extend(alarms.map(|it| Trouble {
             hosts: BTreeSet::new(),
+            nodes: BTreeSet::new(),
             loss: Loss::Service,
             text: it.text,
         }));

@@ -75,7 +75,7 @@ pub struct Upgrade {
     /// The pending hosts as they were before the first step. Those of another protocol cannot be seen.
     before: BTreeMap<u32, Vitals>,
     /// What was wrong with those hosts then.
-    old_troubles: Vec<(u32, Loss)>,
+    old_troubles: Vec<Trouble>,
     last: Option<Action>,
     /// When the last action ended, or else the upgrade began.
     acted_at: Duration,
@@ -229,18 +229,25 @@ impl Upgrade {
     fn remember(&mut self, look: &Look) {
         self.before.clone_from(&look.hosts);
         self.before.retain(|host, it| self.pending.get(host).is_some_and(|new| *new != it.build));
-        for Trouble { hosts, loss, .. } in &look.troubles {
-            for &host in hosts.iter().filter(|it| self.before.contains_key(it)) {
-                if !self.old_troubles.contains(&(host, *loss)) {
-                    self.old_troubles.push((host, *loss));
-                }
+        for trouble in &look.troubles {
+            if trouble.hosts.iter().any(|it| self.before.contains_key(it)) && !self.is_old(trouble)
+            {
+                self.old_troubles.push(trouble.clone());
             }
         }
     }
 
+    /// A dead sensor is as dead after a takeover.
+    fn is_old(&self, Trouble { hosts, nodes, loss, .. }: &Trouble) -> bool {
+        self.old_troubles.iter().any(|it| {
+            (it.loss, &it.nodes) == (*loss, nodes) && (loss.is_of_field() || it.hosts == *hosts)
+        })
+    }
+
     /// Notes a host's vitals. Fails if they show a mishap since the upgrade's first step.
     fn compare(&mut self, host: u32, now: &Vitals) -> Result<(), String> {
-        let was_sound = self.old_troubles.iter().all(|it| it.0 != host || it.1.is_of_field());
+        let was_sound =
+            self.old_troubles.iter().all(|it| !it.hosts.contains(&host) || it.loss.is_of_field());
         let (is_watched, is_excused) =
             (self.last.is_some() && !self.options.is_stop, self.is_excused(host));
         let (name, mut before) = (self.layout.name(host), self.known.get(&host).cloned());
@@ -290,8 +297,8 @@ impl Upgrade {
             })
     }
 
-    fn holds_up(&self, Trouble { hosts, loss, .. }: &Trouble, look: &Look, now: Duration) -> bool {
-        let is_old = || hosts.iter().any(|&host| self.old_troubles.contains(&(host, *loss)));
+    fn holds_up(&self, trouble: &Trouble, look: &Look, now: Duration) -> bool {
+        let (Trouble { hosts, loss, .. }, is_old) = (trouble, || self.is_old(trouble));
         match (self.options.is_stop, loss) {
             (false, Loss::Sensors | Loss::Drivers) | (true, Loss::Margin) => false,
             // A link that leads out of the group may be the way to its successors.

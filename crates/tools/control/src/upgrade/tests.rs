@@ -127,6 +127,7 @@ impl World {
         let unsound = self.hosts.keys().filter(|&&it| !self.is_sound(it));
         let trouble = |&it| Trouble {
             hosts: [it].into(),
+            nodes: BTreeSet::new(),
             loss: Loss::Part,
             text: format!("h{it} is not sound"),
         };
@@ -392,7 +393,12 @@ fn a_stop_that_is_killed_or_fails_at_any_step_restarts_every_driver_when_given_a
 
 #[test]
 fn a_stop_waits_only_for_what_it_may_have_broken() {
-    let trouble = |loss| Trouble { hosts: [1].into(), loss, text: "h1 is in trouble".into() };
+    let trouble = |loss| Trouble {
+        hosts: [1].into(),
+        nodes: BTreeSet::new(),
+        loss,
+        text: "h1 is in trouble".into(),
+    };
     // Whether the command succeeds that has seen the trouble before its first step, and then one that has not.
     let cases = [
         (Loss::Margin, [true, true]),
@@ -431,6 +437,7 @@ fn a_dead_sensor_does_not_hold_up_a_rolling_upgrade() {
     let mut world = World::new(1);
     world.troubles.push(Trouble {
         hosts: [2].into(),
+        nodes: BTreeSet::new(),
         loss: Loss::Sensors,
         text: "no reading".into(),
     });
@@ -445,9 +452,30 @@ fn no_step_is_taken_while_a_link_of_a_host_that_leads_is_cut() {
     (world.layout.pairs, world.away) = ([(0, [0, 1]), (1, [1, 2])].into(), BTreeSet::new());
     world.troubles.push(Trouble {
         hosts: [0, 1].into(),
+        nodes: BTreeSet::new(),
         loss: Loss::Part,
         text: "it is cut".into(),
     });
     assert_eq!(world.finish(ROLLING), Err("it is cut".into()));
     assert!(world.away.is_empty() && world.restarted.is_empty());
+}
+
+#[test]
+fn an_old_trouble_excuses_no_other_node_of_its_host() {
+    let down = |name: &str| Trouble {
+        hosts: [1].into(),
+        nodes: [name.into()].into(),
+        loss: Loss::Part,
+        text: format!("{name} is down"),
+    };
+    let mut world = World::new(1);
+    world.troubles = vec![down("feed-1")];
+    let mut upgrade = world.begin(STOP).unwrap();
+    world.until(&mut upgrade, |it| matches!(it, Action::Restart(_)));
+    (0..world.hosts.len()).for_each(|host| world.boot(host as u32, LOOK));
+    world.troubles.push(down("rec-0b"));
+    world.until(&mut upgrade, |it| matches!(it, Action::RestartDrivers(_)));
+    let mut actions =
+        core::iter::repeat_with(|| upgrade.step(Event::Looked(world.look()), world.now));
+    assert_eq!(actions.find(|it| *it != Action::Look), Some(Action::Halt("rec-0b is down".into())));
 }
