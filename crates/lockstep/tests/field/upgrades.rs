@@ -289,7 +289,10 @@ fn a_stop_that_is_given_again_restarts_the_drivers_and_succeeds_only_if_they_hav
     stop("echo $LOCKSTEP_HOST >> restarted", 300).expect(0, "its installed binary, but ");
     assert_eq!(railway.restarted().len(), 3);
 
+    // The driver ends with its host, as one of another protocol does, and the command for it brings none back.
     drop(driver);
+    railway.install("old");
+    stop("exit 255", 300).expect(1, "the command for the drivers of host main");
     crate::support::until_met("the driver is missed", || {
         let halted = stop("true", 2);
         let is_named = halted.stderr().contains("has no driver for any of its sensors");
