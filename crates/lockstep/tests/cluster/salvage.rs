@@ -206,7 +206,9 @@ fn a_salvage_begins_at_the_first_of_several_plans_after_a_lost_volume() {
     run.expect(0, "");
     site.ok("prune --dir run --before 0");
     let shelf = |name| Shelf::within(&disk(&site, name));
-    let early = Vec::from_iter(shelf("0a").names());
+    let names = |name| Vec::from_iter(shelf(name).names());
+    // Each recorder has sealed a volume of its own.
+    let early = ["0a", "0b", "0c"].map(names).concat();
     assert!(early.iter().any(|it| it.reach > 0), "{early:?}");
     let run = site.start(STATIONS);
     site.await_more("run", 25);
