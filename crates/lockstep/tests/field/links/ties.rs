@@ -91,6 +91,8 @@ fn a_trunk_carries_both_its_links_again_after_one_output_has_stalled() {
     await_more(&site, "out_2", 50);
     site.signal("c3", Signal::STOP);
     await_more(&site, "go", 100);
+    let [ahead, behind] = ["out_1", "out_2"].map(|it| saved(&site, it));
+    assert!(ahead <= behind + 16, "the line has let `out_1` run on to {ahead}, from {behind}");
     site.signal("c3", Signal::CONT);
     await_more(&site, "out_2", 100);
     super::await_value(&site, "run", "go", "true");
