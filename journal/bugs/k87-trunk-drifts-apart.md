@@ -24,9 +24,14 @@ The outputs' controller lets none gain more than 8 ticks on the last of its trun
 
 With that hold, a constant may share a trunk with any output. Outside testing had found that `plan` refused the very link that the guide recommends for a boundary.
 
+## What outside testing of that fix found
+
+- A stall of under 8 ticks left its gain for good, and a link with little margin stayed down. Any gain of two ticks is now given back, at one tick in a hundred.
+- An output that fed another of its trunk through 30 hops and two `pre`s was held too tightly, and both ran at half the rate. Ages do not count behind a second `pre`. The plan now also gives each linked output its lateness on all paths, and the hold allows for that.
+
 ## Cost
 
-What stalls one output of a trunk now stalls the others, and all that their full buffers hold back. `plan --down` says so. An output that feeds another of its trunk through two `pre`s and over 160 ms of further hops loses rate, since ages do not count that way.
+What stalls one output of a trunk now stalls the others, and all that their full buffers hold back. `plan --down` says so. A trunk loses 1% of its rate if an output is always two ticks further ahead than its age says, and more if that is over 8 ticks in a plan of 0.5.0, which has no lateness.
 
 ## Left
 
@@ -34,4 +39,4 @@ The outputs' area knows the trunks of its last change. One that the reader's cha
 
 ## Tests
 
-The first two in `sim/tests/simulation/ties.rs`, and the last two in `lockstep/tests/field/links/ties.rs`.
+The first three in `sim/tests/simulation/ties.rs`, and the last three in `lockstep/tests/field/links/ties.rs`.

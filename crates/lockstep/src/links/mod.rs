@@ -36,7 +36,10 @@ pub fn resolve(
         let (output, input) = (&graph.outputs[pair.output], &graph.inputs[pair.input]);
         let output = end(&output.column.name, placement.of_block[output.block as usize]);
         let input = end(&input.column.name, placement.of_signal(graph, input.signal));
-        (input.signal.clone(), Link { output, input, place: pair.place.into(), depth, age_ms: 0 })
+        (
+            input.signal.clone(),
+            Link { output, input, place: pair.place.into(), depth, age_ms: 0, lateness: 0 },
+        )
     });
     Ok(links.collect())
 }
@@ -58,7 +61,7 @@ pub fn mark(graph: &mut Graph, links: &Links) {
 pub fn after(earlier: &Links, mut next: Links) -> Links {
     for (input, link) in &mut next.by_input {
         let same = earlier.by_input.get(input).filter(|it| it.output.signal == link.output.signal);
-        link.age_ms = same.map_or(0, |it| it.age_ms);
+        (link.age_ms, link.lateness) = same.map_or((0, 0), |it| (it.age_ms, it.lateness));
     }
     next.railway.add(&earlier.railway);
     Links { limit: earlier.limit, ..next }

@@ -45,6 +45,7 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
         }
     }
     parts.iter().try_for_each(super::traffic::check)?;
+    parts.iter_mut().for_each(Part::set_lateness);
     parts.iter_mut().try_for_each(|part| part.check_trunks(true).and_then(|()| part.set_limit()))
 }
 
@@ -58,6 +59,14 @@ impl<'a> Part<'a> {
                 .unwrap_or_else(|| reading_ms(self.field, name, conditions).into())
         });
         graph.outputs.iter().map(|it| &*it.column.name).zip(ages)
+    }
+
+    fn set_lateness(&mut self) {
+        let names = self.graph.outputs.iter().map(|it| &it.column.name);
+        let ticks = HashMap::<_, _>::from_iter(names.zip(self.plan.lateness(self.conditions)));
+        for link in self.field.links.by_input.values_mut() {
+            link.lateness = ticks.get(&link.output.signal).map_or(0, |&it| it);
+        }
     }
 
     /// What the slowest lamp adds to that time of a link's value which is ancient. Zero if no lamp takes it over.

@@ -19,6 +19,15 @@ impl From<f64> for Reading {
 }
 
 impl Plan {
+    /// For each output, how many ticks it may come after the first stages. Unlike an age, that counts behind any `pre`s.
+    pub fn lateness(&self, conditions: &Conditions) -> Vec<u32> {
+        let (stages, mut ticks) = (&self.stages, vec![0; self.netlist.outputs.len()]);
+        for (id, late) in stages.ids().zip(crate::windows::lateness(stages, conditions)) {
+            stages.streams(id).iter().for_each(|&output| ticks[output as usize] = late);
+        }
+        ticks
+    }
+
     /// For each output, what its age comes to before the next value is saved. `reading_ms` gives the
     /// age of each input at its latch.
     pub fn ages_ms<R: Into<Reading>>(

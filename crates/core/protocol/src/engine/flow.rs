@@ -163,7 +163,7 @@ impl Flow {
         };
     }
 
-    fn skip_a_tick(&mut self, pacing: &Pacing) {
+    pub fn skip_a_tick(&mut self, pacing: &Pacing) {
         (self.tokens, self.forgone) = (0, pacing.triggers_per_tick);
     }
 

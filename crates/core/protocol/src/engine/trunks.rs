@@ -7,15 +7,20 @@
 
 use super::Engine;
 use super::flow::FAR_APART;
-use crate::field::{TRUNK_SLACK, TrunkOutput};
+use crate::field::TrunkOutput;
 use crate::ring::Tick;
 use alloc::vec::Vec;
+
+/// A gain that has come to no wait may be natural, and then comes back at once. So it gives back only one tick in so many.
+const ROWS_A_TRIAL: Tick = 100;
 
 #[derive(Clone, Debug)]
 pub struct Member {
     stream: usize,
     /// The lead that it has over the last of its trunk in calm running.
     usual: Tick,
+    /// The gain on that at which it waits.
+    slack: Tick,
     /// Its next row at the last trigger.
     head: Tick,
     /// The most ticks that it is still to give back.
@@ -28,6 +33,7 @@ impl Engine {
         let member = |it: &TrunkOutput| Member {
             stream: it.place,
             usual: it.lead.into(),
+            slack: it.most.saturating_sub(it.lead).into(),
             head: 0,
             owed: 0,
             is_far_ahead: false,
@@ -60,7 +66,7 @@ impl Engine {
         };
         for member in trunk {
             let Some((head, buffer)) = place(self, member) else { continue };
-            let (gain, slack) = (head - least - member.usual, Tick::from(TRUNK_SLACK));
+            let (gain, slack) = (head - least - member.usual, member.slack);
             member.is_far_ahead = gain > slack + if member.is_far_ahead { 0 } else { FAR_APART };
             // A gain that is no stall's doing would come back at once, so it is not given back again and again.
             member.owed = match gain {
@@ -70,8 +76,10 @@ impl Engine {
             };
             let flow = &mut self.flows[buffer];
             let rows = core::mem::replace(&mut member.head, head)..head;
-            if member.owed > 0 && flow.fall_back(rows, &self.pacing) {
-                member.owed -= 1;
+            if member.owed > 0 {
+                member.owed -= Tick::from(flow.fall_back(rows, &self.pacing));
+            } else if gain > 1 && rows.start / ROWS_A_TRIAL < rows.end / ROWS_A_TRIAL {
+                flow.skip_a_tick(&self.pacing);
             }
             if !member.is_far_ahead && buffer != last {
                 let tie = (least + member.usual + slack, last);

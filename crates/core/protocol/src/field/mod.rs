@@ -64,7 +64,7 @@ const PROBATION: Duration = LEASE.saturating_mul(2);
 const TICK: Duration = Duration::from_millis(20);
 /// The most drivers that may supply one controller's inputs at a time.
 pub const MAX_DRIVERS: usize = 16;
-/// How many ticks an output may gain on the others of its trunk before it waits for them.
+/// How many ticks an output may gain on the others of its trunk before it waits for them, as a rule.
 pub const TRUNK_SLACK: u32 = 8;
 /// The seat of the inputs that no driver has.
 pub(crate) const NO_SEAT: u8 = MAX_DRIVERS as u8;
@@ -124,6 +124,8 @@ pub struct TrunkOutput {
     pub place: usize,
     /// The ticks by which it is ahead of the last of its trunk in calm running.
     pub lead: u32,
+    /// The lead at which it waits.
+    pub most: u32,
 }
 
 /// An input of the feeder that has a safe value.

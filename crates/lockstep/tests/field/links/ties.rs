@@ -112,3 +112,21 @@ fn a_constant_may_share_a_trunk_with_a_sensor_and_stays_in_step_with_it() {
     await_more(&site, "occupied", 100);
     super::await_value(&site, "run", "green", "true");
 }
+
+#[test]
+fn an_output_may_be_as_far_ahead_of_its_trunk_as_a_round_trip_to_another_output_needs() {
+    let line = Vec::from_iter((1..=30).map(|it| (format!("d{it}"), format!("w{it}"))));
+    let names = Vec::from_iter(line.iter().map(|it| &*it.1)).join(", ");
+    let wires = String::from_iter((1..=30).map(|it| format!("w{it} = not w{};", it - 1)));
+    let model = format!(
+        "node main(lever, in_1, in_2: bool) returns (w0, granted, go: bool); var {names}: bool;
+         let w0 = lever; {wires} granted = false -> pre (false -> pre w30); go = in_1 and in_2; tel"
+    );
+    let mut placement = Vec::from_iter(line.iter().map(|it| (&*it.0, &*it.1)));
+    placement.extend([("c1", "lever w0 granted"), ("c2", "in_1 in_2 go")]);
+    let site = site(&model, &placement, ["in_*,false,\n", "w0,in_1\ngranted,in_2\n"]);
+    site.ok(&format!("run {FILES} --no-shadows --dir run --ticks 1"));
+    let links = deploy::Cluster::open(&site.path("run")).unwrap().settings.field.links;
+    // The round trip has 31 hops, of up to a tick each, and two `pre`s.
+    assert!(links.trunks()[&["c1", "c2"]]["w0"][1] >= 29);
+}

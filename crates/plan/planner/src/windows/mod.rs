@@ -128,6 +128,20 @@ pub fn tempos(stages: &StageGraph, conditions: &Conditions) -> Vec<Tempo> {
     regions.of_stage.iter().map(|&region| tempos[region]).collect()
 }
 
+/// For each stage, the ticks by which it fires after the sensors if every hop is slow, and no stage waits needlessly.
+pub fn lateness(stages: &StageGraph, conditions: &Conditions) -> Vec<u32> {
+    let tempos = tempos(stages, conditions);
+    let data = stages.channels().filter(|it| it.0.role == Role::Data);
+    let constraints = data.map(|(&Channel { from, delay, .. }, to)| {
+        let hop = between(stages, from, to, conditions).hop;
+        let gap = hop - i64::from(delay) * tempos[to as usize].period;
+        Constraint { from, to, gap, weight: 1 }
+    });
+    let offsets = offsets::soonest(&stages.same_tick_order(), &Vec::from_iter(constraints));
+    let ticks = |(offset, tempo): (i64, Tempo)| (offset as u64).div_ceil(tempo.quick_period as u64);
+    offsets.into_iter().zip(tempos).map(|it| ticks(it) as u32).collect()
+}
+
 /// Sets every window and every tether's delay, and returns the tempo of each stage.
 pub fn size(stages: &mut StageGraph, options: &Options) -> Vec<Tempo> {
     let conditions = &options.conditions;

@@ -68,7 +68,7 @@ fn assert_levels_gently(cluster: &mut Cluster, drivers: &mut [(Driver, &[u32])])
 }
 
 fn one_trunk() -> Vec<Vec<TrunkOutput>> {
-    vec![[0, 1].map(|place| TrunkOutput { place, lead: 0 }).into()]
+    vec![[0, 1].map(|place| TrunkOutput { place, lead: 0, most: TRUNK_SLACK }).into()]
 }
 
 #[test]
@@ -88,6 +88,19 @@ fn the_outputs_of_a_trunk_are_level_again_soon_after_one_has_stalled() {
             assert!(drive(&mut cluster, &mut drivers, 4_000).iter().all(|&it| it >= 198));
         }
     }
+}
+
+#[test]
+fn so_are_they_after_a_stall_that_is_too_short_to_make_one_wait() {
+    let mut cluster = cluster(1);
+    cluster.declare_with(|_| field(None), |_, image| image.trunks = one_trunk());
+    let mut drivers = [(0, &[0][..]), (1, &[1])].map(|it| (cluster.driver(HOME, it.0), it.1));
+    drive(&mut cluster, &mut drivers, 1_000);
+    drive(&mut cluster, &mut drivers[..1], 230);
+    drive(&mut cluster, &mut drivers, 500);
+    assert!((3..TRUNK_SLACK as usize).contains(&lead(&cluster)), "{}", lead(&cluster));
+    drive(&mut cluster, &mut drivers, 15_000);
+    assert!(lead(&cluster) <= 1, "{}", lead(&cluster));
 }
 
 #[test]

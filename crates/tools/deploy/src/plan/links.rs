@@ -3,7 +3,7 @@
 use crate::{Error, HostBundle};
 use field::catalogue::{self, LinkNetwork, LinkSource, Signal};
 use net::linking::{Notice, Railway, Trust};
-use protocol::field::{LinkLimit, Producer, Trunk, TrunkOutput};
+use protocol::field::{LinkLimit, Producer, TRUNK_SLACK, Trunk, TrunkOutput};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -37,6 +37,13 @@ pub struct Link {
     pub depth: u32,
     /// How old its value gets in calm running. Zero if its output's area was not planned with its input's.
     pub age_ms: u64,
+    /// How many ticks its output may come after its area's first stages. Zero in any other area's settings.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub lateness: u32,
+}
+
+fn is_zero(ticks: &u32) -> bool {
+    *ticks == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,25 +89,31 @@ impl Links {
     }
 
     /// The outputs of this area, by their controller and their reader's. Each has the ticks by which it is ahead of the
-    /// last of those in calm running, which is the one whose values are oldest.
-    pub fn trunks(&self) -> BTreeMap<[&str; 2], BTreeMap<&str, u32>> {
-        let mut ages = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for Link { output, input, age_ms, .. } in self.outgoing() {
-            let trunk = ages.entry([&*output.controller, &*input.controller]).or_default();
-            trunk.insert(&*output.signal, *age_ms);
+    /// last of those in calm running, which is the one whose values are oldest, and the most by which it may be.
+    pub fn trunks(&self) -> BTreeMap<[&str; 2], BTreeMap<&str, [u32; 2]>> {
+        let mut trunks = BTreeMap::<_, Vec<_>>::new();
+        for link @ Link { output, input, .. } in self.outgoing() {
+            trunks.entry([&*output.controller, &*input.controller]).or_default().push(link);
         }
-        let leads = |ages: BTreeMap<_, u64>| {
-            let oldest = ages.values().copied().fold(0, u64::max);
-            let lead = |age: u64| (oldest - age).div_ceil(trace::TICK_MS as u64) as u32;
-            ages.into_iter().map(|(output, age)| (output, lead(age))).collect()
-        };
-        ages.into_iter().map(|(ends, ages)| (ends, leads(ages))).collect()
+        fn leads(links: Vec<&Link>) -> BTreeMap<&str, [u32; 2]> {
+            let oldest = links.iter().map(|it| it.age_ms).fold(0, u64::max);
+            let latest = links.iter().map(|it| it.lateness).fold(0, u32::max);
+            let leads = links.into_iter().map(|it| {
+                let lead = (oldest - it.age_ms).div_ceil(trace::TICK_MS as u64) as u32;
+                // A later output may be made from this one, and a tighter hold would then slow both.
+                (&*it.output.signal, [lead, (lead + TRUNK_SLACK).max(latest - it.lateness + 2)])
+            });
+            leads.collect()
+        }
+        trunks.into_iter().map(|(ends, links)| (ends, leads(links))).collect()
     }
 
     /// Those that have several of a controller's outputs.
     pub(crate) fn trunks_of(&self, outputs: &[Column]) -> Vec<Vec<TrunkOutput>> {
         let places = HashMap::<_, _>::from_iter(outputs.iter().map(|it| &*it.name).zip(0..));
-        let member = |(name, lead)| Some(TrunkOutput { place: *places.get(name)?, lead });
+        let member = |(name, [lead, most]): (&str, [u32; 2])| {
+            Some(TrunkOutput { place: *places.get(name)?, lead, most })
+        };
         let trunks = self.trunks().into_values();
         let trunks = trunks.map(|it| Vec::from_iter(it.into_iter().filter_map(member)));
         trunks.filter(|it| it.len() > 1).collect()
