@@ -116,3 +116,9 @@ while the device keeps its declared times. It is weaker for 3 s after the device
 | `a_seventeenth_unit_is_refused_and_one_that_finds_no_seat_ends_no_other` | The same refusal. | Its time-out is 8 ms, where it was 60. |
 | The random maps with real processes | Some have reads that look alike. | They declare `late_answers` as `never`, which is true of their device. |
 | `values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway` | It passed on 0.5.0. | It has 16 controllers in place of pauses, and fails there. |
+| `however_the_others_die_a_sound_units_reading_is_no_older_than_its_map_was_accepted_for` | Its bound grew with the allowance for late timers, as a second reader found. | It takes that allowance off again. |
+| `a_gateway_that_ends_puts_out_the_other_hosts_lamp_only_if_that_ones_gateway_is_dead` | A gateway now leaves the lamp to a watchdog that is quick enough. | It has the slowest watchdog too. With the first one, of 290 ms, no rescue may come. |
+| `values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway`, again | Its wait for 250 ticks became a sleep, after two recorders hung on three cores at a load of 180. A second reader found that weaker. | It waits for 250 ticks again. |
+| `a_gateway_that_ends_just_after_the_other_has_died_first_puts_that_ones_lamps_out` | Quick watchdogs now matter. | It has more cases. |
+| `a_gateway_that_is_started_ahead_of_a_move_waits_for_its_input_and_then_reads_it` | It could make its change before the zone had started. | It first waits for a lamp, and demands a read. |
+| `Pair` in the simulation | A gateway's end now matters. | One that has ended writes no more. |

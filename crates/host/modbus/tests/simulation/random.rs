@@ -89,6 +89,8 @@ fn however_the_others_die_a_sound_units_reading_is_no_older_than_its_map_was_acc
             world.run(random.random_range(0..2 * map.margin()));
         }
         let oldest = world.field.units[usize::from(sound)].oldest;
+        // These timers are exact, so they get none of the 2 ms for each time-out.
+        let oldest = oldest + 2 * u64::from(map.units - 1);
         assert!(ms(oldest) <= map.timing().worst_reading_age(map.reads.into()), "{oldest}");
     });
 }

@@ -44,7 +44,7 @@ fn values_that_change_during_each_look_at_a_large_map_do_not_end_the_gateway() {
     let gateway =
         gateway(&site, address, &format!("{header}{counters}{}", String::from_iter(coils)));
     await_words(&device, RED, &[1]);
-    std::thread::sleep(ms(5_000));
+    site.await_more("run", 250);
     assert_ends_well(gateway);
 }
 

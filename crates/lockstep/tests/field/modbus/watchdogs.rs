@@ -141,19 +141,20 @@ fn a_dead_gateways_lamp_is_put_out_or_its_watchdog_unfed_although_the_other_host
     assert!(take_writes(&device).is_empty() || device.get(GREEN, 1) == [0], "it stays lit");
 }
 
-/// The watchdog is too slow to be left anything. Both leads stay where they are.
+/// A watchdog of 290 ms puts a dead gateway's lamp out in time by itself, and the slowest does not. Both leads stay where they are.
 #[test]
 fn a_gateway_that_ends_puts_out_the_other_hosts_lamp_only_if_that_ones_gateway_is_dead() {
-    for is_dead in [false, true] {
+    for (is_dead, is_slow) in [(false, true), (true, true), (false, false), (true, false)] {
         let site = two_lamps();
         let (_run, device, [first, second]) = split_leads_on(&site, "--max-age-ms 8000", || {
             await_start(&site);
             let mut driver = field::Driver::open(&site.path("run")).unwrap();
             driver.only_watch();
             let lamp = driver.listen("y").unwrap();
-            let longest = (ms(7_990) - driver.planned_age(lamp)).as_millis();
+            let watchdog =
+                if is_slow { (ms(7_990) - driver.planned_age(lamp)).as_millis() } else { 290 };
             format!(
-                "signal,table,address,answer_ms,timeout_ms,watchdog_ms\nx,coil,0,1,60,{longest}\ny,coil,1"
+                "signal,table,address,answer_ms,timeout_ms,watchdog_ms\nx,coil,0,1,60,{watchdog}\ny,coil,1"
             )
         });
         site.signal("post+standby", Signal::STOP);
@@ -163,7 +164,10 @@ fn a_gateway_that_ends_puts_out_the_other_hosts_lamp_only_if_that_ones_gateway_i
         device.take_record();
         signal(second.pid(), Signal::TERM);
         second.expect(0, "");
-        assert_eq!(take_writes(&device).iter().any(|it| it.word(GREEN) == Some(0)), is_dead);
+        assert_eq!(
+            take_writes(&device).iter().any(|it| it.word(GREEN) == Some(0)),
+            is_dead && is_slow
+        );
     }
 }
 
