@@ -583,4 +583,6 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K120: volumes lack half a minute](k120-volumes-lack-half-a-minute.md)
 - [K158: one cut link stalled two hosts that stand by for each other](k158-cut-between-paired-hosts.md)
 - [K159: a longer route was taken for a queue](k159-longer-route-is-no-queue.md)
+- [Paired hosts that reboot beside their cut link stall every stream](p-paired-hosts-reboot-beside-their-cut.md)
+- [A longer route with jitter is still taken for a queue](p-jittery-route-still-throttles.md)
 

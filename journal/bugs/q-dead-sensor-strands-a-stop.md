@@ -1,6 +1,6 @@
 # One dead sensor made `upgrade --stop` from 0.5.0 fail for good
 
-Found by a model-run tester of the bug round, in the first fix of K160.
+Found by model-run outside testing, in the first fix of K160.
 
 - **How it showed.** The first area restarted and halted, each time, so the later areas stayed on the old protocol.
 - **Cause.** With no earlier survey, a leader that read no sensor counted as having no driver. A driver that never mentions a sensor leaves the same trace as none.

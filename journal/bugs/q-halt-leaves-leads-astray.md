@@ -1,6 +1,6 @@
 # An `upgrade` that halted left leads astray
 
-Found by a model-run tester of the bug round, in the first fix of K162 and K168.
+Found by model-run outside testing, in the first fix of K162 and K168.
 
 - **How it showed.** A switched home that had been made to lead kept the lead. The marks of an earlier, interrupted command stayed.
 - **Cause.** A halt lifted only the marks that its own process had made.

@@ -1,6 +1,6 @@
 # An order to restart whose connection broke was never sent again
 
-Found by a model-run tester of the bug round.
+Found by model-run outside testing.
 
 - **How it showed.** `upgrade --stop` waited out its time-out, and exited 1.
 - **Cause.** A broken connection counted as success, since the host may end before its answer is out.

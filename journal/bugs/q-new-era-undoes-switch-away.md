@@ -1,6 +1,6 @@
 # A new era gave the leads back to a host that was switched away
 
-Found by a model-run tester of the bug round.
+Found by model-run outside testing.
 
 - **How it showed.** After two recorders had restarted, the host led again for good, with `status` healthy.
 - **Cause.** Each era begins with the homes as leaders. The mark only kept a home from asking.

@@ -1,6 +1,6 @@
 # `upgrade --stop` exited 0 with a recorder lost, if another node of its host had been down
 
-Found by a model-run tester of the bug round, in the first fix of K169.
+Found by model-run outside testing, in the first fix of K169.
 
 - **How it showed.** A feeder was paused before the upgrade, and the same host's recorder did not come back from it.
 - **Cause.** An old trouble was known only by its host and its kind of loss.

@@ -1,6 +1,6 @@
 # A SIGTERM was lost while a host ended its nodes for an upgrade
 
-Found by a model-run tester of the bug round.
+Found by model-run outside testing.
 
 - **How it showed.** The host started again, and ran on.
 - **Cause.** The handler still took the signal, and nobody looked any more.

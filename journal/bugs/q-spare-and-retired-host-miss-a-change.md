@@ -1,6 +1,6 @@
 # A spare, or a retired host, never heard of a change that had retired all hosts that it knew
 
-Found by a model-run tester of the bug round.
+Found by model-run outside testing.
 
 - **How it showed.** The spare ran on under the old plan, and `repair` had no spare. The retired host did not exit.
 - **Cause.** Such a host has no neighbour in the new plan, so nobody greeted it. It asked only the hosts of its own plan.

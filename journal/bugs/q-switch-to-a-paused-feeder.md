@@ -1,6 +1,6 @@
 # `switch` handed over to a host whose feeder was paused, and a refused `switch` kept a home away
 
-Found by a model-run tester of the bug round.
+Found by model-run outside testing.
 
 - **How it showed.** `switch --away` exited 0, and streams stalled for 3.5 s. When it did exit 1, the home never took its lead back.
 - **Cause.** The check of successors left the feeder out, and came after the homes were marked.

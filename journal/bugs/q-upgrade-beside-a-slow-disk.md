@@ -1,6 +1,6 @@
 # `upgrade` took a sound recorder from a zone with a slow or hung disk
 
-Found by a model-run tester of the bug round.
+Found by model-run outside testing.
 
 - **How it showed.** With each fsync of one recorder delayed by 700 ms, all lamps fell. A host's own check also counted a recorder whose disk hung.
 - **Cause.** A single disk was a fault only from 2 s on. The host went by whether a recorder had ever served.
