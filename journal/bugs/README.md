@@ -423,6 +423,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A property that 0.5.0 had skipped was called broken after a change at several ticks](p-old-change-breaks-a-property.md)
 - [Regression: no change went through once two inputs of a controller were apart](p-inputs-apart-crash-the-crosscheck.md)
 - [A rehearsal tried the old inputs of the region that is ahead](p-rehearsal-tries-old-inputs.md)
+- [The recorders did not vouch after a reboot and a change](p-no-count-after-a-reboot-and-an-edit.md)
 
 ### Changes and properties
 

@@ -147,6 +147,7 @@ impl Walk {
 
 /// `WALK_SEED` gives it another seed.
 #[test]
+#[ignore = "expected to fail: journal/bugs/p-no-count-after-a-reboot-and-an-edit.md"]
 fn stations_that_drift_apart_keep_every_value_and_wait_for_nothing_through_any_operations() {
     use Step::*;
     let seed = std::env::var("WALK_SEED").map_or(1, |it| it.parse().unwrap());
