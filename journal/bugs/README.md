@@ -489,6 +489,10 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A former leader's linker kept a link from being passed on](p-former-leader-keeps-a-link-from-being-passed-on.md)
 - [A neighbour's earlier edit made `change` refuse a sound edit](p-earlier-edit-blocks-a-reader.md)
 - [A copy of `bundles` from 0.5.0 made a second root](p-old-copy-mints-a-second-root.md)
+- [K22: flags passed trains round](k22-flags-pass-trains-round.md)
+- [A constant blocked a rename](r-constant-blocks-a-rename.md)
+- [A link's planned age left out its trunk](r-trunk-hides-a-lamps-age.md)
+- [A trunk throttled a late sensor](r-trunk-throttles-a-late-sensor.md)
 
 ### Access
 
@@ -511,6 +515,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K148: a named bundle's `status` called live hosts silent](k148-status-waits-for-keepers.md)
 - [`replace` said that the old key was revoked, with no host told](p-replace-claims-a-revocation.md)
 - [A replacement ran on the old key](p-new-bundle-runs-on-the-old-key.md)
+- [A bundle could name another sender](r-client-names-another-sender.md)
 
 ### Events and status
 

@@ -6,5 +6,5 @@ Found by model-run outside testing.
 - **Cause:** The trunk waited at the ended link's last tick until that value was too old. The other link's value of the same tick was at least as old.
 - **Fix:** A link that has had no tick for 100 ms stops holding its trunk back once another link has only 60 ms left.
 - **Cost:** If one output of a trunk stalls alone for nearly the whole limit, its link now falls up to 60 ms sooner, and the others do not fall.
-- **Left:** The other link still stands for nearly its limit, so a Modbus lamp behind it, which needs a margin, is put out. A larger reserve would drop sound links sooner. A word from the sender that the link has ended would also come when its output only moves to another host.
-- **Test:** `a_link_that_ends_lets_the_others_of_its_trunk_go_on_before_they_expire`.
+- **The rest:** The other link still stood for nearly its limit, so outside testing saw a Modbus lamp behind it put out. A host now answers a request for a link that a change has taken from it, and the link stops holding its trunk once no host offers it. An output that only moves has been offered by its next host already, which had been our reason against such a word. A larger reserve would have dropped sound links sooner. Silence as the sign of an end would have dropped them under loss. If a dead host's offer remains, the first rule still applies.
+- **Test:** `a_link_that_ends_lets_the_others_of_its_trunk_go_on_before_they_expire`, and `a_link_that_a_change_ends_does_not_hold_the_others_of_its_trunk_until_they_are_old`.

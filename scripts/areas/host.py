@@ -48,6 +48,8 @@ class Host:
     keys: dict[str, object]
     # Those whose tracks and lamps are wired to it.
     sections: list[int] = field(default_factory=list)
+    # Whether the deployment file has it. The others wait for a restore, or have been abandoned by one.
+    is_listed: bool = True
     processes: list[Process] = field(default_factory=list)
     keeper: Process = field(init=False)
     # Of a process in its namespaces.

@@ -5,7 +5,7 @@ from bisect import bisect_left
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .record import Record, trunk
+from .record import Record, trunk, twins
 
 Values = tuple[str, ...]
 
@@ -42,6 +42,15 @@ def read_trunk(record: Record, reader: int, source: int) -> tuple[list[Values], 
         values = tuple(rest[: len(inputs)])
         rows.append(Row(at, stamp != "0", int(stored) - record.epoch, values, valid))
     return read(record, source, "out", outputs), [it for it in rows if it.at < record.ended]
+
+
+def crossed_twins(record: Record, reader: int, source: int) -> list[str]:
+    """Each twin must have shown its own value, and no other but its safe value."""
+    found = []
+    for _, name, value in twins(reader, source):
+        shown = {int(it[0]) for it in read(record, reader, "in", [name])} - {0}
+        found += [f"{name} has shown {shown}"] * (shown != {value})
+    return found
 
 
 def age(record: Record, row: Row) -> int:

@@ -17,11 +17,13 @@ from typing import Any
 from trains.machine import TrialError, wait_for
 
 from .host import Host, Process, make_switches
-from .record import Deed, Record, now, trunk
+from .record import Deed, Record, now, trunk, twins
 
 FILES = "model.lus --placement placement.csv --hosts hosts.toml --safe safe.csv --links links.csv"
 FIELD = "--field track_* --field speed_* --field stamp_*"
 SCAN_SECONDS = 0.015
+# What the drivers of an abandoned machine give as a stamp.
+FALSE_STAMP = -7
 
 
 def append(path: str, text: str) -> None:
@@ -43,11 +45,18 @@ def add_stamps(record: Record) -> None:
         for name in [f"stamp_{own}", f"sent_{own}", links[0][1], *flags]:
             append("placement.csv", f"{name},{controllers[f'track_{own}']}\n")
         append("links.csv", f"{links[0][0]},{links[0][1]}\n")
+        for (_, name, value), (output, _, _) in zip(twins(own, other), twins(other, own)):
+            model = model.replace(f" track_{own}:", f" {name}: int; track_{own}:")
+            model = model.replace(f" occupied_{own}:", f" {output}: int; occupied_{own}:")
+            model = model.replace("--%MAIN;", f"--%MAIN;\n  {output} = {value};")
+            for it in (name, output):
+                append("placement.csv", f"{it},{controllers[f'track_{own}']}\n")
+        append("links.csv", "".join(f"{it[0]},{it[1]}\n" for it in twins(own, other)))
     Path("model.lus").write_text(model)
     safe = [it for it in Path("safe.csv").read_text().split() if not it.startswith("beyond_")]
     for pair in record.boundaries():
         safe += [f"{name},{value},{flag}" for _, name, flag, value in trunk(*pair)]
-    Path("safe.csv").write_text("\n".join([*safe, "stamp_*,0,\n"]))
+    Path("safe.csv").write_text("\n".join([*safe, "heard*,0,", "stamp_*,0,\n"]))
 
 
 class Railway:
@@ -72,10 +81,18 @@ class Railway:
         self.has_ended = threading.Event()
 
     def hosts_of(self, area: str) -> list[Host]:
-        return [it for it in self.hosts if it.area == area]
+        return [it for it in self.hosts if it.area == area and it.is_listed]
 
     def add_host(self, area: str, letter: str, **keys: object) -> None:
         self.hosts.append(Host(len(self.hosts), area + letter, area, keys))
+
+    def add_reserve(self, area: str) -> list[Host]:
+        """Machines on which to restore the area."""
+        first = len(self.hosts)
+        for number, it in enumerate(self.hosts_of(area), first):
+            keys = it.keys | {"standby": f"{it.keys['standby']}r"}
+            self.hosts.append(Host(number, f"{it.name}r", area, keys, it.sections, is_listed=False))
+        return self.hosts[first:]
 
     def run(self, words: str, may_fail: bool = False) -> str:
         command = [self.binary, *words.split()]
@@ -92,7 +109,7 @@ class Railway:
 
     def plan(self, words: str) -> str:
         """Runs a command that takes the whole railway's files."""
-        hosts = "".join(it.describe() for it in self.hosts)
+        hosts = "".join(it.describe() for it in self.hosts if it.is_listed)
         Path("hosts.toml").write_text(f"standby = true\ndatagram_us = 10\n{hosts}")
         return self.run(f"{words} {FILES} {FIELD}")
 
@@ -116,10 +133,11 @@ class Railway:
         make_switches(len(self.hosts))
         for host in self.hosts:
             host.install(len(self.hosts))
-        self.start(self.hosts, with_drivers=False)
+        listed = [it for it in self.hosts if it.is_listed]
+        self.start(listed, with_drivers=False)
         self.run("begin --bundles bundles")
         threading.Thread(target=self.scan, daemon=True).start()
-        self.start_drivers(self.hosts)
+        self.start_drivers(listed)
         for area in self.areas:
             self.await_health(area)
         # Routes lock, and signals clear.
@@ -128,7 +146,8 @@ class Railway:
 
     def start(self, hosts: list[Host], with_drivers: bool = True) -> None:
         for it in hosts:
-            words = f"host bundles/areas/{it.area}/hosts/{it.name} --data data/{it.name}"
+            bundles = f"bundles/areas/{it.area}" if it.is_listed else "abandoned"
+            words = f"host {bundles}/hosts/{it.name} --data data/{it.name}"
             it.start([self.binary, *words.split()], Path(f"logs/{it.name}"))
         if with_drivers:
             self.start_drivers(hosts)
@@ -136,7 +155,8 @@ class Railway:
     def start_drivers(self, hosts: list[Host]) -> None:
         """Each tries again until its host runs."""
         for it in filter(lambda it: it.sections, hosts):
-            with open(f"lamps/{it.area}.{it.number}.{now()}.gz", "wb") as file:
+            area = it.area if it.is_listed else "abandoned"
+            with open(f"lamps/{area}.{it.number}.{now()}.gz", "wb") as file:
                 packer = subprocess.Popen(["gzip", "-1"], stdin=subprocess.PIPE, stdout=file)
             self.packers.append(packer)
             command = ["sh", "-c", 'until "$@"; do sleep 0.05; done', "sh", self.binary, "field"]
@@ -158,7 +178,7 @@ class Railway:
                     line[f"track_{n}"] = n in busy and (stamp + 137 * n) % 6000 < 800
                     line[f"speed_{n}"] = (stamp // 500 + n) % 60
                     if n in stamped:
-                        line[f"stamp_{n}"] = stamp
+                        line[f"stamp_{n}"] = stamp if self.hosts[number].is_listed else FALSE_STAMP
                 with suppress(BrokenPipeError):
                     os.write(driver.stdin.fileno(), f"{json.dumps(line)}\n".encode())
 
@@ -176,6 +196,7 @@ class Railway:
         inputs, outputs = [], []
         for section, other in filter(lambda it: it[0] in own, self.record.boundaries()):
             inputs += [f"stamp_{section}", *(" ".join(it[1:3]) for it in trunk(section, other))]
+            inputs += [it[1] for it in twins(section, other)]
             outputs += [it[0] for it in trunk(other, section)]
         Path(f"{name}.in").write_text(self.ask(area, f"export --times --inputs {' '.join(inputs)}"))
         Path(f"{name}.out").write_text(self.ask(area, f"export {' '.join(outputs)}"))

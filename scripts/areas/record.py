@@ -31,6 +31,11 @@ def trunk(reader: int, source: int) -> list[tuple[str, str, str, str]]:
     ]
 
 
+def twins(reader: int, source: int) -> list[tuple[str, str, int]]:
+    """Two more links of a trunk, whose outputs trade names: the first name, the input, and its value."""
+    return [(f"twin{n}_{source}", f"heard{n}_{reader}_{source}", n) for n in (1, 2)]
+
+
 @dataclass
 class Deed:
     """A fault or an operator's command."""

@@ -79,7 +79,7 @@ def judge_trunk(record: Record, ends: tuple[int, int]) -> tuple[list[str], int, 
     """The violations, the count of valid values, their greatest age, and when it was down."""
     saved, rows = links.read_trunk(record, *ends)
     found = links.violations(record, record.limits_ms[record.area_of(ends[0])], saved, rows)
-    found += links.missed_forgeries(record, saved, rows)
+    found += links.missed_forgeries(record, saved, rows) + links.crossed_twins(record, *ends)
     # The other two links have trains, and a late train is invalid although its link is up.
     down = [
         b.stored

@@ -1,6 +1,7 @@
 """What happens to the railway."""
 
 import random
+import re
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -12,10 +13,12 @@ from time import sleep
 from trains.machine import TrialError, send, shell, wait_for
 
 from .host import Host, address
+from .lateness import delay
 from .railway import Railway, append
 from .record import now
 
 OUTAGES = ["killed", "frozen", "cut_off"]
+LINK_FAULTS = ["one_way", "late", "late", "linker_killed", "linker_frozen"]
 
 
 @contextmanager
@@ -43,14 +46,27 @@ def change(railway: Railway, area: str) -> None:
         railway.plan(f"change --bundles bundles --area {area} --yes")
 
 
+def rename(railway: Railway, source: int, areas: list[str]) -> None:
+    """Two outputs of a section trade names, and the areas of their links change in this order."""
+    for path in map(Path, ["model.lus", "links.csv"]):
+        pattern, text = rf"\btwin([12])_{source}\b", path.read_text()
+        path.write_text(re.sub(pattern, lambda it: f"twin{3 - int(it[1])}_{source}", text))
+    for area in areas:
+        change(railway, area)
+        sleep(1.5)
+
+
 def stop(railway: Railway, area: str) -> None:
     railway.ask(area, "stop")
     for host in railway.hosts_of(area):
         host.kill()
 
 
-def operate(railway: Railway, area: str) -> None:
-    """Changes an area, takes it out and puts it back, and restores it from a backup."""
+def operate(railway: Railway, area: str, reserve: list[Host]) -> None:
+    """Changes an area, takes it out and puts it back, and restores it on other machines.
+
+    The abandoned machines then come back.
+    """
     hosts = railway.hosts_of(area)
     change(railway, area)
     sleep(3)
@@ -69,12 +85,22 @@ def operate(railway: Railway, area: str) -> None:
             railway.export(area)
             stop(railway, area)
         Path(f"bundles/areas/{area}").rename("abandoned")
-        for host in hosts:
-            shutil.rmtree(f"data/{host.name}")
+        for host in hosts + reserve:
+            host.is_listed = not host.is_listed
         railway.plan(f"bundle --area {area} --from backup --out bundles")
-        railway.start(hosts)
+        railway.start(reserve)
         railway.run("begin --bundles bundles")
     railway.await_health(area, but_for_links=True)
+    sleep(2)
+    railway.start(hosts)
+
+    def is_noticed() -> bool:
+        return "abandoned_area" in railway.run("status --dir bundles/client --json", True)
+
+    wait_for("a neighbour to hear the abandoned machines", is_noticed)
+    sleep(5)
+    for host in hosts:
+        host.kill()
 
 
 @contextmanager
@@ -125,6 +151,7 @@ def lose_two_recorders(railway: Railway, area: str) -> None:
 def outage(railway: Railway, seconds: int, kinds: list[str]) -> None:
     """Every second area from the third on is lost, one in each way. The others are worked on."""
     add_spare(railway, railway.areas[0])
+    reserve = railway.add_reserve(railway.areas[1])
     railway.begin()
     with ExitStack() as service:
         command = [railway.binary, "repair", "--bundles", "bundles", "--after", "4s"]
@@ -143,7 +170,7 @@ def outage(railway: Railway, seconds: int, kinds: list[str]) -> None:
                 began = now()
                 Path(f"{view}.txt").write_text(railway.run(f"{view} --dir bundles/client", True))
                 print(f"`{view}` of the railway took {now() - began} ms")
-            operate(railway, railway.areas[1])
+            operate(railway, railway.areas[1], reserve)
             sleep(3)
             lose_two_recorders(railway, railway.areas[0])
             sleep(max(0, end - now()) / 1000)
@@ -152,7 +179,7 @@ def outage(railway: Railway, seconds: int, kinds: list[str]) -> None:
 
 
 def storm(railway: Railway, seconds: int, rng: random.Random) -> None:
-    """Faults at both ends of one boundary at a time, and changes."""
+    """Faults at both ends of one boundary at a time, and changes and renames."""
     railway.begin()
     while now() < railway.record.began + 1000 * seconds:
         boundary = rng.choice(railway.record.boundaries())
@@ -162,20 +189,25 @@ def storm(railway: Railway, seconds: int, rng: random.Random) -> None:
             for area in areas:
                 faults.enter_context(railway.deed("storm", area, parts=True))
             for host in rng.sample(ends[0] + ends[1], rng.randint(1, 3)):
-                how = rng.choice([*OUTAGES, "one_way", "linker_killed", "linker_frozen"])
+                how = rng.choice([*OUTAGES, *LINK_FAULTS])
                 append("logs/storm", f"{now()} {host.name} {how}\n")
                 if how in OUTAGES:
                     faults.enter_context(lose(railway, [host], how))
                 elif how == "one_way":
                     faults.enter_context(part([host], rng.sample(ends[host in ends[0]], 1)))
+                elif how == "late":
+                    faults.enter_context(delay(host, ends[host in ends[0]], rng))
                 else:
                     send(pids := linkers(host), SIGKILL if how == "linker_killed" else SIGSTOP)
                     faults.callback(send, pids * (how == "linker_frozen"), SIGCONT)
                 sleep(rng.choice((0.02, 0.1, 0.3, 0.7, 1.5)))
         for area in areas:
             railway.await_health(area)
-        if rng.random() < 0.25:
+        if (chance := rng.random()) < 0.25:
             change(railway, rng.choice(areas))
+        elif chance < 0.5:
+            append("logs/storm", f"{now()} {boundary[1]} renamed\n")
+            rename(railway, boundary[1], rng.sample(areas, 2))
 
 
 def linkers(host: Host) -> list[int]:

@@ -70,31 +70,31 @@ impl Railway<'_> {
             (self.placement.rows()?, |row: &PlacementRow| of_controller[&row.controller]);
         let of_variable = areas_of_variables(&model, rows, of_row)?;
         check_wires(&model, &of_variable)?;
-        let all =
+        let mut all =
             links::resolve(&self.field.link_rows(&earlier_links)?, (&graph, &placement), |it| {
                 Some(areas[it as usize].into())
             })?;
         links::check_assumptions(&all, &model, |it| Some(of_variable[it].into()))?;
-        if let Some(old) = stored.map(of_whole_railway) {
-            let mut texts = vec![ModelText::of(&model, old.dialect), old];
-            if !texts[0].is_same(&texts[1]) {
-                let running = areas.iter().copied().collect::<BTreeSet<_>>().into_iter();
-                let running =
-                    running.map(|area| match self.text_of(area).filter(|_| only != Some(area)) {
-                        // An area whose bundles are not at hand is taken to be as far as this one.
-                        None => (area, 1),
-                        Some(text) => match texts.iter().position(|it| it.is_same(&text)) {
-                            Some(known) => (area, known),
-                            None => (area, (texts.len(), texts.push(text)).0),
-                        },
-                    });
-                let running = running.collect();
-                let earlier = texts[1..].iter().map(ModelText::load);
-                let models =
-                    [Ok(model.clone())].into_iter().chain(earlier).collect::<Result<_, _>>()?;
-                let editions = Editions { models, running, area_of: &of_variable };
-                links::repurposed::check(&editions, &earlier_links, &all)?;
-            }
+        let others = BTreeSet::from_iter(areas.iter().copied().filter(|&it| only != Some(it)));
+        let others = Vec::from_iter(others.into_iter().map(|it| (it, self.cluster_of(it))));
+        for (input, link) in &mut all {
+            let source = others.iter().find(|it| Some(it.0) == link.output.area.as_deref());
+            let planned =
+                source.and_then(|it| it.1.as_ref()?.settings.field.links.by_input.get(input));
+            link.learn(planned);
+        }
+        let old = stored.map(of_whole_railway);
+        let is_edited =
+            old.as_ref().is_none_or(|it| !it.is_same(&ModelText::of(&model, it.dialect)));
+        let running = others.iter().filter_map(|it| it.1.as_ref()).chain(earlier);
+        let running = Vec::from_iter(running.map(|it| &it.settings.field));
+        self.field.check_echoes((&all, &graph), &running, is_edited)?;
+        if let Some(old) = old.filter(|_| is_edited) {
+            let text = |it: &Cluster| it.model().ok().map(of_whole_railway);
+            let texts = others.iter().map(|(area, it)| (*area, it.as_ref().and_then(text)));
+            let texts = texts.chain(only.map(|it| (it, None)));
+            let editions = Editions::new((&model, old), texts, &of_variable)?;
+            links::repurposed::check(&editions, &earlier_links, &all)?;
         }
 
         let columns = graph
@@ -136,11 +136,9 @@ impl Railway<'_> {
         Ok(names.into_iter().zip(deployments).map(area).collect())
     }
 
-    /// The whole railway's model, as an area last took it.
-    fn text_of(self, area: &str) -> Option<ModelText> {
-        let cluster =
-            provision::bundles::cluster_as_stored(&deploy::areas::dir(self.bundles?, area));
-        cluster.ok()?.model().ok().map(of_whole_railway)
+    /// An area, as its last change has left it.
+    fn cluster_of(self, area: &str) -> Option<Cluster> {
+        provision::bundles::cluster_as_stored(&deploy::areas::dir(self.bundles?, area)).ok()
     }
 
     fn undivided(self) -> Area {

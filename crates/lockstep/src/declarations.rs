@@ -4,13 +4,13 @@ use crate::exit::refuse;
 use crate::links::{self, timing};
 use anyhow::Result;
 use deploy::FieldSettings;
-use deploy::links::{LinkRow, Links};
+use deploy::links::{Link, LinkRow, Links};
 use flatten::Graph;
 use planner::report::Age;
 use planner::{Conditions, Placement, Plan};
 use protocol::field::MAX_INPUTS;
 use reference::{Breach, Substitutes, Witness};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,6 +99,30 @@ impl FieldArgs {
     /// Those of `--links`, which replace all `earlier` ones.
     pub fn link_rows(&self, earlier: &Links) -> Result<Vec<LinkRow>> {
         Ok(self.links.as_deref().map_or_else(|| Ok(earlier.rows()), deploy::links::read)?)
+    }
+
+    /// Refuses `links` that could [pass trains round](links::echoes) in the whole railway's `graph`. `running` has the
+    /// settings of its areas, and `is_edited` says whether the model is a new one. What runs already may go on.
+    pub fn check_echoes(
+        &self,
+        (links, graph): (&BTreeMap<String, Link>, &Graph),
+        running: &[&FieldSettings],
+        is_edited: bool,
+    ) -> Result<()> {
+        let is_new = |input| running.iter().all(|it| !it.links.by_input.contains_key(input));
+        if links.is_empty() || !is_edited && !links.keys().any(is_new) {
+            return Ok(());
+        }
+        let mut field = FieldSettings::default();
+        field.links.by_input = links.clone();
+        for area in running {
+            field.safe.extend(area.safe.clone());
+            field.valid.extend(area.valid.clone());
+        }
+        if let Some(path) = &self.safe {
+            links::read_safe(&mut field, path, graph)?;
+        }
+        links::echoes::check(links, graph, &field)
     }
 
     /// This area's, or the whole railway's if that is not divided.
@@ -316,7 +340,7 @@ pub fn check_assertions(settings: &FieldSettings, model: &lustre::Model) -> Resu
 pub fn reading_ms(settings: &FieldSettings, input: &str, conditions: &Conditions) -> f64 {
     let &Conditions { medium_ms, jitter_ms, .. } = conditions;
     match settings.links.by_input.get(input) {
-        Some(link) => link.age_ms as f64,
+        Some(link) => link.latched_age_ms() as f64,
         // A driver is taken to scan once a tick.
         None if settings.is_field(input) => trace::TICK_MS + jitter_ms,
         // A feeder's offer is dated by an echo, which takes a tick more.

@@ -136,6 +136,12 @@ impl LaunchArgs {
         let placement = self.place(&graph)?;
         let links = earlier.map(|it| it.settings.field.links.clone()).unwrap_or_default();
         let links = self.field.resolve_links(&links, &graph, &placement)?;
+        if links.area.is_none() && !links.by_input.is_empty() {
+            let stored = earlier.map(deploy::Cluster::model).transpose()?;
+            let running = Vec::from_iter(earlier.map(|it| &it.settings.field));
+            let is_edited = stored.is_none_or(|it| !it.is_same(&model));
+            self.field.check_echoes((&links.by_input, &graph), &running, is_edited)?;
+        }
         crate::links::mark(&mut graph, &links);
         let (options, plan) = plan::plan(&graph, &placement, &self.timing, deployment)?;
         Ok(Planned { model, graph, placement, options, plan })

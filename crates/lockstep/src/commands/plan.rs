@@ -181,6 +181,9 @@ impl Draft {
         let placement = place(&graph, placement).bad_input()?;
         let field = field.amend(Default::default(), &graph, &placement)?;
         declarations::check_assertions(&field, &model)?;
+        if field.links.area.is_none() {
+            crate::links::echoes::check(&field.links.by_input, &graph, &field)?;
+        }
         // Safe values may be tried by themselves, before any input is wired.
         if !field.inputs.is_empty() {
             declarations::check_undriven(&field, &graph)?;

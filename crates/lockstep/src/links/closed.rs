@@ -47,10 +47,7 @@ impl ClosedLinkArgs {
         let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
         let outputs = Vec::from_iter(graph.outputs.iter().map(|it| &it.column));
         // The scenario stands in for the sensors and the lamps.
-        let linked = Vec::from_iter(field.links.by_input.keys().cloned());
-        let is_of_no_link = |pattern: &str| !linked.iter().any(|it| trace::matches(pattern, it));
-        field.read_safe((safe, &is_of_no_link), &inputs, &outputs)?;
-        field.check(&inputs, &outputs)?;
+        super::read_safe(&mut field, safe, &graph)?;
         let places =
             HashMap::<_, _>::from_iter(inputs.iter().chain(&outputs).map(|it| &it.name).zip(0..));
         let closed = field.links.by_input.iter().map(|(name, link)| ClosedLink {

@@ -1,6 +1,7 @@
 //! From the rows of `--links` to the links of a model, with what must be refused of them.
 
 pub mod closed;
+pub mod echoes;
 mod interim;
 pub mod report;
 pub mod repurposed;
@@ -10,12 +11,14 @@ mod traffic;
 
 use crate::exit::refuse;
 use anyhow::Result;
+use deploy::FieldSettings;
 use deploy::links::{End, Link, LinkRow, Links, Pair, pairs};
 use flatten::Graph;
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
 use planner::Placement;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::path::Path;
 
 /// The links of a whole railway, by the names of their inputs. `area_of` gives a controller's area.
 pub fn resolve(
@@ -38,7 +41,16 @@ pub fn resolve(
         let input = end(&input.column.name, placement.of_signal(graph, input.signal));
         (
             input.signal.clone(),
-            Link { output, input, place: pair.place.into(), depth, age_ms: 0, lateness: 0 },
+            Link {
+                output,
+                input,
+                place: pair.place.into(),
+                depth,
+                age_ms: 0,
+                lag_ms: 0,
+                lateness: 0,
+                wait: 0,
+            },
         )
     });
     Ok(links.collect())
@@ -49,6 +61,16 @@ fn pairs_of<'a>(rows: &'a [LinkRow], graph: &Graph) -> Result<Vec<Pair<'a>>> {
     Ok(pairs(rows, &Vec::from_iter(graph.outputs.iter().map(|it| &it.column)), &inputs)?)
 }
 
+/// Takes the rows of a file for `--safe` that are for the inputs of the links in `field`.
+pub fn read_safe(field: &mut FieldSettings, path: &Path, graph: &Graph) -> Result<()> {
+    let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
+    let outputs = Vec::from_iter(graph.outputs.iter().map(|it| &it.column));
+    let linked = field.links.by_input.keys().flat_map(|it| trace::patterns_of(it));
+    let linked = HashSet::<_>::from_iter(linked);
+    field.read_safe((path, &|pattern| !linked.contains(pattern)), &inputs, &outputs)?;
+    Ok(field.check(&inputs, &outputs)?)
+}
+
 /// Tells the planner which outputs the links carry.
 pub fn mark(graph: &mut Graph, links: &Links) {
     let depths = BTreeMap::from_iter(links.outgoing().map(|it| (&it.output.signal, it.depth)));
@@ -57,11 +79,10 @@ pub fn mark(graph: &mut Graph, links: &Links) {
         outputs.filter_map(|(at, it)| Some((at, *depths.get(&it.column.name)?))).collect();
 }
 
-/// The `next` links, with what an earlier plan worked out of those that stay.
+/// The `next` links, with what an earlier plan worked out of the links to the same inputs.
 pub fn after(earlier: &Links, mut next: Links) -> Links {
     for (input, link) in &mut next.by_input {
-        let same = earlier.by_input.get(input).filter(|it| it.output.signal == link.output.signal);
-        (link.age_ms, link.lateness) = same.map_or((0, 0), |it| (it.age_ms, it.lateness));
+        link.learn(earlier.by_input.get(input));
     }
     next.railway.add(&earlier.railway);
     Links { limit: earlier.limit, ..next }

@@ -63,10 +63,10 @@ impl<'a> RailwayReport<'a> {
                 }
             });
             let limit = field.links.limit;
-            let planned = |Link { output, input, age_ms, .. }| PlannedLink {
-                output,
-                input,
-                age_ms,
+            let planned = |link: Link| PlannedLink {
+                age_ms: link.latched_age_ms(),
+                output: link.output,
+                input: link.input,
                 limit_ms: limit.oldest_ms,
                 same_tick_limit_ms: limit.same_tick_ms,
             };

@@ -4,6 +4,7 @@
 use super::interim;
 use crate::exit::refuse;
 use anyhow::Result;
+use deploy::ModelText;
 use deploy::links::{Link, Links};
 use flatten::{Def, Graph, SignalId};
 use lustre::Model;
@@ -26,16 +27,38 @@ struct Wiring<'a> {
 
 /// The whole railway's model, as each area has it.
 pub struct Editions<'a> {
-    /// The new model is the first, and the one that the changing area runs is the second.
-    pub models: Vec<Model>,
+    /// They begin with [`NEW`] and [`OLD`].
+    models: Vec<Model>,
     /// By area: which of those it runs now.
-    pub running: HashMap<&'a str, usize>,
+    running: HashMap<&'a str, usize>,
     /// For each variable of the new model.
-    pub area_of: &'a HashMap<&'a str, &'a str>,
+    area_of: &'a HashMap<&'a str, &'a str>,
 }
 
 const NEW: usize = 0;
+/// What the changing area runs.
 const OLD: usize = 1;
+
+impl<'a> Editions<'a> {
+    /// An area whose text is not at hand is taken to run the `old` one.
+    pub fn new(
+        (new, old): (&Model, ModelText),
+        areas: impl Iterator<Item = (&'a str, Option<ModelText>)>,
+        area_of: &'a HashMap<&'a str, &'a str>,
+    ) -> Result<Self> {
+        let mut texts = vec![ModelText::of(new, old.dialect), old];
+        let mut place = |text: ModelText| {
+            texts.iter().position(|it| it.is_same(&text)).unwrap_or_else(|| {
+                texts.push(text);
+                texts.len() - 1
+            })
+        };
+        let running = areas.map(|(area, text)| (area, text.map_or(OLD, &mut place))).collect();
+        let earlier = texts[OLD..].iter().map(ModelText::load);
+        let models = [Ok(new.clone())].into_iter().chain(earlier).collect::<Result<_, _>>()?;
+        Ok(Self { models, running, area_of })
+    }
+}
 
 /// For a change of the area whose links were `earlier`. `next` has all links of the new model.
 pub fn check(editions: &Editions, earlier: &Links, next: &BTreeMap<String, Link>) -> Result<()> {

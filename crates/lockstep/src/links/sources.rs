@@ -3,7 +3,7 @@
 use super::timing::Part;
 use crate::launch::LaunchArgs;
 use anyhow::Result;
-use deploy::links::Links;
+use deploy::links::{Link, Links};
 use provision::{Deployment, Planned, bundles};
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
@@ -29,11 +29,22 @@ pub fn check_new_trunks(
                 &launch.plan(model, Some(&area.deployment), Some(&earlier))?;
             let field =
                 &mut launch.field.amend(earlier.settings.field.clone(), graph, placement)?;
-            Part { field, graph, plan, conditions: &options.conditions }.check_trunks(false)
+            let is_held = |it: &Link| is_one_trunk(it, after, &earlier.settings.field.links);
+            Part { field, graph, plan, conditions: &options.conditions }.check_trunks(is_held)
         };
         area.explain(check())?;
     }
     Ok(())
+}
+
+/// Whether the plan that the outputs' area is `running` gives one reader to all that it has of a link's trunk. It will
+/// hold any other link from the change that adds that.
+fn is_one_trunk(link: &Link, after: &Links, running: &Links) -> bool {
+    let ends = |it: &Link| [&it.output, &it.input].map(|it| it.controller.clone());
+    let known = after.incoming().filter(|it| ends(it) == ends(link)).filter_map(|it| {
+        running.by_input.get(&it.input.signal).filter(|old| old.output.signal == it.output.signal)
+    });
+    BTreeSet::from_iter(known.map(|it| &it.input.controller)).len() <= 1
 }
 
 /// The other areas with two linked outputs on one controller that come to have one reader.

@@ -31,6 +31,8 @@ pub struct Part<'a> {
 pub fn settle(parts: &mut [Part]) -> Result<()> {
     let links = parts.iter().flat_map(|it| it.field.links.by_input.values());
     let Some(depth) = links.map(|it| it.depth).max() else { return Ok(()) };
+    let lateness = HashMap::from_iter(parts.iter().flat_map(Part::lateness));
+    parts.iter_mut().for_each(|it| it.set_waits(&lateness));
     // An age reaches back through any links of one tick, and through one more behind a `pre`.
     for _ in 0..depth + 2 {
         let ages = HashMap::<_, _>::from_iter(parts.iter().flat_map(|it| it.ages(None)));
@@ -38,41 +40,61 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
             let network_ms = conditions.network_ms.max(field.links.network_ms as f64);
             for link in field.links.by_input.values_mut() {
                 // The way counts twice: once for the value, and once for the request that dates it.
-                let age_ms =
-                    ages.get(&*link.output.signal).map(|it| it + 2.0 * network_ms + LINKERS_MS);
-                link.age_ms = age_ms.map_or(link.age_ms, |it| it as u64);
+                if let Some(Reading { age_ms, lag_ms }) = ages.get(&*link.output.signal) {
+                    link.age_ms = (age_ms + lag_ms + 2.0 * network_ms + LINKERS_MS) as u64;
+                    link.lag_ms = *lag_ms as u32;
+                }
             }
         }
     }
     parts.iter().try_for_each(super::traffic::check)?;
-    parts.iter_mut().for_each(Part::set_lateness);
-    parts.iter_mut().try_for_each(|part| part.check_trunks(true).and_then(|()| part.set_limit()))
+    parts
+        .iter_mut()
+        .try_for_each(|part| part.check_trunks(|_| true).and_then(|()| part.set_limit()))
 }
 
 impl<'a> Part<'a> {
     /// Each output's, if links' values are so old, or else as old as planned.
-    fn ages(&self, link: Option<Reading>) -> impl Iterator<Item = (&'a str, f64)> + use<'a> {
+    ///
+    /// A link's two times stay apart, or each lap of a cycle of links would add to its age.
+    fn ages(&self, link: Option<Reading>) -> impl Iterator<Item = (&'a str, Reading)> + use<'a> {
         let Self { graph, plan, conditions, .. } = *self;
-        let ages = plan.ages_ms(conditions, |input| {
+        let ages = plan.readings(conditions, |input| {
             let name = &graph.inputs[input as usize].column.name;
-            link.filter(|_| self.field.is_linked(name))
-                .unwrap_or_else(|| reading_ms(self.field, name, conditions).into())
+            let lag_ms = self.field.links.by_input.get(name).map_or(0.0, |it| it.lag_ms.into());
+            let planned =
+                Reading { age_ms: reading_ms(self.field, name, conditions) - lag_ms, lag_ms };
+            link.filter(|_| self.field.is_linked(name)).unwrap_or(planned)
         });
         graph.outputs.iter().map(|it| &*it.column.name).zip(ages)
     }
 
-    fn set_lateness(&mut self) {
-        let names = self.graph.outputs.iter().map(|it| &it.column.name);
-        let ticks = HashMap::<_, _>::from_iter(names.zip(self.plan.lateness(self.conditions)));
-        for link in self.field.links.by_input.values_mut() {
-            link.lateness = ticks.get(&link.output.signal).map_or(0, |&it| it);
+    /// Each output's.
+    fn lateness(&self) -> impl Iterator<Item = (&'a str, u32)> + use<'a> {
+        let names = self.graph.outputs.iter().map(|it| &*it.column.name);
+        let linked =
+            HashSet::<_>::from_iter(self.field.links.outgoing().map(|it| &it.output.signal));
+        let is_linked = |it: u32| linked.contains(&self.graph.outputs[it as usize].column.name);
+        names.zip(self.plan.lateness(self.conditions, is_linked))
+    }
+
+    /// A trunk shows one tick, which is that of its last output.
+    fn set_waits(&mut self, lateness: &HashMap<&str, u32>) {
+        let trunk = |it: &Link| [&it.output, &it.input].map(|it| it.controller.clone());
+        let (links, mut latest) = (&mut self.field.links.by_input, HashMap::new());
+        for link in links.values_mut() {
+            link.lateness = lateness.get(&*link.output.signal).map_or(link.lateness, |&it| it);
+            let ticks = latest.entry(trunk(link)).or_insert(0);
+            *ticks = link.lateness.max(*ticks);
         }
+        links.values_mut().for_each(|it| it.wait = latest[&trunk(it)] - it.lateness);
     }
 
     /// What the slowest lamp adds to that time of a link's value which is ancient. Zero if no lamp takes it over.
     fn onward_ms(&self, link: Reading) -> u64 {
         let lamps = self.ages(Some(link)).filter(|it| self.field.safe_row(it.0).is_some());
-        lamps.map(|it| it.1 - ANCIENT_MS + LAMP_MARGIN_MS).fold(0.0, f64::max) as u64
+        lamps.map(|it| it.1.age_ms + it.1.lag_ms - ANCIENT_MS + LAMP_MARGIN_MS).fold(0.0, f64::max)
+            as u64
     }
 
     /// Each time of a value may be as old as leaves the lamps that take it over their time.
@@ -82,14 +104,19 @@ impl<'a> Part<'a> {
         let FieldSettings { links, max_age_ms, .. } = &mut *self.field;
         links.limit.same_tick_ms = max_age_ms.saturating_sub(onward_ms);
         links.limit.oldest_ms = max_age_ms.saturating_sub(of_oldest_ms);
-        let oldest = links.incoming().max_by_key(|it| it.age_ms);
-        if let Some(Link { place, input, age_ms, .. }) =
-            oldest.filter(|it| it.age_ms >= links.limit.same_tick_ms)
-        {
+        let oldest = links.incoming().max_by_key(|it| it.latched_age_ms());
+        if let Some(link) = oldest.filter(|it| it.latched_age_ms() >= links.limit.same_tick_ms) {
+            let (Link { place, input, wait, .. }, age_ms) = (link, link.latched_age_ms());
+            let parting = match wait {
+                0 => String::new(),
+                _ => format!(
+                    ". It waits {wait} ticks for another link between the same two controllers"
+                ),
+            };
             refuse!(
                 "{place}: `{}` would fall to its safe value with no fault: its link's value gets {age_ms} ms old, the lamps \
                  that read links need {onward_ms} ms more, and --max-age-ms is {max_age_ms}. Raise that to {}, or place the \
-                 link's ends fewer hops from its sensors and its lamps",
+                 link's ends fewer hops from its sensors and its lamps{parting}",
                 input.signal,
                 (age_ms + onward_ms + 200).next_multiple_of(100)
             );
@@ -100,8 +127,8 @@ impl<'a> Part<'a> {
     /// The links from one controller to another show one tick, so their outputs must not drift apart. A region
     /// drifts from another whenever it alone waits, for an input or for another controller.
     ///
-    /// A constant may join any trunk that `is_held`, which is one that the outputs' own plan has.
-    pub(super) fn check_trunks(&self, is_held: bool) -> Result<()> {
+    /// A constant may be a link that `is_held` by the outputs' own plan to the others of its trunk.
+    pub(super) fn check_trunks(&self, is_held: impl Fn(&Link) -> bool) -> Result<()> {
         let Self { graph, plan: Plan { stages, .. }, .. } = *self;
         let regions = stages.regions();
         let flagged = graph.inputs.iter().map(|it| &it.column.name);
@@ -140,7 +167,7 @@ impl<'a> Part<'a> {
             .filter(|it| matches!(graph.signals[it.signal as usize].def, Def::Const(_)));
         let constants = HashSet::<_>::from_iter(constants.map(|it| &it.column.name));
         for link in self.field.links.outgoing() {
-            if is_held && constants.contains(&link.output.signal) {
+            if constants.contains(&link.output.signal) && is_held(link) {
                 continue;
             }
             let first =

@@ -20,9 +20,11 @@ impl From<f64> for Reading {
 
 impl Plan {
     /// For each output, how many ticks it may come after the first stages. Unlike an age, that counts behind any `pre`s.
-    pub fn lateness(&self, conditions: &Conditions) -> Vec<u32> {
+    pub fn lateness(&self, conditions: &Conditions, is_linked: impl Fn(u32) -> bool) -> Vec<u32> {
         let (stages, mut ticks) = (&self.stages, vec![0; self.netlist.outputs.len()]);
-        for (id, late) in stages.ids().zip(crate::windows::lateness(stages, conditions)) {
+        let linked = stages.ids().filter(|&id| stages.streams(id).iter().any(|&it| is_linked(it)));
+        let lateness = crate::windows::lateness(stages, conditions, &Vec::from_iter(linked));
+        for (id, late) in stages.ids().zip(lateness) {
             stages.streams(id).iter().for_each(|&output| ticks[output as usize] = late);
         }
         ticks
@@ -35,13 +37,24 @@ impl Plan {
         conditions: &Conditions,
         reading_ms: impl Fn(u32) -> R,
     ) -> Vec<f64> {
-        let (stages, mut ages) = (&self.stages, vec![0.0; self.netlist.outputs.len()]);
+        self.readings(conditions, reading_ms).iter().map(|it| it.age_ms + it.lag_ms).collect()
+    }
+
+    /// The same, with the readings of an output's own tick apart from those behind a `pre`.
+    pub fn readings<R: Into<Reading>>(
+        &self,
+        conditions: &Conditions,
+        reading_ms: impl Fn(u32) -> R,
+    ) -> Vec<Reading> {
+        let (stages, mut ages) = (&self.stages, vec![0.0.into(); self.netlist.outputs.len()]);
         let bank = self.programs.first().map_or(1, |it| it.pacing.burst);
         let options = Options { conditions: *conditions, bank, ..Options::default() };
         let prediction = predict::trial(stages, &options, STEPS, reading_ms);
-        for (id, age_ms) in stages.ids().zip(prediction.ages_ms) {
+        let both = prediction.ages_ms.into_iter().zip(prediction.same_tick_ms);
+        for (id, (oldest_ms, same_tick_ms)) in stages.ids().zip(both) {
+            let age_ms = same_tick_ms.ceil();
             for &output in stages.streams(id) {
-                ages[output as usize] = age_ms.ceil();
+                ages[output as usize] = Reading { age_ms, lag_ms: oldest_ms.ceil() - age_ms };
             }
         }
         ages

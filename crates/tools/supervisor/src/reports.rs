@@ -43,9 +43,12 @@ pub struct Progress {
 }
 
 pub fn routes(host: Arc<Host>) -> Router {
-    let relayed = async |State(reports): State<Arc<Reports>>, Json(relayed)| {
+    let relayed = async |State(reports): State<Arc<Reports>>,
+                         by: Extension<Operator>,
+                         Json(relayed)| {
+        claims::require(by.name().is_none(), "only this host's feeders name a command's sender")?;
         reports.follow(relayed).map(tokio::spawn);
-        Json(())
+        Ok::<_, Refusal>(Json(()))
     };
     let intent =
         async |State(reports): State<Arc<Reports>>, by: Extension<Operator>, Json(plan)| {

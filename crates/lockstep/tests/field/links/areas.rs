@@ -3,7 +3,7 @@
 use super::{
     DECLARED, FILES, LINKS, MODEL, PLACEMENT, SAFE, await_value, heard, host, link_states, sandbox,
 };
-use crate::support::{Background, Sandbox, eventually, until_met};
+use crate::support::{Background, Sandbox, eventually};
 use serde_json::Value;
 use std::io::{Read, Write};
 
@@ -130,7 +130,7 @@ fn a_link_keeps_its_order_through_a_change_on_either_side_that_moves_its_end_to_
 #[test]
 #[ignore = "needs an idle machine, since a linker that misses half a second of ticks must break its watch"]
 fn a_link_stays_valid_through_a_change_on_either_side_that_moves_its_end_to_a_new_host() {
-    until_met("no linker has missed a tick", moves_both_ends_with_no_fall);
+    assert!(moves_both_ends_with_no_fall());
 }
 
 /// Checks the order of the link's values, and returns whether it has stayed valid too.
@@ -174,6 +174,44 @@ fn a_link_follows_an_area_that_is_restored_to_an_earlier_tick() {
     site.ok("begin --bundles bundles");
     await_value(&site, EAST, "aspect_e", "Green");
     await_value(&site, WEST, "aspect_w", "Green");
+}
+
+#[test]
+fn the_reader_may_be_the_first_to_rename_a_link_whose_trunk_has_a_constant() {
+    let site = sandbox();
+    let write = |name: &str| {
+        let model = MODEL
+            .replace("busy_w: bool;", &format!("busy_w, {name}: bool;"))
+            .replace("key_e, beyond_e:", "key_e, beyond_e, up_e:")
+            .replace("let\n", &format!("let\n{name} = true;\n"));
+        site.write("model.lus", &model);
+        site.write("placement.csv", &format!("{PLACEMENT}{name},west\nup_e,east\n"));
+        site.write("links.csv", &format!("{LINKS}{name},up_e\n"));
+    };
+    write("up_w");
+    site.write("safe.csv", &format!("{SAFE}up_e,false,\n"));
+    let _hosts = start(&site, 1_500);
+    write("alive_w");
+    for (area, states) in [("east", ["live", "live", "fallen"]), ("west", ["live"; 3])] {
+        site.ok(&format!("{} --links links.csv", change(area)));
+        eventually(area, || site.status_of(EAST).filter(|it| link_states(it) == states));
+    }
+}
+
+#[test]
+fn the_planned_ages_on_a_cycle_of_links_do_not_grow_with_each_change() {
+    let site = sandbox();
+    let model = MODEL
+        .replace("busy_w = key_w", "busy_w = key_w or (false -> pre (beyond_w and key_w))")
+        .replace("busy_e = key_e", "busy_e = key_e or (false -> pre (beyond_e and key_e))");
+    site.write("model.lus", &model);
+    let _hosts = start(&site, 1_500);
+    let planned = || deploy::Cluster::read(&site.path(EAST)).unwrap().settings.ages_ms;
+    let first = planned();
+    for area in ["west", "east", "west", "east"] {
+        site.ok(&change(area));
+    }
+    assert!(first.iter().zip(planned()).all(|(first, last)| last <= first + 20), "{first:?}");
 }
 
 #[test]

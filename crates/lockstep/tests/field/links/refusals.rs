@@ -1,6 +1,6 @@
 //! What `plan` says of links and areas, and what it refuses.
 
-use super::{DECLARED, FILES, LINKS, MODEL, host, sandbox};
+use super::{DECLARED, FILES, LINKS, MODEL, PLACEMENT, SAFE, host, sandbox};
 use serde_json::{Value, json};
 
 const AREAS: &str = "--hosts hosts.toml";
@@ -171,7 +171,6 @@ fn a_lamp_that_reads_a_link_through_a_pre_shortens_only_the_limit_of_the_links_o
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-flags-pass-trains-back-and-forth.md"]
 fn a_loop_in_which_each_late_train_sends_a_train_back_is_refused() {
     let site = sandbox();
     let model = "node main(back, is_back: bool) returns (busy: bool); let busy = true -> pre (not is_back); tel";
@@ -179,6 +178,37 @@ fn a_loop_in_which_each_late_train_sends_a_train_back_is_refused() {
     site.write("safe.csv", "signal,value,valid\nback,true,is_back\n");
     site.write("links.csv", "output,input\nbusy,back\n");
     site.expect(2, "is_back", &format!("plan model.lus --controllers 1 {DECLARED}"));
+}
+
+#[test]
+fn such_a_loop_through_two_areas_is_refused_at_a_change_too_unless_a_flag_has_no_trains() {
+    let site = sandbox();
+    let write = |[west, east]: [&str; 2]| {
+        let model = MODEL
+            .replace("key_w, beyond_w:", "key_w, beyond_w, is_up_w:")
+            .replace("key_e, beyond_e:", "key_e, beyond_e, is_up_e:")
+            .replace("busy_w = key_w", &format!("busy_w = key_w or (true -> pre ({west}))"))
+            .replace("busy_e = key_e", &format!("busy_e = key_e or (true -> pre ({east}))"));
+        site.write("model.lus", &model);
+    };
+    site.write("placement.csv", &format!("{PLACEMENT}is_up_w,west\nis_up_e,east\n"));
+    let flags = "beyond_w,true,is_up_w\nbeyond_e,true,is_up_e\n";
+    site.write("safe.csv", &SAFE.replace("beyond_*,true,\n", flags));
+    let files = format!("{FILES} {DECLARED} --max-age-ms 2000");
+    write(["not is_up_w", "not is_heard_e"]);
+    site.ok(&format!("bundle {files} {AREAS} --out bundles"));
+    // The second way back is the train itself, a tick later.
+    for east in ["not is_up_e", "true -> pre beyond_e"] {
+        write(["not is_up_w", east]);
+        for command in [
+            format!("plan {files}"),
+            format!("plan {files} {AREAS}"),
+            format!("run {files} --dir refused --ticks 1"),
+            format!("change {FILES} {AREAS} --bundles bundles --area east"),
+        ] {
+            site.expect(2, "so the signals could flicker for good", &command);
+        }
+    }
 }
 
 #[test]
@@ -197,4 +227,45 @@ fn links_that_a_declared_network_cannot_carry_are_refused() {
     site.write("model.lus", &model.replace("int", "bool"));
     site.write("safe.csv", "signal,value\nheard,true\n");
     site.ok(&plan);
+}
+
+#[test]
+fn a_lamps_planned_age_counts_the_last_link_of_its_trunk_whichever_area_has_changed() {
+    let site = sandbox();
+    let write = |hops: usize| {
+        let names = Vec::from_iter((0..=hops).map(|it| format!("w{it}"))).join(", ");
+        let wires = String::from_iter((1..=hops).map(|it| format!("w{it} = not w{};", it - 1)));
+        let model = format!(
+            "node main(track, beyond, far: bool) returns (occupied, route, green: bool); var {names}: bool;
+             let occupied = track; w0 = track; {wires} route = w{hops}; green = not beyond; tel"
+        );
+        site.write("model.lus", &model);
+        let line = String::from_iter((0..=hops).map(|it| format!("w{it},d{it}\n")));
+        let ends = "track,west\noccupied,west\nroute,west\nbeyond,east\nfar,east\ngreen,east\n";
+        site.write("placement.csv", &format!("signal,controller\n{ends}{line}"));
+        let west = String::from_iter((0..=hops).map(|it| format!("d{it} "))) + "west";
+        site.write(
+            "hosts.toml",
+            &(host(&site, "west", 1, &west) + &host(&site, "east", 2, "east")),
+        );
+    };
+    site.write("safe.csv", "signal,value\nbeyond,true\nfar,true\ngreen,false\n");
+    site.write("links.csv", "output,input\noccupied,beyond\nroute,far\n");
+    let files = format!("{FILES} {DECLARED} {AREAS} --no-shadows --max-age-ms 1000");
+    let bundle = |options: &str| site.ok(&format!("bundle {files} {options}"));
+    let green_ms = |out: &str| {
+        let east = deploy::Cluster::read(&site.path(&format!("{out}/client/areas/east"))).unwrap();
+        east.settings.ages_ms[0]
+    };
+    write(0);
+    bundle("--out short");
+    write(10);
+    bundle("--out long");
+    // Each hop takes up to a tick.
+    assert!(green_ms("long") >= green_ms("short") + 200);
+    for area in ["west", "east"] {
+        std::fs::remove_dir_all(site.path(&format!("short/areas/{area}"))).unwrap();
+        bundle(&format!("--area {area} --out short"));
+    }
+    assert_eq!(green_ms("short"), green_ms("long"));
 }

@@ -125,8 +125,28 @@ fn an_output_may_be_as_far_ahead_of_its_trunk_as_a_round_trip_to_another_output_
     let mut placement = Vec::from_iter(line.iter().map(|it| (&*it.0, &*it.1)));
     placement.extend([("c1", "lever w0 granted"), ("c2", "in_1 in_2 go")]);
     let site = site(&model, &placement, ["in_*,false,\n", "w0,in_1\ngranted,in_2\n"]);
-    site.ok(&format!("run {FILES} --no-shadows --dir run --ticks 1"));
+    let run = format!("run {FILES} --no-shadows --dir run --ticks 1");
+    site.expect(2, "ticks for another link between the same two controllers", &run);
+    site.ok(&format!("{run} --max-age-ms 1500"));
     let links = deploy::Cluster::open(&site.path("run")).unwrap().settings.field.links;
     // The round trip has 31 hops, of up to a tick each, and two `pre`s.
     assert!(links.trunks()[&["c1", "c2"]]["w0"][1] >= 29);
+}
+
+#[test]
+fn so_may_an_output_whose_trunk_has_a_copy_of_a_sensor_that_is_latched_late() {
+    let line = Vec::from_iter((1..=24).map(|it| (format!("d{it}"), format!("w{it}"))));
+    let names = Vec::from_iter(line.iter().map(|it| &*it.1)).join(", ");
+    let wires = String::from_iter((1..=24).map(|it| format!("w{it} = not w{};", it - 1)));
+    let model = format!(
+        "node main(lever, track, in_1, in_2: bool) returns (w0, occupied, granted, go: bool); var {names}: bool;
+         let w0 = lever; occupied = track; {wires} granted = w24 and not track; go = in_1 and in_2; tel"
+    );
+    let mut placement = Vec::from_iter(line.iter().map(|it| (&*it.0, &*it.1)));
+    placement.extend([("c1", "lever track w0 occupied granted"), ("c2", "in_1 in_2 go")]);
+    let site = site(&model, &placement, ["in_*,false,\n", "w0,in_1\noccupied,in_2\n"]);
+    site.ok(&format!("run {FILES} --no-shadows --dir run --ticks 1 --max-age-ms 1500"));
+    let links = deploy::Cluster::open(&site.path("run")).unwrap().settings.field.links;
+    assert!(links.trunks()[&["c1", "c2"]]["w0"][1] >= 24);
+    assert!(links.by_input["in_1"].latched_age_ms() >= 24 * 20);
 }

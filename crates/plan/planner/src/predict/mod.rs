@@ -44,6 +44,8 @@ pub struct Prediction {
     pub reactions_ms: Vec<Option<f64>>,
     /// For each stage with a stream, what its age comes to before the next value is saved.
     pub ages_ms: Vec<f64>,
+    /// The same, of the readings of that value's own tick.
+    pub same_tick_ms: Vec<f64>,
 }
 
 /// Simulates about `steps` steps of a graph whose windows are set.
@@ -94,13 +96,15 @@ fn simulate(
         gaps_ms: zeros,
         reactions_ms: vec![None; stages.stages.len()],
         ages_ms: vec![0.0; stages.stages.len()],
+        same_tick_ms: vec![0.0; stages.stages.len()],
     };
     let run = |seed| network.run(options, ticks, seed);
     let runs: Vec<_> = (0..draws as u64).into_par_iter().map(run).collect();
     for run in runs {
         let mut in_region = vec![(f64::MAX, 0.0f64); regions.count];
         let mut slowest = None::<f64>;
-        for Measured { stage, hertz, gap_ms, reaction_ms, age_ms } in run {
+        for Measured { stage, hertz, gap_ms, reaction_ms, age_ms, same_tick_ms } in run {
+            prediction.same_tick_ms[stage as usize] += same_tick_ms / draws as f64;
             prediction.ages_ms[stage as usize] += age_ms / draws as f64;
             if let Some(ms) = reaction_ms {
                 *prediction.reactions_ms[stage as usize].get_or_insert(0.0) += ms / draws as f64;

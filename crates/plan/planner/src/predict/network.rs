@@ -103,6 +103,8 @@ pub struct Measured {
     pub reaction_ms: Option<f64>,
     /// For a stage with a stream, the most that its latest saved value is said to be old.
     pub age_ms: f64,
+    /// The same, of the readings of that value's own tick.
+    pub same_tick_ms: f64,
 }
 
 pub struct Network {
@@ -335,6 +337,8 @@ impl Network {
                 let stage = firer.stage as usize;
                 if firer.has_stream && sign != 0.0 {
                     tally.age_ms = later(tally.age_ms, clock.committed(&fired) - oldest.get(stage));
+                    tally.same_tick_ms =
+                        later(tally.same_tick_ms, clock.committed(&fired) - tally.born_ms);
                 }
                 tally.born_ms = born;
                 births.set(firer.ring.slot(tick), born);
@@ -372,6 +376,7 @@ impl Network {
                 gap_ms: tally.squared_gaps / (2.0 * half * period_ms),
                 reaction_ms: (most > 0.0).then(|| most.min(mean + P99 * deviation)),
                 age_ms: tally.age_ms,
+                same_tick_ms: tally.same_tick_ms,
             }
         };
         self.levels.iter().flatten().zip(tallies.iter().flatten()).map(measure).collect()
@@ -451,6 +456,7 @@ struct Tally {
     /// The time of the oldest reading of its last tick itself.
     born_ms: f64,
     age_ms: f64,
+    same_tick_ms: f64,
     /// The sum of its reaction times, that of their squares, and the longest.
     reactions: [f64; 3],
     squared_gaps: f64,

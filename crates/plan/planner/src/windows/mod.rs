@@ -129,7 +129,10 @@ pub fn tempos(stages: &StageGraph, conditions: &Conditions) -> Vec<Tempo> {
 }
 
 /// For each stage, the ticks by which it fires after the sensors if every hop is slow, and no stage waits needlessly.
-pub fn lateness(stages: &StageGraph, conditions: &Conditions) -> Vec<u32> {
+///
+/// The windows keep a sensor back that is needed only late. So among the `compared` stages of one controller and region,
+/// each is also as much later as it is kept back more than the others.
+pub fn lateness(stages: &StageGraph, conditions: &Conditions, compared: &[StageId]) -> Vec<u32> {
     let tempos = tempos(stages, conditions);
     let data = stages.channels().filter(|it| it.0.role == Role::Data);
     let constraints = data.map(|(&Channel { from, delay, .. }, to)| {
@@ -137,7 +140,17 @@ pub fn lateness(stages: &StageGraph, conditions: &Conditions) -> Vec<u32> {
         let gap = hop - i64::from(delay) * tempos[to as usize].period;
         Constraint { from, to, gap, weight: 1 }
     });
-    let offsets = offsets::soonest(&stages.same_tick_order(), &Vec::from_iter(constraints));
+    let mut offsets = offsets::soonest(&stages.same_tick_order(), &Vec::from_iter(constraints));
+    let period = |id| tempos[id as usize].period;
+    let kept = solve_offsets(stages, conditions, |it| it.hop, period, &prompt_stages(stages));
+    let regions = stages.regions().of_stage;
+    let group = |id: StageId| (stages.stage(id).controller, regions[id as usize]);
+    let delay = |id: StageId| kept[id as usize] - offsets[id as usize];
+    let mut delays = Vec::from_iter(compared.iter().map(|&id| (group(id), delay(id), id)));
+    delays.sort_unstable();
+    for group in delays.chunk_by(|one, other| one.0 == other.0) {
+        group.iter().for_each(|&(_, delay, id)| offsets[id as usize] += delay - group[0].1);
+    }
     let ticks = |(offset, tempo): (i64, Tempo)| (offset as u64).div_ceil(tempo.quick_period as u64);
     offsets.into_iter().zip(tempos).map(|it| ticks(it) as u32).collect()
 }

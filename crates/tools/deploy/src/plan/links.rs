@@ -35,15 +35,35 @@ pub struct Link {
     pub place: String,
     /// How many links in a row lead to its output with no `pre`.
     pub depth: u32,
-    /// How old its value gets in calm running. Zero if its output's area was not planned with its input's.
+    /// How old its value gets in calm running, by its output's plan. Zero if that is not known.
     pub age_ms: u64,
-    /// How many ticks its output may come after its area's first stages. Zero in any other area's settings.
+    /// How much of that age is only of readings from behind a `pre`.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub lag_ms: u32,
+    /// How many ticks its output may come after its area's first stages.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub lateness: u32,
+    /// For how many ticks more its value waits for the last link of its trunk.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub wait: u32,
 }
 
-fn is_zero(ticks: &u32) -> bool {
-    *ticks == 0
+impl Link {
+    /// How old the value that its input latches gets in calm running.
+    pub fn latched_age_ms(&self) -> u64 {
+        self.age_ms + u64::from(self.wait) * trace::TICK_MS as u64
+    }
+
+    /// Takes what a plan has worked out of it, if that is all that is known.
+    pub fn learn(&mut self, planned: Option<&Self>) {
+        if let Some(it) = planned.filter(|_| self.age_ms == 0) {
+            (self.age_ms, self.lag_ms, self.lateness) = (it.age_ms, it.lag_ms, it.lateness);
+        }
+    }
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,20 +95,27 @@ mod tests {
 
     #[test]
     fn a_new_link_is_tied_at_both_its_ends_but_not_to_a_drivers_inputs() {
-        let linked = |rows: &[[&str; 2]]| {
-            let mut field = FieldSettings { inputs: ["t".into()].into(), ..Default::default() };
-            for &[output, input] in rows {
-                let [output, input] = [(output, "from"), (input, "to")].map(|(signal, at)| End {
-                    signal: signal.into(),
-                    controller: at.into(),
-                    area: None,
-                });
-                let link =
-                    Link { output, input, place: String::new(), depth: 0, age_ms: 0, lateness: 0 };
-                field.links.by_input.insert(link.input.signal.clone(), link);
-            }
-            field
-        };
+        let linked =
+            |rows: &[[&str; 2]]| {
+                let mut field = FieldSettings { inputs: ["t".into()].into(), ..Default::default() };
+                for &[output, input] in rows {
+                    let [output, input] = [(output, "from"), (input, "to")].map(|(signal, at)| {
+                        End { signal: signal.into(), controller: at.into(), area: None }
+                    });
+                    let link = Link {
+                        output,
+                        input,
+                        place: String::new(),
+                        depth: 0,
+                        age_ms: 0,
+                        lag_ms: 0,
+                        lateness: 0,
+                        wait: 0,
+                    };
+                    field.links.by_input.insert(link.input.signal.clone(), link);
+                }
+                field
+            };
         let (before, after) = (linked(&[["o1", "i1"]]), linked(&[["o1", "i1"], ["o2", "i2"]]));
         let inputs = [("i1", 0), ("i2", 0), ("t", 0)];
         assert_eq!(new_ties((&before, &inputs), (&after, &inputs)), ["i1 i2", "o1 o2"]);

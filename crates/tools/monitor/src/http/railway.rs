@@ -182,7 +182,10 @@ fn diagnose(found: &[(String, Found)]) -> Vec<(&str, Result<Diagnosis<'_>, &Stri
 }
 
 async fn status(State(railway): State<Arc<Railway>>) -> Response {
-    let look = async |(name, area): (_, Arc<Area>)| (name, area.look_anew().await);
+    // As an async closure, this crashes the incremental builds of Rust 1.95.
+    async fn look((name, area): (String, Arc<Area>)) -> (String, Found) {
+        (name, area.look_anew().await)
+    }
     let found = join_all(railway.areas().into_iter().map(look)).await;
     Json(Overview::of(&diagnose(&found))).into_response()
 }

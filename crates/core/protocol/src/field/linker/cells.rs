@@ -6,6 +6,7 @@
 //! | values | the output's host | for each link, its controller, and its last ticks, dated on that clock. With no tick, it only offers the link. |
 //! | plea | an input's host that gets no new tick | as a request, to the other hosts that want those links |
 //! | passed values | such a host | as values, from those that it has heard |
+//! | ended | the output's host | the requested links that a change has taken from it |
 //!
 //! A cell names no plan, run or controller. So either end may change its plan without the other.
 
@@ -26,6 +27,7 @@ pub(super) const REQUEST: u8 = 0;
 pub(super) const VALUES: u8 = 1;
 pub(super) const PLEA: u8 = 2;
 pub(super) const PASSED: u8 = 3;
+pub(super) const ENDED: u8 = 4;
 /// In place of a link's dates, if the link before it in its cell has the same.
 const SAME_DATES: u8 = 0;
 
@@ -51,7 +53,7 @@ pub(super) fn pack(cells: &mut Vec<Vec<u8>>, head: &[u8], item: &[u8]) {
     }
 }
 
-/// A request or a plea.
+/// A request, a plea, or word of ended links.
 pub(super) fn asking<'a>(
     kind: u8,
     clock: Code,

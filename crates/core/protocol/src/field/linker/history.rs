@@ -28,6 +28,8 @@ pub(super) struct History {
     /// At the input's end: the last tick that has come from an output's own host, and when it first did. A former
     /// leader's host goes on sending its last tick.
     pub confirmed: (Option<u64>, Duration),
+    /// At the input's end: since its last tick, all hosts that had offered the link have said that they no longer have it.
+    pub has_ended: bool,
 }
 
 impl History {
@@ -94,7 +96,7 @@ impl History {
             self.entries.pop_front();
         }
         self.entries.push_back(Entry { saved, since, producer });
-        self.saved_by = now;
+        (self.saved_by, self.has_ended) = (now, false);
     }
 }
 

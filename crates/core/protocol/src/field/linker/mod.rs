@@ -20,9 +20,9 @@ pub(super) use passage::Passage;
 
 use super::{Saved, Watch};
 use crate::age::{Dial, Echo, Stamp};
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
-use cells::{Dates, PLEA, REQUEST, VALUES, asking, offers, seal, take_values, unseal};
+use cells::{Dates, ENDED, PLEA, REQUEST, VALUES, asking, offers, seal, take_values, unseal};
 use core::time::Duration;
 use history::{Entry, History};
 use peer::Peer;
@@ -120,6 +120,8 @@ pub struct Linker {
     dial: Dial,
     limit: LinkLimit,
     outputs: BTreeMap<LinkId, History>,
+    /// Those that it has had in an earlier plan only.
+    ended: BTreeSet<LinkId>,
     heard: BTreeMap<LinkId, History>,
     trunks: Vec<Trunks>,
     peers: Vec<Peer>,
@@ -135,6 +137,7 @@ impl Linker {
             dial: Dial::new(nonce),
             limit: LinkLimit::default(),
             outputs: BTreeMap::new(),
+            ended: BTreeSet::new(),
             heard: BTreeMap::new(),
             trunks: Vec::new(),
             peers: Vec::new(),
@@ -161,7 +164,9 @@ impl Linker {
         self.trunks.extend(inputs.map(|inputs| Trunks(inputs.into_iter().map(counter).collect())));
         self.trunks.iter_mut().for_each(Trunks::sort);
         keep_only(&mut self.heard, self.trunks.iter().flat_map(|it| &it.0).map(|it| it.input.link));
+        self.ended.extend(self.outputs.keys());
         keep_only(&mut self.outputs, outputs);
+        self.ended.retain(|it| !self.outputs.contains_key(it));
         (self.limit, self.next_search) = (limit, Duration::ZERO);
     }
 
@@ -184,9 +189,13 @@ impl Linker {
         self.meet(host + 1);
         let peer = &mut self.peers[host];
         let kind = bytes.number::<u8>()?;
-        if matches!(kind, REQUEST | PLEA) {
+        if matches!(kind, REQUEST | PLEA | ENDED) {
             let echo = Echo { reader: bytes.number()?, writer: dial.at(now) };
             let links = Vec::from_iter(core::iter::from_fn(|| bytes.number().map(LinkId)));
+            if kind == ENDED {
+                links.into_iter().for_each(|link| self.withdraw(host, link));
+                return Some(());
+            }
             let (boot, read) =
                 (peer.hear_clock(echo, now), links.iter().filter(|it| self.heard.contains_key(it)));
             if kind == PLEA {
@@ -196,6 +205,7 @@ impl Linker {
                     .iter()
                     .filter(|it| self.outputs.contains_key(it))
                     .for_each(|&link| boot.want(link, now));
+                peer.untold.extend(links.iter().filter(|it| self.ended.contains(it)));
                 peer.shared.extend(read.map(|&link| (link, now)));
             }
         }
@@ -253,6 +263,7 @@ impl Linker {
         let is_starved = |link: &&LinkId| now >= self.heard[link].confirmed.1 + UNANSWERED;
         for (host, peer) in self.peers.iter_mut().enumerate() {
             let mut cells = peer.values([&self.outputs, &self.heard], self.dial, now);
+            cells.append(&mut asking(ENDED, clock, core::mem::take(&mut peer.untold).iter()));
             if searches {
                 cells.append(&mut offers(self.outputs.keys()));
                 cells.append(&mut asking(REQUEST, clock, self.heard.keys()));
@@ -263,6 +274,14 @@ impl Linker {
                 cells.append(&mut asking(PLEA, clock, peer.shared.keys().filter(is_starved)));
             }
             cells.into_iter().for_each(|cell| give(host, seal(cell)));
+        }
+    }
+
+    /// An output that only moves has been offered by its next host already.
+    fn withdraw(&mut self, host: usize, link: LinkId) {
+        let was_offered = self.peers[host].offers.remove(&link).is_some();
+        if was_offered && self.peers.iter().all(|it| !it.offers.contains_key(&link)) {
+            self.heard.entry(link).and_modify(|it| it.has_ended = true);
         }
     }
 

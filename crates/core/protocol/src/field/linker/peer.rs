@@ -5,7 +5,7 @@ use super::history::History;
 use super::{LinkId, REQUEST_PERIOD, SEARCH_PERIOD};
 use crate::age::{Code, Dial, Echo, HORIZON_MS};
 use crate::field::cells::LINK_TICKS;
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use core::time::Duration;
 
@@ -24,6 +24,8 @@ pub(super) struct Peer {
     pub offers: BTreeMap<LinkId, Duration>,
     /// When it last requested each link that this host wants too.
     pub shared: BTreeMap<LinkId, Duration>,
+    /// The ended links that it has just requested.
+    pub untold: BTreeSet<LinkId>,
     /// A late request of a linker that has ended looks like the first of a new linker, so each is answered.
     boots: Vec<Boot>,
 }

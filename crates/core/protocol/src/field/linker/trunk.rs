@@ -62,16 +62,16 @@ impl Trunks {
     }
 }
 
-/// Moves on to the latest tick that all sound links of a trunk have. A link that is too old holds no other back, nor does one
-/// that has stopped if another would expire. When it
-/// returns, the others wait at their tick until it has caught up. Returns whether any reading has changed.
+/// Moves on to the latest tick that all sound links of a trunk have. A link that is too old or has ended holds no other
+/// back, nor does one that has stopped if another would expire. When it returns,
+/// the others wait at their tick until it has caught up. Returns whether any reading has changed.
 fn advance(
     trunk: &mut [Counter],
     histories: &BTreeMap<LinkId, History>,
     is_young: impl Fn(Duration, u16) -> bool,
 ) -> bool {
     let young = trunk.iter().filter_map(|counter| {
-        let history = &histories[&counter.input.link];
+        let history = Some(&histories[&counter.input.link]).filter(|it| !it.has_ended)?;
         Some((history.last_young(&is_young)?, counter.last_tick(history), history))
     });
     let shown = young.clone().filter_map(|it| it.1).max();

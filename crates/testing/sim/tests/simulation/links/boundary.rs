@@ -141,6 +141,11 @@ impl Boundary {
         self.hosts[host].linker = new_linker(host / 2, self.random.random());
     }
 
+    /// Gives one of the source's hosts a plan without the link `train`.
+    pub fn drop_train_link(&mut self, host: usize) {
+        self.hosts[host].linker.configure((0..2).map(link), [].into_iter(), LIMIT);
+    }
+
     /// Stops a whole machine with its clock.
     pub fn freeze(&mut self, host: usize, ms: u64) {
         let (area, node) = (host / 2, INSTANCES[host % 2]);

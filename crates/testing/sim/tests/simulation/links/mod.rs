@@ -295,3 +295,29 @@ fn no_storm_of_faults_makes_a_link_show_a_false_an_older_or_an_expired_value() {
     (0..seeds())
         .for_each(|seed| [false, true].into_iter().for_each(|has_cuts| storm(seed, has_cuts)));
 }
+
+#[test]
+fn a_link_that_a_change_ends_does_not_hold_the_others_of_its_trunk_until_they_are_old() {
+    for seed in 0..seeds() {
+        let mut boundary = Boundary::new(seed);
+        let oldest_ms = |boundary: &mut Boundary| {
+            let each = (0..250).filter_map(|_| {
+                boundary.run(4);
+                boundary.lamp_ages_ms().iter().map(|it| it[1]).max()
+            });
+            each.max().unwrap()
+        };
+        let (calm_ms, from_ms) = (oldest_ms(&mut boundary), boundary.now_ms());
+        boundary.run(seed * 4 % 52);
+        (0..2).for_each(|host| boundary.drop_train_link(host));
+        let ms = oldest_ms(&mut boundary);
+        assert!(ms <= calm_ms + 80, "seed {seed}: {ms} ms old, and {calm_ms} ms before");
+        let rows = boundary.rows(from_ms);
+        assert!(rows.iter().all(|it| it.count.is_some()) && rows.last().unwrap().has_train);
+    }
+}
+
+#[test]
+fn a_link_that_only_one_of_its_hosts_drops_stays_up() {
+    (0..seeds()).for_each(|seed| assert_rides_through(seed, |it| it.drop_train_link(1)));
+}
