@@ -365,7 +365,7 @@ impl Controller {
                 (now, &clock),
                 self.io.probes,
             );
-            self.compare_instances(count, unheard);
+            self.compare_instances(count, unheard, now);
             self.stay_away();
         }
         self.log.writer.show(port);
@@ -428,7 +428,7 @@ impl Controller {
 
     /// Notes how well this instance would lead, and resigns if it is a standby whose home is ready.
     #[inline]
-    fn compare_instances(&mut self, count: u64, unheard: Unheard) {
+    fn compare_instances(&mut self, count: u64, unheard: Unheard, now: Duration) {
         let (writer, note) = (&mut self.log.writer, self.io.note());
         let (stands_by, others) = (writer.stands_by(), writer.other_note());
         let is_home = self.image.instance() == Some(Instance::Home);
@@ -446,7 +446,9 @@ impl Controller {
         let home_asks = others.is_some_and(|it| it.timing == Timing::Ready);
         if self.running.is_some()
             && self.summary.hold.is_none()
-            && self.homing.gives_way(home_asks, writer.has_resigned())
+            && self
+                .homing
+                .gives_way(home_asks, writer.has_resigned(), |gap| self.io.would_fall(now, gap))
         {
             writer.resign();
         }

@@ -5,6 +5,10 @@
 //!
 //! Neighbours that start together wait for each other. So each controller has its turn.
 
+use core::time::Duration;
+
+/// The longest gap that a return usually leaves in a stream.
+const GAP: Duration = Duration::from_millis(130);
 /// The triggers for which a home must have stood by: half a minute.
 const REST: u32 = 1_500;
 /// It then [probes](crate::probe) for this long, which outlasts the most rounds that it counts.
@@ -72,13 +76,19 @@ impl Homing {
         self.rested >= PROBING + controller % TURNS * TURN
     }
 
-    /// For a leader, at each trigger. Returns whether to resign now.
+    /// For a leader, at each trigger. Returns whether to resign now. Nothing is urgent, so it waits while a gap `costs_a_lamp`.
     #[inline]
-    pub fn gives_way(&mut self, home_asks: bool, has_resigned: bool) -> bool {
+    pub fn gives_way(
+        &mut self,
+        home_asks: bool,
+        has_resigned: bool,
+        costs_a_lamp: impl FnOnce(Duration) -> bool,
+    ) -> bool {
         if !home_asks && !has_resigned {
             self.offers = BackOff::default();
         }
-        let gives_way = home_asks && self.returns.wait == 0 && self.offers.wait == 0;
+        let gives_way =
+            home_asks && self.returns.wait == 0 && self.offers.wait == 0 && !costs_a_lamp(GAP);
         if gives_way {
             self.offers.begin();
         }

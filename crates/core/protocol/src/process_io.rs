@@ -272,6 +272,11 @@ impl ProcessIo {
         self.outputs.drivers().filter(|&count| count == 0).count() as u32
     }
 
+    /// Whether a lamp that is lit would fall in a `gap` of its stream.
+    pub fn would_fall(&self, now: Duration, gap: Duration) -> bool {
+        self.outputs.would_fall(now, now + gap)
+    }
+
     pub fn falls(&self) -> u64 {
         self.outputs.falls()
     }

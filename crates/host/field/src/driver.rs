@@ -99,6 +99,11 @@ impl Driver {
         (dir, instance)
     }
 
+    /// That of the plan that it has joined, as one channel has it.
+    pub fn catalogue(&self) -> &crate::catalogue::Catalogue {
+        self.a.catalogue()
+    }
+
     pub(crate) fn new([a, b]: [Scope; 2]) -> Result<Self, Error> {
         let (a, b) = (channel_a::Channel::new(a), channel_b::Channel::new(b));
         let is_faulty = AtomicBool::new(!tape::finish());

@@ -42,7 +42,7 @@ pub use linker::{
 };
 pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
-pub use pulse::{Pulse, Wiring};
+pub use pulse::{Pulse, UNITS_TOLD_APART, Wiring};
 pub(crate) use reports::{CHALLENGE_BYTES, report_bytes};
 pub use role::{Role, sample_role};
 pub use scanner::{LONGEST_SILENCE, Scanner, Written, latest_points};

@@ -109,6 +109,15 @@ impl Outputs {
         self.pulses.drivers(self.shape)
     }
 
+    /// Whether a lamp that is lit would fall if no value came from `now` until `then`.
+    pub fn would_fall(&self, now: Duration, then: Duration) -> bool {
+        self.runs.iter().enumerate().any(|(place, run)| {
+            let born = run.values[..run.count].last().and_then(|it| it.born);
+            let falls = |limit| born.is_some_and(|born| (now..then).contains(&(born + limit)));
+            self.pulses.limits(place).any(falls)
+        })
+    }
+
     /// What this instance's drivers have written since it began to lead.
     pub fn written(&self) -> Lamps {
         self.lead.written

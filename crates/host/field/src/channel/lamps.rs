@@ -32,6 +32,8 @@ pub(crate) struct Followed {
     pub ties: Vec<Tie>,
     /// When this driver last vouched for its lamps.
     vouched: Option<Duration>,
+    /// The margin with which it last asked what was due.
+    margin: Duration,
     /// How many starts of the host it has joined.
     starts: u64,
     /// Until then, a lamp can change only with its port's cells.
@@ -156,6 +158,10 @@ impl Channel {
         Some(&self.host.port(port).controller)
     }
 
+    pub fn catalogue(&self) -> &crate::catalogue::Catalogue {
+        self.host.catalogue()
+    }
+
     pub fn max_age(&self) -> Duration {
         Duration::from_millis(self.host.catalogue().max_age_ms)
     }
@@ -173,6 +179,7 @@ impl Channel {
     }
 
     pub fn due(&mut self, Stream(number): Stream, margin: Duration) -> Option<Output> {
+        self.followed.margin = margin;
         let (listener, signal) = parts(&mut self.streams.entries[number]);
         due(&mut listener.lamp, signal, SIDE.now(), margin)
     }
@@ -183,6 +190,7 @@ impl Channel {
         margin: Duration,
         is_owed: bool,
     ) -> Option<Vec<Output>> {
+        self.followed.margin = margin;
         let (now, mut is_due) = (SIDE.now(), false);
         let outputs = Vec::from_iter(streams.iter().map(|&Stream(number)| {
             let (Listener { lamp, .. }, signal) = parts(&mut self.streams.entries[number]);
@@ -359,7 +367,11 @@ impl Channel {
         let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
         for &port in &ports {
             if !self.followed.is_pulse_withheld {
-                self.links[port].show_pulse(began, max_age, self.followed.vouched);
+                self.links[port].show_pulse(
+                    began,
+                    (max_age, self.followed.margin),
+                    self.followed.vouched,
+                );
             }
             self.links[port].sample_role();
         }

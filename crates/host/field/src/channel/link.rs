@@ -121,9 +121,15 @@ impl Link {
             || self.pulse.as_ref().is_some_and(|it| it.is_due(now))
     }
 
-    pub fn show_pulse(&mut self, now: Duration, max_age: Duration, vouched: Option<Duration>) {
+    pub fn show_pulse(
+        &mut self,
+        now: Duration,
+        (max_age, margin): (Duration, Duration),
+        vouched: Option<Duration>,
+    ) {
         if let Some((pulse, cells)) = self.pulse.as_mut().zip(self.port.as_mut()) {
             pulse.set_vouched(vouched);
+            pulse.set_margin(margin);
             pulse.show(cells, now, max_age);
         }
     }

@@ -29,6 +29,8 @@ struct Gateway {
     lamp: Lamp,
     /// Whether its writes reach the device.
     is_wired: bool,
+    /// How long before the age limit it puts the lamp out.
+    margin: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,8 +84,14 @@ impl Station {
         let lamp = Lamp::new(MAX_AGE, driver.clock(self.cluster.now_ns()));
         let mut pulse = driver.pulse(0);
         pulse.add(0, true, Some(Wiring::of_place(place)));
-        self.gateways[side] =
-            Some(Gateway { driver, pulse, role: Role::default(), lamp, is_wired: true });
+        self.gateways[side] = Some(Gateway {
+            driver,
+            pulse,
+            role: Role::default(),
+            lamp,
+            is_wired: true,
+            margin: Duration::from_nanos(SCAN_NS),
+        });
     }
 
     fn cut_off(&mut self, side: usize) {
@@ -111,17 +119,20 @@ impl Station {
     }
 
     fn scan(&mut self, side: usize) {
-        let Some(Gateway { driver, pulse, role, lamp, is_wired }) = &mut self.gateways[side] else {
+        let Some(Gateway { driver, pulse, role, lamp, is_wired, margin }) =
+            &mut self.gateways[side]
+        else {
             return;
         };
         let (at_ns, now) = (self.cluster.now_ns(), driver.clock(self.cluster.now_ns()));
         if self.track.is_some() {
             driver.scan(at_ns, |_| self.track);
         }
+        pulse.set_margin(*margin);
         *role = driver.role(pulse, now, MAX_AGE).unwrap_or(*role);
         lamp.follow(pulse.view(*role, 0), 0, now);
         driver.sample(now, |_, saved| _ = lamp.accept(saved, now));
-        let value = lamp.value(now + Duration::from_nanos(SCAN_NS));
+        let value = lamp.value(now + *margin);
         let bits = value.map_or(RED, |saved| saved.bits);
         if lamp.begin_write(Some(bits), now) && *is_wired {
             self.writes.push(Write { at_ns, by: side, bits });
@@ -152,6 +163,26 @@ fn a_switch_or_a_restart_hands_the_lamp_over_with_no_blink() {
         writes.extend(station.run(2 * SECOND));
         assert!(writes.iter().all(|&(_, bits)| bits == GREEN), "seed {seed}: {writes:?}");
         assert_eq!(station.run(SECOND), [(STANDBY, GREEN)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lead_goes_home_only_once_the_lamp_has_age_to_spare() {
+    for seed in 0..2 {
+        let mut station = Station::paired(seed);
+        let set_margins = |station: &mut Station, ms| {
+            station
+                .gateways
+                .iter_mut()
+                .flatten()
+                .for_each(|it| it.margin = Duration::from_millis(ms));
+        };
+        station.cluster.resign(INSTANCES[HOME]);
+        assert_eq!(station.run(3 * SECOND), [(HOME, GREEN), (STANDBY, GREEN)], "seed {seed}");
+        set_margins(&mut station, 400);
+        assert_eq!(station.run(45 * SECOND), [(STANDBY, GREEN)], "seed {seed}");
+        set_margins(&mut station, 250);
+        assert_eq!(station.run(2 * SECOND), [(STANDBY, GREEN), (HOME, GREEN)], "seed {seed}");
     }
 }
 
