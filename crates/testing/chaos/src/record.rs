@@ -180,9 +180,10 @@ pub enum TrackEvent {
         gateway: usize,
         lamp: usize,
         is_lit: bool,
-        /// Whether it is the lamp's first or second write on its connection, as those after a time-out are.
+        /// Set if the lamp's write before was on another connection, or was the first on this one, as at a time-out. It is
+        /// when the last write came that cannot have timed out.
         #[serde(default)]
-        may_be_retry: bool,
+        retry_since: Option<Time>,
     },
     /// The device stood still for about as long as the time-out that its map declares, or longer.
     Stall(Range<Time>),

@@ -4,6 +4,7 @@ mod areas;
 mod refusals;
 mod sources;
 mod ties;
+mod veterans;
 
 use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;

@@ -2,8 +2,10 @@
 
 use super::*;
 use crate::support::{skip, until_met};
-use field::{Driver, Output, since_boot};
+use field::since_boot;
 use std::collections::HashMap;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -12,12 +14,17 @@ const ASPECTS: [&str; 3] = ["Red", "Yellow", "Green"];
 
 #[test]
 fn a_device_with_16_heads_and_64_inputs_that_answers_in_20_ms_drops_no_lamp_when_the_lead_moves() {
-    assert_no_lamp_falls(1, 20, 60);
+    assert_no_lamp_falls(1, 1, 20, 60);
+}
+
+#[test]
+fn such_a_device_drops_no_lamp_either_when_the_leads_of_its_four_controllers_part() {
+    assert_no_lamp_falls(4, 1, 20, 60);
 }
 
 #[test]
 fn a_gateway_with_four_units_that_time_out_in_30_ms_drops_no_lamp_when_the_lead_moves() {
-    assert_no_lamp_falls(4, 5, 30);
+    assert_no_lamp_falls(1, 4, 5, 30);
 }
 
 fn map(units: usize, answer: u64, timeout: u64) -> String {
@@ -36,7 +43,7 @@ fn map(units: usize, answer: u64, timeout: u64) -> String {
     map
 }
 
-fn assert_no_lamp_falls(units: usize, answer: u64, timeout: u64) {
+fn assert_no_lamp_falls(controllers: usize, units: usize, answer: u64, timeout: u64) {
     let check =
         Command::new("python3").args(["-c", "from pymodbus.simulator import SimDevice"]).output();
     if !check.is_ok_and(|it| it.status.success()) {
@@ -51,8 +58,17 @@ fn assert_no_lamp_falls(units: usize, answer: u64, timeout: u64) {
         node main(track: bool^64) returns (aspect: Aspect^16); let aspect = [{}]; tel",
         Vec::from_iter((0..HEADS).map(aspect)).join(", ")
     );
-    let (site, _run) =
-        hut(&model, "track aspect", "track,true\naspect,Red", "--field track --standby");
+    let places = (0..HEADS).flat_map(|head| {
+        let name = ["hut", "post", "box", "cabin"][head * controllers / HEADS];
+        let tracks = (4 * head..4 * head + 4).map(|it| format!("track[{it}]"));
+        tracks.chain([format!("aspect[{head}]")]).map(move |it| format!("{it},{name}\n"))
+    });
+    let site = Sandbox::new();
+    site.write("model.lus", &model);
+    site.write("placement.csv", &format!("signal,controller\n{}", String::from_iter(places)));
+    site.write("safe.csv", "signal,value\ntrack,true\naspect,Red\n");
+    let run = site.spawn(&format!("{RUN} --safe safe.csv --field track --standby"));
+    await_start(&site);
     let kill = |site: &Sandbox| site.signal("hut", Signal::KILL);
     for move_the_lead in [pairs::switch, kill] {
         until_met("this machine keeps time while the lead moves", || {
@@ -67,17 +83,16 @@ fn assert_no_lamp_falls(units: usize, answer: u64, timeout: u64) {
             let gateways = ["home", "standby"]
                 .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
             await_greens(&server);
-            let is_calm = is_calm_during(&site, || {
-                site.await_more("run", 50);
-                move_the_lead(&site);
-                site.await_more("run", 50);
-            });
+            let is_calm =
+                is_calm_during(&site, [&run, &server, &gateways[0], &gateways[1]], || {
+                    site.await_more("run", 50);
+                    move_the_lead(&site);
+                    site.await_more("run", 50);
+                });
             signal(server.pid(), Signal::KILL);
             let changes = Vec::from_iter(std::iter::from_fn(|| server.line()));
             let told = gateways.map(|it| it.stderr()).concat();
             assert!(!told.contains("may fall"), "{told}");
-            // A starved server is not the device that the map describes.
-            let is_calm = is_calm && !told.contains("waited") && !told.contains("slow");
             assert!(changes.is_empty() || !is_calm, "{changes:?}: {told}");
             changes.is_empty()
         });
@@ -95,23 +110,25 @@ fn await_greens(server: &Background) {
     }
 }
 
-/// Whether the streams kept to their planned age and the 200 ms of a takeover, and this thread never stood still.
-fn is_calm_during(site: &Sandbox, act: impl FnOnce()) -> bool {
-    let (mut observer, is_over) =
-        (Driver::open(&site.path("run")).unwrap(), AtomicBool::new(false));
-    observer.only_watch();
-    let (lamp, began) = (observer.listen("aspect[0]").unwrap(), since_boot());
+/// Whether the kernel kept no thread of these `processes` and their children waiting, and the disk was quick. Nothing
+/// that the product says or does counts.
+fn is_calm_during(site: &Sandbox, processes: [&Background; 4], act: impl FnOnce()) -> bool {
+    const LOOK: Duration = ms(50);
+    const LONGEST: Duration = ms(15);
+    let (pids, is_over) = (processes.map(Background::pid), AtomicBool::new(false));
+    let (file, began) = (std::fs::File::create(site.path("probe")).unwrap(), since_boot());
     std::thread::scope(|scope| {
         let watch = scope.spawn(|| {
-            let (mut last, mut newest) = (began, began);
+            let (mut waits, mut last) = (time_in_queues(&pids), since_boot());
             while !is_over.load(Relaxed) && last < began + crate::support::PATIENCE {
-                std::thread::sleep(ms(2));
-                observer.sample().unwrap();
-                if let Output::Live { born, .. } = observer.output(lamp) {
-                    newest = born;
-                }
+                std::thread::sleep(LOOK);
+                file.write_all_at(b"x", 0).and_then(|()| file.sync_data()).unwrap();
+                let earlier = std::mem::replace(&mut waits, time_in_queues(&pids));
+                let has_waited = |(thread, &time): (&PathBuf, &Duration)| {
+                    time > LONGEST + earlier.get(thread).copied().unwrap_or_default()
+                };
                 let before = std::mem::replace(&mut last, since_boot());
-                if last > before + ms(25) || last > newest + observer.planned_age(lamp) + ms(200) {
+                if last > before + LOOK + LONGEST || waits.iter().any(has_waited) {
                     return false;
                 }
             }
@@ -121,4 +138,19 @@ fn is_calm_during(site: &Sandbox, act: impl FnOnce()) -> bool {
         is_over.store(true, Relaxed);
         watch.join().unwrap()
     })
+}
+
+/// For how long each thread has been ready with no processor.
+fn time_in_queues(pids: &[u32]) -> HashMap<PathBuf, Duration> {
+    let (mut pids, mut times) = (pids.to_vec(), HashMap::new());
+    while let Some(pid) = pids.pop() {
+        for thread in std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten()
+        {
+            let read = |name| std::fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            pids.extend(read("children").split(' ').flat_map(str::parse::<u32>));
+            let waited = read("schedstat").split(' ').nth(1).and_then(|it| it.parse().ok());
+            times.extend(waited.map(|it| (thread.path(), Duration::from_nanos(it))));
+        }
+    }
+    times
 }

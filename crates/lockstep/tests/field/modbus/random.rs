@@ -28,6 +28,9 @@ const FAULTS: [Fault; 6] = [
 /// Each is within the time-out.
 const LATE_WRITES: [Fault; 4] =
     [Fault::Held(ms(14)), Fault::Held(ms(55)), Fault::Dropped(ms(14)), Fault::Dropped(ms(55))];
+/// These outlast a lease, and so take a time-out of 250 ms.
+const VERY_LATE_WRITES: [Fault; 4] =
+    [Fault::Held(ms(60)), Fault::Held(ms(240)), Fault::Dropped(ms(60)), Fault::Dropped(ms(240))];
 
 type Unit = (usize, u8);
 
@@ -71,11 +74,19 @@ impl Station {
         let writes = [0, 1].map(|_| *["single", "multiple"].choose(&mut random).unwrap());
         let writes = writes.map(|it| if may_split { it } else { "multiple" });
         for side in 0..sides {
-            let at = devices.each_ref().map(|device| device.listen(0).unwrap());
+            let open =
+                |times| devices.each_ref().map(|it| format!("{},{times}", it.listen(0).unwrap()));
+            let of_tracks = open(TIMES_OF_UNITS);
+            // No inputs of several units keep their lease beside so long a time-out.
+            let of_heads =
+                if faults == VERY_LATE_WRITES { open("1,250,900") } else { of_tracks.clone() };
             let row = |signal: String, (device, unit): Unit, place: String| {
+                let at = if place.starts_with("coil") { &of_heads } else { &of_tracks };
                 format!("\n{signal},{},{unit},never,{},{place}", at[device], writes[device])
             };
-            let mut map = String::from("signal,device,unit,late_answers,writes,table,address,on");
+            let mut map = String::from(
+                "signal,device,answer_ms,timeout_ms,watchdog_ms,unit,late_answers,writes,table,address,on",
+            );
             for (n, &unit) in tracks.iter().enumerate() {
                 map += &row(format!("track[{n}]"), unit, format!("discrete,{n},true"));
             }
@@ -88,7 +99,7 @@ impl Station {
                     );
                 }
             }
-            site.write(&format!("{side}.csv"), &timed(&map));
+            site.write(&format!("{side}.csv"), &map);
         }
         let gateways = (0..sides).map(|_| None).collect();
         Self { site, random, devices, heads, tracks, ailing, gateways, _run: run }
@@ -247,7 +258,7 @@ fn trial(seed: u64, sides: usize, faults: &[Fault]) {
         match (step + seed as usize) % 4 {
             0 => station.stall(),
             1 if step < 4 => station.end_gateways(),
-            2 if faults == LATE_WRITES => station.gateways.fill_with(|| None),
+            2 if faults != FAULTS => station.gateways.fill_with(|| None),
             _ => drop(station.site.output("switch --dir run hut")),
         }
         station.start_gateways();
@@ -291,4 +302,10 @@ fn two_gateways_refuse_heads_that_take_several_writes_before_they_write_any() {
 fn no_head_shows_two_aspects_or_stays_lit_if_writes_are_carried_out_late_and_gateways_are_killed() {
     trials(1, &LATE_WRITES);
     trials(2, &LATE_WRITES);
+}
+
+#[test]
+fn no_head_shows_two_aspects_or_stays_lit_if_a_write_is_held_back_for_longer_than_a_lease() {
+    trials(1, &VERY_LATE_WRITES);
+    trials(2, &VERY_LATE_WRITES);
 }

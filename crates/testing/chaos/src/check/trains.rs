@@ -26,7 +26,7 @@ struct Change {
     at: Time,
     gateway: usize,
     is_lit: bool,
-    may_be_retry: bool,
+    retry_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -87,9 +87,11 @@ fn is_fight(turns: &[Change], stalls: &[Range<Time>]) -> bool {
     let is_in_turn = turns.windows(2).all(|pair| pair[0].gateway != pair[1].gateway);
     let is_quick = turns[FIGHT.0 - 1].at.saturating_sub(turns[0].at) < FIGHT.1;
     let is_required = |repeat: &Change| {
-        let is_cause =
-            |stall: &Range<Time>| stall.start < repeat.at && repeat.at < stall.end + FAULT;
-        repeat.may_be_retry && stalls.iter().any(is_cause)
+        let is_cause = |stall: &Range<Time>| {
+            repeat.retry_since.is_some_and(|since| since < stall.end)
+                && (stall.start..stall.end + FAULT).contains(&repeat.at)
+        };
+        stalls.iter().any(is_cause)
     };
     is_in_turn && is_quick && !turns.iter().rfind(|it| !it.is_lit).is_some_and(is_required)
 }
@@ -145,8 +147,8 @@ impl Track {
                         .extend(may_break.then_some(from..to));
                     track.lapses.get_mut(gateway).ok_or(unknown)?.push(from..to)
                 }
-                TrackEvent::Lamp { at, gateway, lamp, is_lit, may_be_retry } => {
-                    let change = Change { at, gateway, is_lit, may_be_retry };
+                TrackEvent::Lamp { at, gateway, lamp, is_lit, retry_since } => {
+                    let change = Change { at, gateway, is_lit, retry_since };
                     track.changes.get_mut(lamp).ok_or(unknown)?.push(change)
                 }
                 TrackEvent::Stall(time) => track.stalls.push(time),
@@ -257,7 +259,7 @@ mod tests {
             at: START + turn * 10_000,
             gateway: turn as usize % 2,
             is_lit: turn % 2 == 1,
-            may_be_retry: turn % 2 == 1 || earlier + turn / 2 < 2,
+            retry_since: (turn % 2 == 1 || earlier + turn / 2 < 2).then_some(START - 1_000_000),
         }));
         changes.windows(FIGHT.0).any(|turns| is_fight(turns, stall.as_slice()))
     }
@@ -270,6 +272,10 @@ mod tests {
         assert!(fights(1, 2, stall()), "an old connection");
         assert!(fights(0, 2, None), "a device that keeps its times");
         assert!(fights(0, 2, Some(0..START - FAULT)), "a stall long before");
+        assert!(
+            fights(0, 2, Some(0..START - 1_500_000)),
+            "a stall that answered writes have followed"
+        );
         assert!(fights(0, 2, Some(START + 30_000..2 * START)), "a later stall");
     }
 }

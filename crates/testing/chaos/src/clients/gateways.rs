@@ -41,8 +41,30 @@ struct Gateway {
 #[derive(Clone, Default)]
 struct Lamp {
     is_lit: bool,
-    /// Those of each gateway's last two writes.
-    connections: [[Option<u64>; 2]; 2],
+    /// For each gateway, the connection of its last write, unless that was the connection's first.
+    answered_on: [Option<u64>; 2],
+}
+
+/// The writes to one port.
+#[derive(Default)]
+struct Writes {
+    connection: Option<u64>,
+    /// When the last two came.
+    times: [Time; 2],
+    /// When the last but one of the earlier connections came. A time-out ends a connection, so that one had none.
+    answered: Time,
+}
+
+impl Writes {
+    /// Returns whether it is its connection's first.
+    fn note(&mut self, connection: u64, at: Time) -> bool {
+        let is_first = Some(connection) > self.connection;
+        if is_first {
+            (self.connection, self.answered) = (Some(connection), self.times[0]);
+        }
+        self.times = [self.times[1], at];
+        is_first
+    }
 }
 
 pub fn run(clients: &Clients, seed: u64) -> Result<()> {
@@ -60,7 +82,7 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
     let mut trains = Trains::new(driven.inputs.len(), seed);
     let (mut events, mut lamps) = (Vec::new(), vec![Lamp::default(); driven.streams.len()]);
     let mut out = BufWriter::new(record.compressed(record::TRACK)?);
-    let mut is_last = false;
+    let (mut ports, mut is_last) = (BTreeMap::<u16, Writes>::new(), false);
     while !is_last {
         thread::sleep(TURN);
         is_last = clients.is_ending.load(SeqCst);
@@ -77,7 +99,8 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
             let number = gateways.iter().position(|it| it.ports.contains(&access.port));
             let number = number.expect("each port is a gateway's");
             if access.is_write {
-                events.extend(changes(&access, (at, number), &coils, &mut lamps));
+                let port = ports.entry(access.port).or_default();
+                events.extend(changes(&access, (at, number), port, &coils, &mut lamps));
             } else if access.first == Table::Discrete.at(0) {
                 events.extend(gateways[number].hear(number, at, Some(access.connection)));
             }
@@ -99,19 +122,20 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
 fn changes(
     write: &Access,
     (at, gateway): (Time, usize),
+    port: &mut Writes,
     coils: &[usize],
     lamps: &mut [Lamp],
 ) -> impl Iterator<Item = TrackEvent> {
+    let answered_on = Some(write.connection).filter(|&it| !port.note(it, at));
     let written = coils[usize::from(write.first.address)..]
         .iter()
         .copied()
         .zip(write.words.iter().map(|&it| it != 0));
     written.filter_map(move |(lamp, is_lit)| {
-        let [earlier, last] = lamps[lamp].connections[gateway];
-        lamps[lamp].connections[gateway] = [last, Some(write.connection)];
-        let may_be_retry = [earlier, last] != [Some(write.connection); 2];
+        let last = std::mem::replace(&mut lamps[lamp].answered_on[gateway], answered_on);
+        let retry_since = (last != Some(write.connection)).then_some(port.answered);
         let has_changed = std::mem::replace(&mut lamps[lamp].is_lit, is_lit) != is_lit;
-        has_changed.then_some(TrackEvent::Lamp { at, gateway, lamp, is_lit, may_be_retry })
+        has_changed.then_some(TrackEvent::Lamp { at, gateway, lamp, is_lit, retry_since })
     })
 }
 
