@@ -85,6 +85,7 @@ outdated, with the test that keeps its scenario.
 | [modbus-cycle](modbus-cycle.md) | Why is Modbus a fixed cycle, and which maps can it keep safe? |
 | [modbus-two-gateways](modbus-two-gateways.md) | Who puts out a dead gateway's lamps, and what if the plan changes under a gateway? |
 | [modbus-vouching](modbus-vouching.md) | How does a gateway say that it has lost one unit? |
+| [modbus-second-death](modbus-second-death.md) | What keeps a shared unit's lamps in time if both gateways die? |
 | [modbus-kernel-queues](modbus-kernel-queues.md) | How is a write recalled from this host's kernel? |
 | [modbus-one-view](modbus-one-view.md) | Why do a gateway's two channels share their drivers? |
 | [ages](ages.md) | How old is a value, when no two clocks are compared? |

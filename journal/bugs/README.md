@@ -377,6 +377,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [Regression: a gateway that ended with its host put out the other host's lamps](p-shutdown-of-a-host-blinks-lamps.md)
 - [K20, open: A lamp with too little time for a takeover gets only a warning](k20-too-little-time-gets-a-warning.md)
 - [K19: Units that die together invented a train on a sound unit](k19-units-that-die-together.md)
+- [Two gateways that were killed in turn left a Green lit too long](q-two-gateways-killed-in-turn.md)
+- [A lead that went home dropped a lamp](q-going-home-drops-a-lamp.md)
 
 ### Trains and commands
 

@@ -17,5 +17,4 @@ So its end takes about one heartbeat longer, and the rescue's wait longer if bot
 
 ## What is left
 
-If the second gateway is killed or paused, and not ended, nobody is left to write. Only the watchdog can then keep the limit, so no write could feed it later than `--max-age-ms` less the planned age and `watchdog_ms` after a heartbeat.
-For a device of 20 ms with a watchdog of 300 that is 100 ms at best, less the rescue time of 120. So every such map would blink or be refused, and we did not build it. `two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long` is expected to fail.
+A second gateway that is killed, and not ended, is [a bug of its own](q-two-gateways-killed-in-turn.md).

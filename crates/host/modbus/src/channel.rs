@@ -31,17 +31,23 @@ struct Taken {
 }
 
 /// Returns at once unless all of the map's signals may be another host's, so that waiting leaves nothing here unserved.
+/// A name that the whole model lacks may be misspelt, and is waited for only by a gateway that `is_ahead` of a change.
 pub fn await_signals(
     map: &Path,
     devices: &[Mapped],
     driver: &mut Driver,
+    is_ahead: bool,
     tell: fn(String),
 ) -> Result<(), Error> {
     let (rows, mut told) = (|| devices.iter().flat_map(|it| &it.rows), None);
-    if !rows().all(|row| driver.may_come(&row.signal)) {
+    let may_come = |driver: &Driver, Row { signal, .. }: &Row| {
+        driver.may_come(signal)
+            || is_ahead && !driver.has_stream(signal) && driver.input(signal).is_err()
+    };
+    if !rows().all(|row| may_come(driver, row)) {
         return Ok(());
     }
-    while let Some(Row { line, signal, .. }) = rows().find(|row| driver.may_come(&row.signal)) {
+    while let Some(Row { line, signal, .. }) = rows().find(|row| may_come(driver, row)) {
         if told.replace(line) != Some(line) {
             let cause = driver.input(signal).err().map(|it| unknown(driver, it).to_string());
             let text = format!("waiting for a change, since {}", cause.unwrap_or_default());

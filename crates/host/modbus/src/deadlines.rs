@@ -16,7 +16,7 @@ const TAKEOVER: Duration = Duration::from_millis(200);
 const USUAL_TAKEOVER: Duration = Duration::from_millis(120);
 
 /// Gives what the user should know of a map that keeps its deadlines.
-pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
+pub fn check(fit: &Fit) -> Result<Vec<Fault>, Fault> {
     check_lease(fit)?;
     check_substitutes(fit)?;
     check_twins(fit)?;
@@ -25,7 +25,7 @@ pub fn check(fit: &Fit) -> Result<Option<Fault>, Fault> {
     check_watchdog(fit)?;
     check_safe_values(fit)?;
     feeders::check(fit)?;
-    Ok(note)
+    Ok(note.into_iter().chain(note_second_death(fit)).collect())
 }
 
 /// The heads that could stay lit past their limit if this gateway died. [`check`] refuses a map that has any.
@@ -220,6 +220,22 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
         point.line,
         format!("{cause}. Set the device's watchdog, and `watchdog_ms`, to {setting}"),
     ))
+}
+
+/// No map of an ordinary device leaves that time at the default limit, so this is no refusal.
+fn note_second_death(fit: &Fit) -> Option<Fault> {
+    let exposed = fit.lamps().filter(|it| fit.split_units.contains(&it.0.unit));
+    let (Output { row, .. }, placed) = exposed.min_by_key(|it| Reverse(it.1.age))?;
+    let enough = placed.age + fit.timing.second_death() + ms(fit.needs.watchdog_ms?);
+    let [enough, limit] = [enough, fit.max_age].map(|it| it.as_millis());
+    let cause = format!(
+        "`{}` could outlast the lamps' age limit by {} ms if both hosts' gateways died one just after the \
+         other, since both feed its unit's watchdog. Raise --max-age-ms from {limit} to {enough}, or give \
+         each controller's outputs a unit of their own",
+        row.name,
+        enough.checked_sub(limit).filter(|&it| it > 0)?
+    );
+    Some((row.line, cause))
 }
 
 fn requests(timing: &Timing) -> String {

@@ -81,11 +81,12 @@ pub struct Gateway {
 
 impl Gateway {
     /// No cycle is shorter than the `period`. `tell` hears of each device's troubles as they begin and end.
-    /// It waits if a change has yet to bring the map's signals to this host.
+    /// It waits if a change has yet to bring the map's signals to this host, or, if it `is_ahead`, into the model.
     pub fn new(
         driver: &mut Driver,
         map: &Path,
         period: Duration,
+        is_ahead: bool,
         tell: fn(String),
     ) -> Result<Self, Error> {
         let refuse = |(line, cause): (u64, String)| map::fault(map, line, cause);
@@ -93,7 +94,7 @@ impl Gateway {
         // A pipe can be read only once.
         let again = if map.is_file() { map::read(map)? } else { mapped.clone() };
         map::check_names(map, &mapped)?;
-        channel::await_signals(map, &mapped, driver, tell)?;
+        channel::await_signals(map, &mapped, driver, is_ahead, tell)?;
         let first = channel::load(map, &mapped, driver)?.into_iter().zip(&mapped);
         let (mut loaded, mut notes) = (Vec::new(), Vec::new());
         for ((mut channel, device), again) in first.zip(&again) {
@@ -113,7 +114,8 @@ impl Gateway {
         let devices = loaded.iter().map(|(_, cells)| &cells.needs[0]).collect();
         let (dir, instance) = driver.opened_on();
         let entry = registry::Entry { map: map.display().to_string(), instance, devices };
-        let registration = registry::Registration::new(dir, &entry)?;
+        let registration = registry::Registration::new(dir.clone(), &entry)?;
+        registry::check_all(&dir, driver.catalogue(), |_| Ok(()))?;
         notes.into_iter().for_each(|note| tell(refuse(note).to_string()));
         let start = |(plan, cells)| Device::new(Cycle::new(plan, rand::random()), cells);
         Ok(Self { devices: loaded.into_iter().map(start).collect::<Result<_, _>>()?, registration })

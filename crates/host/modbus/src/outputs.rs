@@ -240,7 +240,7 @@ impl Outputs {
             is_undecided,
             vouched: self.vouching.heard(unit),
             life,
-            slack: life.unwrap_or_default().saturating_sub(self.watchdog),
+            watchdog: self.watchdog,
         });
         if std::mem::replace(&mut head.epoch, epoch) != epoch || duty == Duty::Leave {
             head.shown = None;

@@ -3,7 +3,8 @@
 //! A gateway has no connection to its host's supervisor. It leaves its [`Needs`] in a file beside the
 //! catalogue, and locks that file for as long as it runs.
 
-use crate::needs::{Latched, Needs, Placed, Whereabouts};
+use crate::layout::Fault;
+use crate::needs::{Fit, Latched, Needs, Placed, Whereabouts};
 use crate::{Error, deadlines, map, seats};
 use field::Instance;
 use field::catalogue::{self, Catalogue};
@@ -84,8 +85,31 @@ fn running(dir: &Path) -> io::Result<Vec<Entry<Needs>>> {
 
 /// Refuses the `next` catalogue of `dir` if a gateway that runs there would refuse its map under that plan.
 pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
+    check_all(dir, next, |fits| {
+        fits.iter().try_for_each(|fit| deadlines::check(fit).map(drop)).and(seats::check(fits))
+    })
+}
+
+/// Checks what the gateways of `dir` ask of a plan together, and each one's devices with `check`.
+pub fn check_all(
+    dir: &Path,
+    plan: &Catalogue,
+    check: impl Fn(&[Fit]) -> Result<(), Fault>,
+) -> Result<(), Error> {
     let entries = running(dir).map_err(|cause| field::Error::File { path: dir.into(), cause })?;
-    for Entry { map, instance, devices } in entries {
+    let fits = Vec::from_iter(entries.iter().map(|entry| (entry, entry.fits(plan))));
+    for (Entry { map, instance, .. }, own) in &fits {
+        let beside = fits.iter().filter(|it| it.0.instance == *instance).flat_map(|it| &it.1);
+        check(own)
+            .and_then(|()| seats::check_heartbeats(own, beside))
+            .map_err(|(line, cause)| map::fault(map.as_ref(), line, cause))?;
+    }
+    Ok(())
+}
+
+impl Entry<Needs> {
+    fn fits(&self, next: &Catalogue) -> Vec<Fit<'_>> {
+        let instance = self.instance;
         let (mut streams, mut inputs) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         for port in next.ports.iter().filter(|it| instance.is_none_or(|own| own == it.instance)) {
             for (&stream, &age) in port.streams.iter().zip(&port.ages_ms) {
@@ -119,11 +143,6 @@ pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
             })
         };
         let max_age = Duration::from_millis(next.max_age_ms);
-        let fits = Vec::from_iter(devices.iter().map(|needs| needs.fit(max_age, place, latch)));
-        let outcome = fits.iter().try_for_each(|fit| deadlines::check(fit).map(drop));
-        outcome
-            .and(seats::check(&fits))
-            .map_err(|(line, cause)| map::fault(map.as_ref(), line, cause))?;
+        self.devices.iter().map(|needs| needs.fit(max_age, place, latch)).collect()
     }
-    Ok(())
 }

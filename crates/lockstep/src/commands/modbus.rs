@@ -28,12 +28,15 @@ pub struct Args {
     /// The least time from one cycle of a device to the next.
     #[arg(long, value_name = "MS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=50))]
     scan_ms: u64,
+    /// Wait for a change that adds or renames all of the map's signals, rather than refuse their names.
+    #[arg(long)]
+    ahead: bool,
     /// End as soon as this parent process does.
     #[arg(long, hide = true)]
     parent: Option<i32>,
 }
 
-pub fn run(Args { host, map, scan_ms, parent }: Args) -> anyhow::Result<()> {
+pub fn run(Args { host, map, scan_ms, ahead, parent }: Args) -> anyhow::Result<()> {
     supervisor::spawn::end_with(parent)?;
     let blame = |error| match error {
         Error::Driver(error) => blame(error),
@@ -43,7 +46,7 @@ pub fn run(Args { host, map, scan_ms, parent }: Args) -> anyhow::Result<()> {
     // Each device's drivers keep files open.
     net::open_files();
     let (period, tell) = (Duration::from_millis(scan_ms), |line| tracing::info!("{line}"));
-    let gateway = Gateway::new(&mut host.open()?, &map, period, tell).map_err(blame)?;
+    let gateway = Gateway::new(&mut host.open()?, &map, period, ahead, tell).map_err(blame)?;
     let runtime = net::runtime_for(gateway.devices())?;
     let served = gateway.run(stop_flag()?);
     cells::priority::raise(cells::priority::Rank::Driver);

@@ -83,10 +83,13 @@ impl Cycle {
         let unit = |head: &Head| head.span.first.unit;
         let units = self.plan.heads.chunk_by(|a, b| unit(a) == unit(b));
         let doubted = units.filter(|heads| {
-            let is_reached = !self.is_unreachable() && !self.units.is_silent(unit(&heads[0]));
-            !heads::are_tended(heads, is_reached, &self.timing, now)
+            !heads::are_tended(heads, self.is_reached(unit(&heads[0])), &self.timing, now)
         });
         image.vouch(now, &doubted.map(|heads| unit(&heads[0])).collect());
+    }
+
+    pub(super) fn is_reached(&self, unit: u8) -> bool {
+        !self.is_unreachable() && !self.units.is_silent(unit)
     }
 
     pub(super) fn time_out(&mut self, asked: Asked, image: &mut impl Image) {

@@ -47,8 +47,8 @@ pub struct Sharing {
     /// How long a value lasts from when it is written, by the plan. None unless this gateway may feed the
     /// unit's watchdog while the lamp is the other's.
     pub life: Option<Duration>,
-    /// How much longer that is than the unit's watchdog takes.
-    pub slack: Duration,
+    /// How long the unit's watchdog takes.
+    pub watchdog: Duration,
 }
 
 pub struct Live {

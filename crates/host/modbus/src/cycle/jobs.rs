@@ -8,8 +8,6 @@ use std::time::Duration;
 
 /// After so many cycles in a row, it is the device that is slow, and not this machine.
 const SLOW_CYCLES: u32 = 3;
-/// The longest that a gateway that ends waits for the other's heartbeat.
-const LAST_WAIT: Duration = Duration::from_secs(1);
 
 impl Cycle {
     pub(super) fn begin_cycle(&mut self, now: Duration, image: &mut impl Image) {
@@ -92,14 +90,11 @@ impl Cycle {
     ) -> &mut [Head] {
         let (numbers, is_too_slow) = (self.plan.blocks[block].heads.clone(), self.is_too_slow());
         let (heads, margin) = (&mut self.plan.heads[numbers.clone()], self.timing.margin());
-        for (number, head) in numbers.zip(&mut *heads) {
+        for (number, head) in numbers.clone().zip(&mut *heads) {
             let mut order = image.order(number, margin);
             order.live.take_if(|_| self.is_ending || is_too_slow && !head.holds);
             if self.is_ending && order.duty == Duty::Lead {
                 order.duty = Duty::Answer { is_due: true };
-            }
-            if let Some(sharing) = order.sharing.as_mut().filter(|_| self.is_ending) {
-                sharing.life = sharing.life.map(|it| it.min(self.timing.rescue() + LAST_WAIT));
             }
             let is_due = order.duty == Duty::Answer { is_due: true };
             head.plan(order, &self.timing, now);
@@ -109,12 +104,17 @@ impl Cycle {
         }
         heads::fill(heads);
         let unit = heads[0].span.first.unit;
-        if heads::rescue(heads, self.units.watchdog(unit), &self.timing, now) {
+        let is_reached = self.is_reached(unit);
+        let [first, end] = [u8::lt, u8::le].map(|precedes| {
+            self.plan.heads.partition_point(|it| precedes(&it.span.first.unit, &unit))
+        });
+        let heads = (&mut self.plan.heads[first..end], numbers.start - first..numbers.end - first);
+        if self.units.watchdog(unit).guard(heads, is_reached, &self.timing, now) {
             let detail = "this gateway puts out the lamps that it does not lead; if that one runs, \
                           check that both hosts have the same drivers, with the same maps";
             image.trouble(Some(unit), "no word from the other host's gateway", detail);
         }
-        heads
+        &mut self.plan.heads[numbers]
     }
 
     /// A stretch with a lit lamp is always written. The others take turns, while the block `has_slot`.

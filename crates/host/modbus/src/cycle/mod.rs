@@ -130,6 +130,7 @@ impl Cycle {
     /// From now on it reads nothing, and leaves its lamps safe.
     pub fn end(&mut self) {
         self.is_ending = true;
+        self.plan.heads.iter_mut().for_each(|head| head.is_ending = true);
         self.plan.scans.clear();
     }
 

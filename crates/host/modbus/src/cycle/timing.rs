@@ -87,6 +87,12 @@ impl Timing {
         self.heartbeat_lag() + self.write_gap()
     }
 
+    /// What a value must have left beyond the watchdog's time, if the other host's gateway is to feed that watchdog for a
+    /// lease after the last heartbeat and then die too.
+    pub fn second_death(&self) -> Duration {
+        self.heartbeat_lag() + field::LEASE + self.answer
+    }
+
     /// The time in which every unit times out. A connection with no answer for so long is replaced.
     pub fn silence(&self) -> Duration {
         self.units * self.timeout.max(self.period)

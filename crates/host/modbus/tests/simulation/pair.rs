@@ -3,7 +3,7 @@
 use crate::device::{Device, Happening, Request};
 use crate::world::{GREEN, LEASE, Map, RED, ms, plan};
 use modbus::Span;
-use modbus::cycle::{Action, Cycle, Duty, Event, Image, Live, Order, Sharing};
+use modbus::cycle::{Action, Cycle, Duty, Event, Image, Live, Order, Sharing, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ pub struct Host {
     life: u64,
     watchdog: u64,
     reads: u16,
+    held: Option<usize>,
     pub instances: Vec<Instance>,
     /// Whether the other host's heartbeats fail to reach it.
     pub is_deaf: bool,
@@ -52,8 +53,8 @@ impl Image for Host {
             leads_until: ms(leads_until),
             is_undecided: self.is_undecided,
             vouched: self.other_vouched[head * self.vouched.len() / self.instances.len()],
-            life: (self.instances.len() > 1).then_some(ms(self.life)),
-            slack: ms(self.life - self.watchdog),
+            life: (self.instances.len() > 1 && self.held != Some(head)).then_some(ms(self.life)),
+            watchdog: ms(self.watchdog),
         };
         let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
         Order { duty, epoch, sharing: Some(sharing), live, safe: vec![RED; 2] }
@@ -85,6 +86,8 @@ pub struct Side {
     /// None while the gateway is dead.
     pub cycle: Option<Cycle>,
     connection: u64,
+    pub is_paused: bool,
+    unheard: Vec<Happening>,
 }
 
 #[derive(Clone, Default)]
@@ -114,9 +117,14 @@ pub struct Pair {
 impl Pair {
     /// Each lamp is Green, and is led by the side that `leaders` gives. A new value has 200 ms to spare.
     pub fn new(map: Map, leaders: &[usize]) -> Self {
+        Self::with_held(map, leaders, None)
+    }
+
+    /// The output of that number holds its last value.
+    pub fn with_held(map: Map, leaders: &[usize], held: Option<usize>) -> Self {
         let units = usize::from(map.units);
         let map = Map { writes: 1, heads: (leaders.len() / units) as u16, ..map };
-        let timing = cycle(map).timing();
+        let timing = cycle(map, held).timing();
         let life = timing.margin().max(timing.rescue()).as_millis() as u64 + 200;
         let sides = [(); 2].map(|()| {
             let instances = vec![Instance::default(); leaders.len()];
@@ -128,12 +136,20 @@ impl Pair {
                 // The longest that a map may declare.
                 watchdog: life - map.answer,
                 reads: map.reads,
+                held,
                 instances,
                 vouched,
                 other_vouched,
                 ..Host::default()
             };
-            Side { host, port, cycle: Some(cycle(map)), connection: 0 }
+            Side {
+                host,
+                port,
+                cycle: Some(cycle(map, held)),
+                connection: 0,
+                is_paused: false,
+                unheard: Vec::new(),
+            }
         });
         let lamps = vec![Lamp { aspect: GREEN, ..Lamp::default() }; leaders.len()];
         let mut pair = Self { map, now: 1_000_000, life, sides, lamps, fed: vec![0; units] };
@@ -159,13 +175,28 @@ impl Pair {
         self.sides.iter_mut().for_each(|side| side.host.watchdog -= by);
     }
 
+    pub fn slow_watchdog(&mut self, by: u64) {
+        self.sides.iter_mut().for_each(|side| side.host.watchdog += by);
+    }
+
+    /// The watchdog stays as it is.
+    pub fn raise_limit(&mut self, by: u64) {
+        self.life += by;
+        self.sides.iter_mut().for_each(|side| side.host.life += by);
+        self.run(self.timing().margin().as_millis() as u64);
+    }
+
+    pub fn timing(&self) -> Timing {
+        cycle(self.map, None).timing()
+    }
+
     pub fn relieve(&mut self, lamp: usize, side: usize) {
         self.sides[side].host.instances[lamp].is_relieved = true;
     }
 
     pub fn restart(&mut self, side: usize) {
         let side = &mut self.sides[side];
-        (side.cycle, side.host.is_undecided) = (Some(cycle(self.map)), true);
+        (side.cycle, side.host.is_undecided) = (Some(cycle(self.map, side.host.held)), true);
         side.connection += 1;
     }
 
@@ -203,7 +234,9 @@ impl Pair {
                     }
                 }
             }
-            for (number, lamp) in self.lamps.iter_mut().enumerate() {
+            let held = self.sides[0].host.held;
+            for (number, lamp) in self.lamps.iter_mut().enumerate().filter(|it| held != Some(it.0))
+            {
                 let has_tripped =
                     self.now >= self.fed[number / heads] + self.sides[0].host.watchdog;
                 lamp.shown = if has_tripped { RED } else { lamp.shown };
@@ -217,17 +250,23 @@ impl Pair {
 impl Side {
     /// Gives the writes that the device has carried out.
     fn step(&mut self, now: u64) -> Vec<Request> {
-        let (Self { host, port, cycle, connection }, mut writes) = (self, Vec::new());
+        let (Self { host, port, cycle, connection, is_paused, unheard }, mut writes) =
+            (self, Vec::new());
         host.now = now;
         loop {
             while let Some(happening) = port.next(now) {
+                match happening {
+                    Happening::CarriedOut(it) => writes.extend(it.is_write().then_some(it)),
+                    other => unheard.push(other),
+                }
+            }
+            if *is_paused {
+                return writes;
+            }
+            for happening in unheard.drain(..) {
                 let event = match &happening {
                     Happening::Answer(on, frame) if on == connection => Event::Received(frame),
                     Happening::Accepted(on) if on == connection => Event::Connected,
-                    Happening::CarriedOut(request) if request.is_write() => {
-                        writes.push(request.clone());
-                        continue;
-                    }
                     _ => continue,
                 };
                 if let Some(cycle) = cycle {
@@ -252,8 +291,9 @@ impl Side {
     }
 }
 
-fn cycle(map: Map) -> Cycle {
+fn cycle(map: Map, held: Option<usize>) -> Cycle {
     let (mut plan, slots) = (plan(map), u32::from(map.heads).div_ceil(2));
     (plan.blocks[0].slots, plan.timing.slots, plan.timing.writes) = (slots, slots, slots);
+    held.into_iter().for_each(|it| plan.heads[it].holds = true);
     Cycle::new(plan, 0)
 }

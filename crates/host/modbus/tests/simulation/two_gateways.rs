@@ -103,16 +103,105 @@ fn a_gateway_that_ends_just_after_the_other_has_died_first_puts_that_ones_lamps_
     }
 }
 
-#[test]
-#[ignore = "expected to fail: journal/bugs/p-ending-gateway-keeps-a-dead-ones-green.md"]
-fn two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long() {
-    let mut pair = Pair::new(QUICK, &[0, 1]);
+/// Side 1 dies, and side 0 after a `wait`, in which a train has come to its own lamps. Gives the worst lateness.
+fn kill_in_turn(pair: &mut Pair, wait: u64) -> u64 {
     pair.sides[1].cycle = None;
-    occupy_side_1(&mut pair);
-    pair.run(100);
+    occupy_side_1(pair);
+    pair.run(wait * 3 / 4);
+    pair.lamps.iter_mut().for_each(|lamp| lamp.aspect = RED);
+    pair.run(wait / 4);
     pair.sides[0].cycle = None;
-    pair.run(3 * pair.life);
-    assert_eq!(pair.lamps[1].late, 0);
+    pair.run(2 * pair.life);
+    pair.lamps.iter().map(|lamp| lamp.late).max().unwrap()
+}
+
+#[test]
+fn two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long_if_the_watchdog_leaves_time() {
+    for wait in (20..700).step_by(60) {
+        for_each_split(|pair, _| {
+            let time = pair.timing().second_death().as_millis() as u64;
+            pair.raise_limit(time);
+            assert_eq!(kill_in_turn(pair, wait), 0, "{wait} ms");
+        });
+    }
+}
+
+#[test]
+fn the_longest_watchdog_lets_a_second_death_prolong_a_lamp_by_no_more_than_its_gateway_says() {
+    for wait in (20..700).step_by(60) {
+        for_each_split(|pair, _| {
+            pair.raise_limit(300);
+            pair.slow_watchdog(300);
+            let time = pair.timing().second_death().as_millis() as u64;
+            assert!(kill_in_turn(pair, wait) <= time, "{wait} ms");
+        });
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/q-two-gateways-killed-in-turn.md"]
+fn two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long_whatever_the_watchdog() {
+    assert_eq!(kill_in_turn(&mut Pair::new(QUICK, &[0, 1]), 100), 0);
+}
+
+#[test]
+fn a_word_that_is_missing_for_less_than_a_takeover_costs_no_lamp_whatever_the_trains_do() {
+    for (silence, is_mutual) in [(120, true), (150, false), (160, true)] {
+        for_each_split(|pair, leaders| {
+            (pair.sides[0].host.is_deaf, pair.sides[1].host.is_deaf) = (true, is_mutual);
+            pair.run(silence - 20);
+            pair.lamps[0].aspect = YELLOW;
+            pair.run(20);
+            pair.sides.iter_mut().for_each(|side| side.host.is_deaf = false);
+            pair.run(2 * pair.life);
+            assert_eq!((pair.lamps[0].shown, &pair.lamps[0].changes[..]), (YELLOW, &leaders[..1]));
+            assert!(pair.lamps[1..].iter().all(|it| it.shown == GREEN && it.changes.is_empty()));
+        });
+    }
+}
+
+#[test]
+fn two_gateways_that_have_both_lost_the_device_for_a_moment_do_not_wait_for_each_other() {
+    for outage in (60..140).step_by(5) {
+        let mut pair = Pair::new(Map { timeout: 30, ..QUICK }, &[0, 1]);
+        pair.sides.iter_mut().for_each(|side| side.port.dead.extend([0]));
+        pair.run(outage);
+        pair.sides.iter_mut().for_each(|side| side.port.dead.clear());
+        pair.run(2 * pair.life);
+        assert!(pair.lamps.iter().all(|it| it.shown == GREEN && it.changes.is_empty()), "{outage}");
+    }
+}
+
+#[test]
+fn a_gateway_that_is_paused_for_any_time_leaves_no_lamp_lit_too_long_and_costs_the_other_none() {
+    for pause in [40, 110, 180, 260, 900] {
+        for_each_split(|pair, leaders| {
+            pair.sides[1].is_paused = true;
+            occupy_side_1(pair);
+            pair.run(pause);
+            pair.sides[1].is_paused = false;
+            pair.run(2 * pair.life);
+            for (lamp, &leader) in pair.lamps.iter().zip(leaders) {
+                assert_eq!((lamp.shown, lamp.late), ([GREEN, RED][leader], 0), "{pause} ms");
+                assert_eq!(lamp.changes.len(), leader, "{pause} ms");
+            }
+        });
+    }
+}
+
+#[test]
+fn an_output_that_holds_prolongs_no_lamp_of_a_dead_gateway_and_is_never_put_out() {
+    for (wait, dead) in (20..700).step_by(20).flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut pair = Pair::with_held(QUICK, &[0, 1], Some(1 - dead));
+        pair.raise_limit(pair.timing().second_death().as_millis() as u64);
+        pair.sides[dead].cycle = None;
+        pair.lamps[dead].aspect = RED;
+        pair.run(wait);
+        pair.sides[1 - dead].cycle = None;
+        pair.run(2 * pair.life);
+        assert_eq!((pair.lamps[dead].late, pair.lamps[dead].shown), (0, RED), "{wait} ms");
+        assert!(pair.lamps[1 - dead].changes.is_empty());
+    }
 }
 
 #[test]

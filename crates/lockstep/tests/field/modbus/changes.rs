@@ -154,10 +154,25 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/k62-gateway-cannot-start-before-a-move.md"]
 fn a_gateway_can_be_started_ahead_of_a_rename_on_one_machine() {
-    let (site, _run) = hut(MODEL, "a x y", "a,true", "--field a");
-    let gateway = gateway(&site, device(Limits::default()).1, "signal,table,address\nb,discrete,0");
-    await_told(&gateway, "`b`");
-    assert!(gateway.stderr().contains("waiting for a change"), "{}", gateway.stderr());
+    let model = "node main(old: bool) returns (x: bool); let x = not old; tel";
+    let (site, _run) = hut(model, "old x", "old,true\nx,false", "--field old --max-age-ms 2000");
+    let (device, address) = device(Limits::default());
+    let _old = gateway(&site, address, "signal,table,address\nold,discrete,0\nx,coil,0");
+    await_words(&device, RED, &[1]);
+    let map = write_map(&site, device.listen(0).unwrap(), "signal,table,address\nnew,discrete,0");
+    site.expect(2, "`new`", &format!("modbus --dir run --map {map}"));
+    let new = site.spawn(&format!("modbus --dir run --map {map} --ahead"));
+    await_told(&new, ":2: waiting for a change");
+
+    site.write("model.lus", &model.replace("old", "new"));
+    site.write("placement.csv", "signal,controller\nnew,hut\nx,hut\n");
+    site.write("safe.csv", "signal,value\nnew,true\nx,false\n");
+    site.migrate(
+        "change model.lus --placement placement.csv --dir run --yes --field new --safe safe.csv",
+    );
+    for track in [1, 0] {
+        device.set(Table::Discrete.at(0), &[track]);
+        await_words(&device, RED, &[1 - track]);
+    }
 }

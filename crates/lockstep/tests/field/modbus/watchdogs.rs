@@ -217,6 +217,48 @@ fn twelve_dead_units_blink_no_lamp_of_a_sound_device() {
 }
 
 #[test]
+fn a_shared_unit_is_refused_if_each_of_its_controllers_has_outputs_on_over_thirteen_units() {
+    let (site, (device, address), panel) = (two_lamps(), device(Limits::default()), reserve_port());
+    let _run = site.spawn(&format!("{RUN} --safe safe.csv --standby --max-age-ms 3000"));
+    await_start(&site);
+    let start = |map: &str| site.spawn(&format!("modbus --dir run --map {map} --instance home"));
+    let _shared = start(&write_map(&site, address, MAP));
+    await_words(&device, RED, &[1, 1]);
+    let start_panel = |lamp, first: u8| {
+        let rows =
+            (first..first + 13).map(|it| format!("\n{lamp},127.0.0.1:{},coil,0,{it}", panel.0));
+        let map = format!("signal,device,table,address,unit{}", String::from_iter(rows));
+        site.write(&format!("{lamp}.csv"), &timed(&map).replace(",290,", ",900,"));
+        start(&format!("{lamp}.csv"))
+    };
+    let first = start_panel("x", 1);
+    await_told(&first, "cannot connect");
+    start_panel("y", 14)
+        .expect(2, ":2: the lamps on the unit of `x` would blink beside dead units");
+}
+
+/// Otherwise its own death would leave that lamp lit for too long.
+#[test]
+fn a_gateway_stops_feeding_a_watchdog_while_that_can_still_put_a_dead_gateways_lamp_out_in_time() {
+    let site = two_lamps();
+    let map = || {
+        "signal,table,address,answer_ms,timeout_ms,watchdog_ms\nx,coil,0,1,60,2000\ny,coil,1".into()
+    };
+    let (_run, device, [first, _second]) = split_leads_on(&site, "--max-age-ms 3000", map);
+    site.signal("post+standby", Signal::STOP);
+    await_steady(&device);
+    drop(first);
+    let (died, mut writes) = (field::since_boot(), Vec::new());
+    let rescue = eventually("the lamp is put out", || {
+        writes.extend(take_writes(&device));
+        writes.iter().position(|it| it.at > died && it.word(GREEN) == Some(0))
+    });
+    // A stall of this machine can hold up a write that was decided on in time, and one that a rescue follows.
+    let too_late = writes[..rescue].iter().filter(|it| it.at > died + ms(1_000));
+    assert!(too_late.count() <= 2, "{died:?}: {writes:?}");
+}
+
+#[test]
 fn split_leads_come_together_again_on_a_device_that_takes_one_connection() {
     for unit in [1, 2] {
         let site = two_lamps();

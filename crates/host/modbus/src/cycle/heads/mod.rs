@@ -2,6 +2,10 @@
 //!
 //! A *head* is neighbouring addresses that show one output, or one record. No write parts a head.
 
+mod watchdog;
+
+pub(super) use watchdog::Watchdog;
+
 use super::{Duty, Order, Sharing, Timing};
 use crate::requests::Span;
 use field::LEASE;
@@ -41,8 +45,12 @@ pub struct Head {
     /// When a write was last acknowledged, and the confirmation of the lead for which that was made.
     acknowledged: Duration,
     confirmation: Option<Duration>,
-    /// Whether its wish is to [put out](rescue) what the other gateway may have left.
+    /// Whether its wish is to [put out](watchdog) what the other gateway may have left.
     is_rescued: bool,
+    /// Whether it waits for that gateway's word, and when a write of it was last put off for that.
+    waits: bool,
+    put_off: Duration,
+    pub(super) is_ending: bool,
     /// A shared lamp may have fallen because the lead is moving. So it is not written again for its
     /// own sake before then, in case the new leader has lit it.
     rests_until: Duration,
@@ -107,6 +115,9 @@ impl Head {
             acknowledged: Duration::ZERO,
             confirmation: None,
             is_rescued: false,
+            waits: false,
+            put_off: Duration::ZERO,
+            is_ending: false,
             rests_until: Duration::ZERO,
             has_relieved: false,
             failure: None,
@@ -248,14 +259,6 @@ impl Head {
         }
     }
 
-    /// For a lamp that may be the other gateway's, on a unit that both write: when the lamp was last known
-    /// to be tended, and for how long that is enough.
-    fn neglect(&self, timing: &Timing) -> Option<(Duration, Duration)> {
-        let sharing = self.sharing.filter(|_| self.safe.is_some() && !self.is_lit())?;
-        let patience = sharing.life?.saturating_sub(timing.rescue());
-        Some((sharing.vouched.max(self.acknowledged), patience))
-    }
-
     pub(super) fn note_sent(&mut self) {
         let wish = self.wish.as_ref().expect("only a wish is sent");
         self.lit_until = self.lit_until.into_iter().chain(wish.until).min();
@@ -312,65 +315,10 @@ pub(super) fn are_tended(heads: &[Head], is_reached: bool, timing: &Timing, now:
     let get_through = || {
         owed().all(|head| head.failure != Some(Failure::Lost))
             && owed().any(|head| !head.is_refused())
-            && heads.iter().any(|head| now < head.acknowledged + rest)
+            && heads.iter().any(|head| now < head.acknowledged.max(head.put_off) + rest)
     };
     !heads.iter().any(Head::is_undecided)
         && (owed().next().is_none() || is_reached && get_through())
-}
-
-/// A gateway's part in one unit's watchdog.
-#[derive(Default)]
-pub(super) struct Watchdog {
-    /// When the gateway last had a write for the unit, and when its last rescue began.
-    fed: Duration,
-    rescued: Duration,
-}
-
-impl Watchdog {
-    /// Whether this gateway's writes may have kept a dead gateway's lamp lit for too long.
-    pub(super) fn may_have_prolonged(&self, head: &Head, timing: &Timing) -> bool {
-        let slack = head.sharing.map_or(Duration::ZERO, |it| it.slack);
-        let harmless = slack.saturating_sub(timing.heartbeat_lag() + timing.answer);
-        head.neglect(timing).is_some_and(|(known, _)| self.fed > known + harmless)
-    }
-}
-
-/// A gateway that has fed a unit's watchdog does that watchdog's job for the lamps that it does not lead: it
-/// puts them out unless the other gateway keeps vouching for them. Returns whether that is a trouble.
-///
-/// A rescue feeds the watchdog too. So it takes along the lamps that are a third of the way to a rescue of their
-/// own, or two lamps' rescues would call for each other for ever.
-pub(super) fn rescue(
-    heads: &mut [Head],
-    watchdog: &mut Watchdog,
-    timing: &Timing,
-    now: Duration,
-) -> bool {
-    let is_covered =
-        |rescued, (known, patience): (Duration, Duration)| rescued > known + patience / 3;
-    if heads.iter().any(|head| head.wish.is_some() && !head.rests(now)) {
-        watchdog.fed = watchdog.fed.max(now);
-    }
-    let is_due = |neglect @ (known, patience)| {
-        watchdog.fed > known && now >= known + patience && !is_covered(watchdog.rescued, neglect)
-    };
-    if heads.iter().filter_map(|head| head.neglect(timing)).any(is_due) {
-        *watchdog = Watchdog { fed: now, rescued: now };
-    }
-    for head in &mut *heads {
-        let covered = head.neglect(timing).filter(|&it| is_covered(watchdog.rescued, it));
-        let Some((_, patience)) = covered else { continue };
-        // A lamp that is taken along ends its rest first, and so comes closer to the others each time.
-        let rests_until = head.acknowledged + REST.min(patience * 3 / 4);
-        head.is_rescued = now >= rests_until;
-        if !head.is_rescued {
-            watchdog.fed = watchdog.fed.max(rests_until);
-        } else if head.wish.is_none() {
-            head.wish = head.safe.clone().map(|words| Wish::safe(words, false));
-        }
-    }
-    // A new gateway cannot have heard of the other yet.
-    heads.iter().any(|head| head.is_rescued && !head.is_undecided())
 }
 
 /// Leaves the heads that rest out of this cycle. A block has `slots` for that if all of a controller's heads rest.
@@ -402,7 +350,7 @@ pub(super) fn runs(heads: &[Head], cycle: u64) -> Vec<Range<usize>> {
     let mut runs = Vec::<Range<usize>>::new();
     for (at, head) in heads.iter().enumerate() {
         match runs.last_mut().filter(|run| run.end == at && !head.is_cut) {
-            _ if head.wish.is_none() || head.tried == cycle => {}
+            _ if head.wish.is_none() || head.waits || head.tried == cycle => {}
             Some(run) => run.end += 1,
             None => runs.push(at..at + 1),
         }

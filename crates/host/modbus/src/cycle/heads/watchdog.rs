@@ -1,0 +1,173 @@
+//! A gateway's part in the watchdog of a unit that the other host's gateway writes too.
+//!
+//! Any write feeds that watchdog, and so prolongs what a dead gateway has left lit. This gateway may die as well. So while
+//! the other's word is overdue, its own writes wait, and one that can wait no longer begins a *rescue*: the lamps that it
+//! does not lead get their safe values. A rescue also makes up for the writes from before the word was overdue.
+
+use super::{Failure, HYSTERESIS, Head, REST, Wish};
+use crate::cycle::Timing;
+use field::LEASE;
+use std::ops::Range;
+use std::time::Duration;
+
+/// The longest that a new value, or a gateway that ends, waits for the other's word, however high the age limit is.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Watchdog {
+    /// When the gateway last had a write for the unit, and when its last rescue began.
+    fed: Duration,
+    rescued: Duration,
+}
+
+/// What is known of a lamp that the other gateway may have lit.
+#[derive(Clone, Copy)]
+struct Word {
+    /// When it was last known to be tended.
+    known: Duration,
+    /// For so long after that, a write leaves the watchdog time to put the lamp out.
+    harmless: Duration,
+    /// So long after that, a rescue must begin.
+    patience: Duration,
+    watchdog: Duration,
+}
+
+impl Word {
+    /// A living gateway's word can be a lease old.
+    fn overdue_from(self) -> Duration {
+        self.known + self.harmless.max(LEASE)
+    }
+
+    fn last_moment(self) -> Duration {
+        self.known + self.patience
+    }
+}
+
+impl Head {
+    fn word(&self, timing: &Timing) -> Option<Word> {
+        let (sharing, life) = (self.sharing?, self.sharing?.life?);
+        let longest = if self.is_ending { LONGEST_WAIT } else { Duration::MAX };
+        Some(Word {
+            known: sharing.vouched.max(self.acknowledged),
+            harmless: life
+                .saturating_sub(timing.heartbeat_lag() + timing.answer + sharing.watchdog),
+            patience: life.saturating_sub(timing.rescue()).min(longest),
+            watchdog: sharing.watchdog,
+        })
+    }
+
+    /// None unless the lamp is left to the other gateway.
+    fn neglect(&self, timing: &Timing) -> Option<Word> {
+        self.word(timing).filter(|_| self.safe.is_some() && !self.is_lit())
+    }
+
+    fn is_due(&self, now: Duration) -> bool {
+        self.wish.is_some() && !self.rests(now)
+    }
+
+    /// Whether what the head may be showing lasts for another cycle without its write.
+    fn may_be_put_off(&self, overdue: Word, timing: &Timing, now: Duration) -> bool {
+        let lasts = self.lit_until.is_none_or(|until| until > now + timing.margin());
+        (self.is_repeat() || lasts && now < overdue.overdue_from() + LONGEST_WAIT)
+            && self.word(timing).is_none_or(|own| now < own.last_moment())
+    }
+}
+
+impl Watchdog {
+    /// Whether this gateway's writes may have kept a dead gateway's lamp lit for too long.
+    pub fn may_have_prolonged(&self, head: &Head, timing: &Timing) -> bool {
+        head.neglect(timing).is_some_and(|word| self.fed > word.known + word.harmless)
+    }
+
+    /// A rescue feeds the watchdog too. So it takes along the lamps that are a third of the way to a rescue of their
+    /// own, or two lamps' rescues would call for each other for ever.
+    fn covers(&self, word: Word) -> bool {
+        self.rescued >= word.overdue_from().min(word.known + word.patience / 3)
+    }
+
+    /// Whether the watchdog can do without a write for another cycle. The last write may be the other gateway's.
+    fn can_wait(&self, word: Word, timing: &Timing, now: Duration) -> bool {
+        let fed = if now < self.fed + word.watchdog { self.fed } else { word.known };
+        now + timing.write_gap().max(timing.period + HYSTERESIS) < fed + word.watchdog
+    }
+
+    /// Settles which heads of a `block` among a `unit`'s wait, and which are rescued. Returns whether that is a trouble.
+    pub fn guard(
+        &mut self,
+        (unit, block): (&mut [Head], Range<usize>),
+        is_reached: bool,
+        timing: &Timing,
+        now: Duration,
+    ) -> bool {
+        let waits = self.holds_back(unit, block.clone(), is_reached, timing, now);
+        let heads = &mut unit[block];
+        let is_due =
+            |word: Word| self.fed > word.known && now >= word.last_moment() && !self.covers(word);
+        let is_due = heads.iter().filter_map(|head| head.neglect(timing)).any(is_due);
+        if is_due {
+            self.begin_rescue(now);
+        }
+        for head in &mut *heads {
+            if let Some(word) = head.neglect(timing).filter(|&it| self.covers(it)) {
+                self.rescue(head, word, now);
+            }
+            if waits && !is_due && !head.is_rescued && head.is_due(now) {
+                head.put_off = now;
+            }
+            head.waits = waits && !is_due && !head.is_rescued;
+        }
+        // A new gateway cannot have heard of the other yet.
+        heads.iter().any(|head| head.is_rescued && !head.is_undecided())
+    }
+
+    /// Whether the block's writes wait. If not, they count as made.
+    fn holds_back(
+        &mut self,
+        unit: &mut [Head],
+        block: Range<usize>,
+        is_reached: bool,
+        timing: &Timing,
+        now: Duration,
+    ) -> bool {
+        if !unit[block.clone()].iter().any(|head| head.is_due(now)) {
+            return false;
+        }
+        // Other blocks have not been planned since the last heartbeat.
+        if let Some(fresh) = unit[block.clone()].iter().find_map(|head| head.sharing) {
+            let all = unit.iter_mut().flat_map(|head| &mut head.sharing);
+            all.for_each(|sharing| sharing.vouched = fresh.vouched);
+        }
+        let left = unit.iter().filter(|head| !head.is_due(now));
+        let words = left.filter_map(|head| head.neglect(timing)).filter(|&it| !self.covers(it));
+        let overdue =
+            words.min_by_key(|it| it.overdue_from()).filter(|it| now >= it.overdue_from());
+        // Two gateways that had both lost a write would wait for each other to vouch again.
+        let vouches = is_reached && unit.iter().all(|head| head.failure != Some(Failure::Lost));
+        if let Some(word) = overdue.filter(|_| vouches) {
+            let mut due = unit[block].iter().filter(|head| head.is_due(now));
+            if self.can_wait(word, timing, now)
+                && due.all(|it| it.may_be_put_off(word, timing, now))
+            {
+                return true;
+            }
+            self.begin_rescue(now);
+        }
+        self.fed = self.fed.max(now);
+        false
+    }
+
+    fn begin_rescue(&mut self, now: Duration) {
+        *self = Self { fed: now, rescued: now };
+    }
+
+    /// A lamp that is taken along ends its rest first, and so comes closer to the others each time.
+    fn rescue(&mut self, head: &mut Head, word: Word, now: Duration) {
+        let rests_until = head.acknowledged + REST.min(word.patience * 3 / 4);
+        head.is_rescued = now >= rests_until;
+        if !head.is_rescued {
+            self.fed = self.fed.max(rests_until);
+        } else if head.wish.is_none() {
+            head.wish = head.safe.clone().map(|words| Wish::safe(words, false));
+        }
+    }
+}
