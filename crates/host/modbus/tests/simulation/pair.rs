@@ -200,6 +200,12 @@ impl Pair {
         side.connection += 1;
     }
 
+    /// A value from before its lead lapsed comes to that side's gateway.
+    pub fn hear_late(&mut self, lamp: usize, side: usize, aspect: u16) {
+        let instance = &mut self.sides[side].host.instances[lamp];
+        (instance.saved, instance.until) = (aspect, self.now + self.life);
+    }
+
     fn save(&mut self, lamp: usize, side: usize) {
         let (instance, lamp) = (&mut self.sides[side].host.instances[lamp], &mut self.lamps[lamp]);
         (instance.saved, instance.until) = (lamp.aspect, self.now + TICK + self.life);

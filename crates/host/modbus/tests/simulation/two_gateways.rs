@@ -364,6 +364,16 @@ fn a_leader_that_is_deposed_before_it_has_a_value_does_not_keep_putting_the_lamp
 }
 
 #[test]
+fn a_gateway_that_does_not_lead_rests_between_its_safe_values_even_if_its_stream_has_that_value() {
+    let mut pair = after_a_brief_lead();
+    pair.run(65);
+    pair.hear_late(0, 1, RED);
+    pair.run(3 * pair.life);
+    let falls = &pair.lamps[0].falls;
+    assert!(falls.len() == 2 && falls[1] >= falls[0] + 150, "{falls:?}");
+}
+
+#[test]
 fn a_lamp_that_a_deposed_leader_has_left_safe_does_not_fall_again_with_its_neighbour() {
     let mut pair = Pair::new(QUICK, &[0, 0]);
     pair.lamps[0].aspect = RED;

@@ -164,7 +164,8 @@ impl Head {
     }
 
     fn rests_fallen(&self, now: Duration) -> bool {
-        let stays_fallen = self.has_fallen && self.wish.as_ref().is_some_and(|wish| !wish.is_live);
+        let is_live = self.wish.as_ref().is_some_and(|wish| wish.is_live);
+        let stays_fallen = self.leads.is_none() || self.has_fallen && !is_live;
         let may_rest = self.sharing.is_some() && self.is_repeat() && !self.is_rescued;
         let is_done = self.leads.is_none() && self.is_settled();
         may_rest && (is_done || stays_fallen && now < self.rests_until)
@@ -278,10 +279,13 @@ impl Head {
             self.stage = Stage::Settled;
         }
         (self.acknowledged, self.confirmation) = (now, self.leads_until());
-        self.has_relieved |= wish.is_live || self.is_settled() || self.sharing.is_none();
+        self.has_relieved |=
+            wish.is_live && self.leads.is_some() || self.is_settled() || self.sharing.is_none();
         if self.is_settled() || !self.has_relieved {
             self.rests_until = now + REST;
-        } else if self.is_lit() && !wish.is_live {
+        } else if wish.is_live {
+            self.rests_until = Duration::ZERO;
+        } else if self.is_lit() {
             self.rests_until = sent + LEASE;
         }
         (self.lit_until, self.shown, self.failure) = (wish.until, Some(wish.words), None);
