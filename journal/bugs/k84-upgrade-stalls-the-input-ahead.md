@@ -2,19 +2,21 @@
 
 Found by model-run outside testing of 0.5.0.
 
-- **How it showed.** `18f93c1f` let one driver's inputs drift apart. After the upgrade, the lamp of the one ahead stood at Red for 30 s, the sum of that driver's past outages.
-- **Cause.** Inputs that are ahead wait for the rest of their scan, however far ahead they are.
-- **Fix.** An input's ledger says whether it has ever taken a tick with its whole scan. One that has not, and is over 15 ticks ahead, goes on as a scan of its own and skips one tick in seven until it is level. From then on it waits as any other does. Records and flags stay whole meanwhile.
-- **Rejected.** To let every input that is far ahead go on would tear scans that are whole today, after each [outage of a mixed driver](k14-wait-after-an-outage.md). To go by whether the ticks ahead were true readings fails, since a restart of the driver puts substitutes after them.
-- **Cost.** One bit in the ledger, which a change carries in plan files of format 8. The scans stay torn for six times the lead, where `18f93c1f` left them so for good. A restore has no ledgers, so inputs that its backup has far apart go on in the same way.
-- **Left.** An input with no safe value has no ledger, and always waits.
-- **Test.** `inputs_that_have_never_been_level_come_together_with_no_stall_and_then_stay_whole` in `sim/tests/simulation/ties.rs`.
+- **How it showed.** `18f93c1f` let one driver's inputs drift apart. After the upgrade, the lamp of the one ahead stood at Red for 30 s, the sum of that driver's past outages, and there was no way back.
+- **Cause.** Inputs that are ahead wait for the rest of their scan, however far ahead they are. Nothing looked at a stored run for that.
+- **Fix.** `run`, `host` and `bundle --from` refuse a store of format 5 in which a controller's field inputs are over 3 s apart, before they change it. The remedy is a `change` to the same model under the old release,
+  which runs the part ahead at half its rate until all are level. That release keeps no scans whole meanwhile, and never promised to.
+- **Cost.** A store does not say which driver had which input, so two drivers that are apart are refused too, although they would not wait for each other. Going on at once with whole scans is [not possible](k14-wait-after-an-outage.md).
+- **Left.** A backup is restored without that check, since it may be all that there is, and the old release can still read it. The input ahead then waits, and `status` names the remedy of a second driver.
+- **Test.** `inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_back`, on files that `18f93c1f` wrote.
 
-## A fault of that fix
+## A fix that was taken back
 
-Model-run outside testing started a driver 3 s after an upgrade from 0.5.0, or after a restore. Its inputs had been level, but no ledger said so, and the one with a safe value had run ahead meanwhile. All 369 ticks then mixed scans up to 2.5 s apart.
+An input that had never been level with its scan went on ahead at 86% of its rate, until it was level. One bit in its ledger said which inputs those were. That ended the stall, and tore scans for six times the lead.
 
-An input now counts as level if it is within 15 ticks of all the controller's field inputs when an engine takes over the log. And it goes on ahead only of an input that it was far ahead of at that moment.
-Scans are still torn if the inputs were truly apart in the backup. They are too if another input lags, and the controller restarts again before the late driver's first scan.
+The engine could not tell a lead that `18f93c1f` had left from one that a late driver or a restore had. Model-run outside testing started a driver 3 s after an upgrade from 0.5.0, and all 369 ticks then mixed scans up to 2.5 s apart.
+A second rule, which compared the inputs' ticks at each start, still tore them after a restore, or after one more restart. So a stall had been traded for a wrong value, and both rules and the bit are deleted.
 
-Test: `inputs_that_were_level_at_an_upgrade_stay_whole_although_their_driver_is_late`.
+We also weighed levelling the inputs once, by giving the one behind its missing ticks at once as substitutes. Its region's timers would then run out early, which can release a route.
+
+Tests: `inputs_that_a_restore_finds_far_apart_take_no_tick_from_two_scans` and `inputs_that_were_level_at_an_upgrade_stay_whole_although_their_driver_is_late`, in `sim/tests/simulation/ties.rs`.

@@ -105,6 +105,7 @@ pub fn blame(error: service::Error) -> anyhow::Error {
         | service::Error::EndsStreams(_)
         | service::Error::NameInUse { .. }
         | service::Error::StateAhead { .. }
+        | service::Error::LeftApart { .. }
         | service::Error::TiedApart { .. } => crate::exit::Refusal(error.into()).into(),
         service::Error::Abandoned(ref cause)
             if matches!(

@@ -42,7 +42,7 @@ pub struct Committed {
     pub stopped: Option<StopCause>,
     /// Of a field input with a safe value, after the last of its `values`.
     pub ledger: Option<Ledger>,
-    /// Of any other input: the tick of its last command, if another input of the controller has yet to pass that.
+    /// Of any other input: the tick of the last command to its controller, if it has yet to pass that.
     pub commanded: Option<u64>,
 }
 

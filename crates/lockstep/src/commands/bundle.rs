@@ -122,6 +122,7 @@ fn join(railway: &Path, drafts: &mut [Draft]) -> Result<()> {
 impl Draft {
     fn new(launch: &LaunchArgs, area: Area, earlier: Option<&Cluster>) -> Result<Self> {
         let (launch, hosts) = (launch.of_area(&area), Some(&area.deployment));
+        area.explain(earlier.map_or(Ok(()), service::check_scans_of_0_4).map_err(takeover::blame))?;
         let (planned, past) = area.explain(match earlier {
             None => {
                 launch.load(None).and_then(|it| launch.plan(it, hosts, None)).map(|it| (it, None))

@@ -82,14 +82,16 @@ fn open(args: &Args) -> anyhow::Result<HostBundle> {
 
 /// A plan of an earlier release may be unfit to run. That is no matter if the railway has left it.
 fn check_plan(bundle: &HostBundle) -> anyhow::Result<()> {
-    let Err(refusal) = bundle.check_report_cells() else { return Ok(()) };
+    let scans = || service::check_hosts_scans_of_0_4(bundle).map_err(crate::takeover::blame);
+    let cells = bundle.check_report_cells().map_err(anyhow::Error::from);
+    let Err(refusal) = cells.and_then(|()| scans()) else { return Ok(()) };
     // A wiped host has nothing but its bundle to go by, and hosts may start in any order.
     let (is_wiped, mut has_told) = (!bundle.data.join(names::DISK).exists(), false);
     loop {
         match bundle.is_superseded()? {
             Some(true) => return Ok(()),
             None if is_wiped => {}
-            _ => return Err(refusal.into()),
+            _ => return Err(refusal),
         }
         if !std::mem::replace(&mut has_told, true) {
             tracing::warn!("waiting for a neighbour that knows of a later plan, since {refusal}");

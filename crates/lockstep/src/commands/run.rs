@@ -168,6 +168,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                     "a resume keeps its plan, and so its links; resume, and give the new --links to `change`"
                 );
             }
+            service::check_scans_of_0_4(&cluster).map_err(takeover::blame)?;
             service::check_ties_to_resume(&cluster, &run_options.field).map_err(takeover::blame)?;
             run_options.ages_ms =
                 ages_ms(&cluster.settings, (&origin, &model.1), &mut run_options)?;

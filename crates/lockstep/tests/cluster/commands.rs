@@ -147,13 +147,29 @@ fn a_command_gets_a_later_tick_than_the_last_one_before_a_restore_whose_regions_
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/k16-later-command-earlier-tick.md"]
 fn a_command_gets_a_later_tick_than_the_last_one_to_an_input_that_has_left_its_controller() {
+    // The second change finds the command only under the plan before the last.
+    for changes in [1, 2] {
+        let (site, _run) = with_inputs_apart();
+        let set = |it| site.ok(&format!("set --dir run {it} 1")).trim().parse::<u64>().unwrap();
+        site.order("run", Action::Hold, "east");
+        let earlier = set("ahead");
+        site.write("m.csv", "signal,controller\nx,west\nahead,north\nz,north\ny,east\n");
+        for change in 1..=changes {
+            site.ok("change --dir run m.lus --placement m.csv --yes");
+            (change < changes).then(|| site.order("run", Action::Hold, "east"));
+        }
+        assert!(earlier < set("x"), "after {changes} changes");
+    }
+}
+
+#[test]
+fn so_does_it_than_the_last_one_to_an_input_that_a_change_has_dropped() {
     let (site, _run) = with_inputs_apart();
     let set = |it| site.ok(&format!("set --dir run {it} 1")).trim().parse::<u64>().unwrap();
-    site.order("run", Action::Hold, "east");
     let earlier = set("ahead");
-    site.write("m.csv", "signal,controller\nx,west\nahead,north\nz,north\ny,east\n");
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x + 0 * (0 -> pre y); tel");
+    site.write("m.csv", "signal,controller\nx,west\ny,east\n");
     site.ok("change --dir run m.lus --placement m.csv --yes");
     assert!(earlier < set("x"));
 }

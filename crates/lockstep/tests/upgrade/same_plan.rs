@@ -257,3 +257,18 @@ fn assert_hears_both_drivers(site: Sandbox) {
             .then_some(())
     });
 }
+
+#[test]
+fn inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_back() {
+    let site = unpack("inputs-apart");
+    let label = || fs::read(site.path("run/recorders/rec-0a/store/identity")).unwrap();
+    let (before, model) = (label(), "model.lus --controllers 1");
+    let mut starts = Vec::from(HOSTS.map(|it| format!("host bundles/hosts/{it}")));
+    starts.push(format!("run {model} --dir run"));
+    starts.push(format!("bundle {model} --hosts hosts.toml --from bundles --out new"));
+    for start in starts {
+        site.expect(2, "s ahead of `yard`. This version latches", &start);
+    }
+    assert_eq!(label(), before);
+    assert!(site.ok("export --dir run a").lines().count() > 300);
+}

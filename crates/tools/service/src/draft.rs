@@ -2,7 +2,7 @@
 
 use crate::Error;
 use crate::ends::Ends;
-use crate::last_commands::LastCommands;
+use crate::last_commands::{Controllers, LastCommands};
 use client::replay::Replay;
 use deploy::past::{Ended, Past, position};
 use deploy::{Handover, Opening, Site};
@@ -14,7 +14,7 @@ use provision::Planned;
 use recorder::api::{Column, Stop};
 use recorder::store::{Origin, Origins};
 use reference::Fault;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 pub struct Draft {
     /// By controller.
@@ -150,19 +150,24 @@ impl Draft {
         held.enumerate().for_each(|(input, held)| self.sensor(input).held = held);
     }
 
-    /// Once it has all inputs: notes the commands that another input of the same controller has yet to pass.
-    pub fn take_commands(&mut self, planned: &Planned, mut commands: LastCommands) {
+    /// Once it has all inputs: gives each the tick of any command to its controller that it has yet to pass.
+    pub fn take_commands(&mut self, planned: &Planned, commands: LastCommands) {
         let end = |it: &Place| {
             it.first + self.starts[it.controller].sensors[it.position].values.len() as u64
         };
         let ends = Vec::from_iter(self.inputs.iter().map(|it| (it.controller, end(it))));
-        let mut least = vec![u64::MAX; self.starts.len()];
-        ends.iter().for_each(|&(controller, end)| least[controller] = end.min(least[controller]));
+        let mut next = Controllers {
+            least: vec![u64::MAX; self.starts.len()],
+            by_name: planned.placement.controllers.iter().map(|it| &**it).zip(0..).collect(),
+            by_input: HashMap::new(),
+        };
+        for (input, &(controller, end)) in planned.graph.inputs.iter().zip(&ends) {
+            next.least[controller] = end.min(next.least[controller]);
+            next.by_input.insert(&input.column.name, controller);
+        }
+        let found = commands.of(&next);
         for (input, (controller, end)) in ends.into_iter().enumerate() {
-            if end > least[controller] {
-                let name = &planned.graph.inputs[input].column.name;
-                self.sensor(input).commanded = commands.since(name, least[controller]);
-            }
+            self.sensor(input).commanded = found[controller].filter(|&it| it >= end);
         }
     }
 

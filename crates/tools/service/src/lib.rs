@@ -27,7 +27,7 @@ pub use checker::{Checker, Seconder};
 pub use ends::WrongValue;
 pub use rehearsal::{Tried, rehearse};
 pub use resume::Resumption;
-pub use ties::{check_ties, check_ties_to_resume};
+pub use ties::{check_hosts_scans_of_0_4, check_scans_of_0_4, check_ties, check_ties_to_resume};
 
 /// Hears what is being done, how far that is, and where it will end.
 pub type Tell<'a> = &'a (dyn Fn(&str, u64, u64) + Sync);
@@ -92,6 +92,11 @@ pub enum Error {
         lead / trace::TICK_HZ as u64
     )]
     TiedApart { ahead: String, behind: String, lead: u64 },
+    #[error(
+        "an earlier release has let `{ahead}` run {} s ahead of `{behind}`. This version latches a driver's inputs together, so `{ahead}` could stand still for that long. Start the earlier release again, give its `change` the same model, which brings them together, and then upgrade",
+        lead / trace::TICK_HZ as u64
+    )]
+    LeftApart { ahead: String, behind: String, lead: u64 },
     #[error("the recorders of zone {0} have started again")]
     Reopened(usize),
     #[error(

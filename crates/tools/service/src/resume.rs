@@ -195,7 +195,10 @@ impl Resumption {
         }
         fill(&mut sweep, most)?;
         draft.hold(sweep.held.into_iter());
-        draft.take_commands(planned, LastCommands::new(&past.chapters, &timeline.libraries, &[]));
+        draft.take_commands(
+            planned,
+            LastCommands::new(&self.cluster, &timeline.libraries, (None, &[])),
+        );
 
         let closed = past.chapters.last().expect("its plan has ended");
         for (output, kept) in closed.streams.iter().enumerate() {

@@ -4,9 +4,10 @@ use crate::Error;
 use crate::draft::sensors;
 use crate::ends::Ends;
 use client::timeline::Timeline;
-use deploy::{Cluster, FieldSettings, Ties};
+use deploy::{Cluster, FieldSettings, HostBundle, Manifest, Ties};
 use provision::Planned;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use volumes::Column;
 
 /// A start takes about as long as a wait for so many ticks.
 const SHORT_WAIT: u64 = 150;
@@ -24,11 +25,42 @@ pub fn check_ties(ended: &Cluster, planned: &Planned, field: &FieldSettings) -> 
 
 /// The same for a `stopped` run that goes on with its plan, and with other declarations.
 pub fn check_ties_to_resume(stopped: &Cluster, field: &FieldSettings) -> Result<(), Error> {
-    let added = of(stopped, field).since(&of(stopped, &stopped.settings.field), |name| name);
+    let added = of(&stopped.manifest, field)
+        .since(&of(&stopped.manifest, &stopped.settings.field), |name| name);
     if added.is_empty() {
         return Ok(());
     }
     check_ends(added, &Ends::ask(&mut Timeline::new(stopped))?)
+}
+
+/// Refuses a stopped cluster in which 0.4.0 has let one controller's field inputs drift far apart. That release can
+/// bring them together with no stall, since it does not keep scans whole meanwhile.
+pub fn check_scans_of_0_4(cluster: &Cluster) -> Result<(), Error> {
+    check_scans((&cluster.manifest, &cluster.settings.field), cluster.ends_left_by_0_4()?)
+}
+
+/// The same for the zones of a host's recorders.
+pub fn check_hosts_scans_of_0_4(bundle: &HostBundle) -> Result<(), Error> {
+    let ends = recorder::Stopped::ends_left_by_0_4(bundle.recorders().map(|it| it.1));
+    if ends.is_empty() {
+        return Ok(());
+    }
+    let manifest = deploy::read(&bundle.client_dir().join(deploy::names::MANIFEST))?;
+    check_scans((&manifest, &bundle.settings.field), ends)
+}
+
+fn check_scans(
+    (manifest, field): (&Manifest, &FieldSettings),
+    ends: BTreeMap<Column, u64>,
+) -> Result<(), Error> {
+    let inputs = (0..).zip(&manifest.inputs);
+    let ends =
+        inputs.filter_map(|(at, it)| Some((&it.column.name, *ends.get(&Column::Input(at))?)));
+    let scans = of(manifest, field).since(&Ties::new(field, [].into_iter()), |name| name);
+    check(scans, ends.collect()).map_err(|error| match error {
+        Error::TiedApart { ahead, behind, lead } => Error::LeftApart { ahead, behind, lead },
+        error => error,
+    })
 }
 
 pub fn check_ends(sets: Vec<Vec<String>>, ends: &Ends) -> Result<(), Error> {
@@ -54,7 +86,7 @@ pub fn in_step(cluster: &Cluster, ends: &Ends) -> Vec<[usize; 2]> {
     let ends =
         HashMap::<_, _>::from_iter(moving.map(|(at, it)| (&*it.column.name, (it.end(), at))));
     let mut pairs = Vec::new();
-    for set in of(cluster, &cluster.settings.field).sets() {
+    for set in of(&cluster.manifest, &cluster.settings.field).sets() {
         let mut set = Vec::from_iter(set.iter().filter_map(|it| ends.get(it)));
         set.sort();
         let near = set.windows(2).filter(|it| it[1].0 - it[0].0 <= SHORT_WAIT);
@@ -63,8 +95,8 @@ pub fn in_step(cluster: &Cluster, ends: &Ends) -> Vec<[usize; 2]> {
     pairs
 }
 
-fn of<'a>(cluster: &'a Cluster, field: &'a FieldSettings) -> Ties<'a> {
-    Ties::new(field, cluster.manifest.inputs.iter().map(|it| (&*it.column.name, it.controller)))
+fn of<'a>(manifest: &'a Manifest, field: &'a FieldSettings) -> Ties<'a> {
+    Ties::new(field, manifest.inputs.iter().map(|it| (&*it.column.name, it.controller)))
 }
 
 /// `carried` has the position of the old input that each new input is. Any other input goes by its name.
@@ -78,5 +110,6 @@ pub fn added(
         .flat_map(|(program, at)| sensors(program).map(move |(_, input)| (name(input), at)));
     let renamed = |(new, old): (_, Option<usize>)| Some((name(new), &*inputs[old?].column.name));
     let former = HashMap::<_, _>::from_iter(carried.into_iter().enumerate().filter_map(renamed));
-    Ties::new(field, after).since(&of(old, &old.settings.field), |it| former.get(it).unwrap_or(&it))
+    Ties::new(field, after)
+        .since(&of(&old.manifest, &old.settings.field), |it| former.get(it).unwrap_or(&it))
 }

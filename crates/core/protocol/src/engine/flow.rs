@@ -21,8 +21,6 @@ use port::cache::warm;
 use smallvec::SmallVec;
 
 const FEW_NEIGHBOURS: usize = 16;
-/// A wait for more ticks than this would drop lamps.
-pub const FAR_APART: Tick = 15;
 /// A buffer that is to fall back skips a tick's time after so many rows. That leaves it over four fifths of its rate.
 const ROWS_A_SKIP: Tick = 6;
 

@@ -4,10 +4,8 @@
 //! because those ahead wait, however far ahead they are. That cannot deadlock, since a tick needs no input
 //! of a later tick.
 //!
-//! A linker is no one driver here: each trunk is a scan of its own. And an input that has never been level with its
-//! scan, as an earlier release may have left it, does not wait for long. It runs a little slower until it is level.
+//! A linker is no one driver here: each trunk is a scan of its own.
 
-use super::flow::FAR_APART;
 use super::{Engine, Source};
 use crate::appender::Appender;
 use crate::field::{NO_SEAT, Trunk};
@@ -43,28 +41,16 @@ pub struct Scans {
 struct Scan {
     seat: u8,
     trunk: Option<Trunk>,
-    /// For inputs that go on ahead of the rest: their next tick.
-    ahead_at: Option<Tick>,
 }
 
 /// That of the inputs which are of no scan.
-const DRIVERLESS: Scan = Scan { seat: NO_SEAT, trunk: None, ahead_at: None };
+const DRIVERLESS: Scan = Scan { seat: NO_SEAT, trunk: None };
 
 impl Engine {
     pub fn connect_field(&mut self, inputs: Vec<Scanned>) {
         let scanned = BTreeSet::from_iter(inputs.iter().map(|it| it.buffer as u32));
         for group in &mut self.surplus.groups {
             group.is_scanned = group.sensors.iter().any(|it| scanned.contains(it));
-        }
-        for it in &inputs {
-            let (sensor, ring) = self.sensor(it.buffer);
-            sensor.connected_at = sensor.logged(ring);
-        }
-        // Which inputs share a driver is not known yet, and a lead may arise before that is.
-        let least = inputs.iter().map(|it| self.sensor(it.buffer).0.connected_at).min();
-        for it in &inputs {
-            let sensor = self.sensor(it.buffer).0;
-            sensor.has_been_level |= least.is_some_and(|it| sensor.connected_at - it <= FAR_APART);
         }
         self.scans = Scans {
             cohort: Vec::with_capacity(inputs.len()),
@@ -83,7 +69,6 @@ impl Engine {
         for (flag, input) in scans.inputs.iter().filter_map(|it| Some((it.buffer, it.flag_of?))) {
             self.offer_flag(flag, input);
         }
-        self.find_those_ahead(&scans.inputs);
         scans.present.clear();
         for (scan, _) in scans.inputs.iter().filter_map(|it| self.place_in_scan(it.buffer)) {
             if !scans.present.contains(&scan) {
@@ -93,63 +78,14 @@ impl Engine {
         let mut moved = false;
         for &scan in scans.present.iter().filter(|&&it| it != DRIVERLESS) {
             scans.cohort.clear();
-            if self.gather(&scans.inputs, scan, &mut scans.cohort, log)
-                && self.latch_cohort(&scans.cohort, log)
-            {
-                self.note_cohort(&scans, scan);
-                moved = true;
-            }
+            moved |= self.gather(&scans.inputs, scan, &mut scans.cohort, log)
+                && self.latch_cohort(&scans.cohort, log);
         }
         if scans.present.contains(&DRIVERLESS) {
             moved |= self.latch_driverless(&mut scans, log);
         }
         self.scans = scans;
         moved
-    }
-
-    /// Finds the variables that go on ahead of their scans. A record or array stays whole, and with its flags.
-    #[inline]
-    fn find_those_ahead(&mut self, inputs: &[Scanned]) {
-        for variable in inputs.chunk_by(|_, next| next.continues) {
-            let first = self.sensor(variable[0].buffer).0;
-            if !first.may_be_apart() && first.ahead_at.is_none() {
-                continue;
-            }
-            let (may_be, seat, began) = (first.may_be_apart(), first.seat, first.connected_at);
-            let far = if first.ahead_at.is_some() { 0 } else { FAR_APART };
-            // It may have been ahead only of another driver's inputs.
-            let may_be = may_be
-                && inputs.iter().any(|it| {
-                    let other = self.sensor(it.buffer).0;
-                    other.seat == seat && began - other.connected_at > FAR_APART
-                });
-            let least = |inputs: &[Scanned]| {
-                let places = inputs.iter().filter_map(|it| self.place_in_scan(it.buffer));
-                places.filter(|it| Some(it.0.seat) == seat).map(|it| it.1).min()
-            };
-            let own = least(variable).filter(|_| may_be && seat != Some(NO_SEAT));
-            let ahead_at = own.filter(|&own| least(inputs).is_some_and(|it| own - it > far));
-            variable.iter().for_each(|it| self.sensor(it.buffer).0.ahead_at = ahead_at);
-        }
-    }
-
-    /// For the cohort that has just latched.
-    #[inline]
-    fn note_cohort(&mut self, Scans { inputs, cohort, .. }: &Scans, scan: Scan) {
-        if let Some(tick) = scan.ahead_at {
-            for it in cohort {
-                self.flows[it.buffer].fall_back(tick..tick + 1, &self.pacing);
-            }
-        } else if cohort.iter().any(|it| self.sensor(it.buffer).0.may_be_apart()) {
-            let of_seat =
-                inputs.iter().filter(|it| self.sensor(it.buffer).0.seat == Some(scan.seat));
-            if of_seat.count() == cohort.len() {
-                for it in cohort {
-                    let sensor = self.sensor(it.buffer).0;
-                    sensor.has_been_level |= sensor.offer.is_some();
-                }
-            }
-        }
     }
 
     /// Inputs that no driver has are of no scan. Each waits only for the rest of its record or array, and its flag.
@@ -221,7 +157,7 @@ impl Engine {
     fn place_in_scan(&self, buffer: usize) -> Option<(Scan, Tick)> {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
         let tick = sensor.logged(&self.rings[buffer]);
-        let scan = Scan { seat: sensor.seat?, trunk: sensor.trunk, ahead_at: sensor.ahead_at };
+        let scan = Scan { seat: sensor.seat?, trunk: sensor.trunk };
         Some((scan, tick)).filter(|_| sensor.offer.is_some() || sensor.substitute.is_some())
     }
 

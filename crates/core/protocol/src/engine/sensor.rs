@@ -59,12 +59,6 @@ pub struct Sensor {
     pub seat: Option<u8>,
     /// For a link. Those of one seat latch together only if they have one trunk.
     pub trunk: Option<Trunk>,
-    /// Its variable's next tick, while that goes on ahead of the rest of its scan.
-    pub(super) ahead_at: Option<Tick>,
-    /// Whether this boot has seen what [`crate::field::Ledger::has_been_level`] says.
-    pub(super) has_been_level: bool,
-    /// For a field input, its next tick when this engine took over the log.
-    pub(super) connected_at: Tick,
     /// Another buffer of its seat, which keeps it from latching.
     pub(super) waits_for: Option<usize>,
     /// For a field input with a safe value.
@@ -100,9 +94,6 @@ impl Sensor {
             must_be_read: false,
             seat: None,
             trunk: None,
-            ahead_at: None,
-            has_been_level: false,
-            connected_at: 0,
             waits_for: None,
             trains: None,
         }

@@ -51,14 +51,6 @@ impl Sensor {
         self.trains.as_ref().map(|it| &it.ledger)
     }
 
-    /// Whether it may have come into this release far ahead of its driver's other inputs.
-    #[inline]
-    pub(super) fn may_be_apart(&self) -> bool {
-        self.ledger().is_some_and(|it| !it.has_been_level)
-            && !self.has_been_level
-            && self.trunk.is_none()
-    }
-
     pub(super) fn replay_ledger(&mut self, mut change: &[u8]) -> Option<()> {
         let trains = self.trains.get_or_insert_default();
         trains.ledger = Ledger::take(&trains.ledger, &mut change)?;
@@ -72,9 +64,7 @@ impl Engine {
     pub fn ledger(&mut self, buffer: usize, safe: u64) -> Ledger {
         let (sensor, ring) = self.sensor(buffer);
         match sensor.ledger() {
-            Some(&ledger) if ledger.safe == Some(safe) => {
-                Ledger { has_been_level: ledger.has_been_level || sensor.has_been_level, ..ledger }
-            }
+            Some(&ledger) if ledger.safe == Some(safe) => ledger,
             _ if sensor.has_past(ring) => Ledger::unwatched(safe),
             _ => Ledger::new(safe),
         }

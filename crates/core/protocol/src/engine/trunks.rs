@@ -6,11 +6,12 @@
 //! One that is found far ahead, as an earlier release may have left it, does not wait. It only runs a little slower.
 
 use super::Engine;
-use super::flow::FAR_APART;
 use crate::field::TrunkOutput;
 use crate::ring::Tick;
 use alloc::vec::Vec;
 
+/// A wait for more ticks than this would drop lamps.
+const FAR_APART: Tick = 15;
 /// A gain that has come to no wait may be natural, and then comes back at once. So it gives back only one tick in so many.
 const ROWS_A_TRIAL: Tick = 100;
 

@@ -59,7 +59,6 @@ impl Mark {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Carried", into = "Carried")]
 pub struct Ledger {
     /// The value that stands for a train. None until the log has a ledger of the input.
     pub safe: Option<u64>,
@@ -73,66 +72,12 @@ pub struct Ledger {
     pub is_broken: bool,
     /// Whether a break has made it safe with no train owed, so that this pulse can stand for a train from the break.
     /// A change of plan forgets it, and that train then gets a pulse of its own.
+    #[serde(skip)]
     pub is_spare: bool,
     /// Whether the input has had neither a tick nor a live source, so that nothing was to be watched.
     pub is_new: bool,
-    /// Whether the input is known to have taken a tick with all of its driver's scan. It then waits for that scan,
-    /// however far ahead it is.
-    pub has_been_level: bool,
     /// For a link: the tick of its output from which that had the last value to be offered.
     pub source_tick: u64,
-}
-
-/// What a change of plan keeps of a ledger.
-#[derive(Serialize, Deserialize)]
-struct Carried {
-    safe: Option<u64>,
-    total: u64,
-    owed: u8,
-    marks: [Option<Mark>; SOURCES],
-    is_safe: bool,
-    is_broken: bool,
-    past: Past,
-    source_tick: u64,
-}
-
-/// The first two have the bytes of [`Ledger::is_new`], which is what plan files of format 7 have.
-#[derive(PartialEq, Serialize, Deserialize)]
-enum Past {
-    Level,
-    None,
-    NeverLevel,
-}
-
-impl From<Ledger> for Carried {
-    fn from(it: Ledger) -> Self {
-        let Ledger { safe, total, owed, marks, is_safe, is_broken, source_tick, .. } = it;
-        let past = match (it.is_new, it.has_been_level) {
-            (true, _) => Past::None,
-            (false, true) => Past::Level,
-            (false, false) => Past::NeverLevel,
-        };
-        Self { safe, total, owed, marks, is_safe, is_broken, past, source_tick }
-    }
-}
-
-impl From<Carried> for Ledger {
-    fn from(it: Carried) -> Self {
-        let Carried { safe, total, owed, marks, is_safe, is_broken, past, source_tick } = it;
-        let (is_new, has_been_level) = (past == Past::None, past != Past::NeverLevel);
-        Self {
-            safe,
-            total,
-            owed,
-            marks,
-            is_safe,
-            is_broken,
-            is_spare: false,
-            is_new,
-            has_been_level,
-            source_tick,
-        }
-    }
 }
 
 const WORDS: usize = 4 + 4 * SOURCES + 1;
@@ -142,12 +87,7 @@ impl Ledger {
 
     /// For an input that has had no tick.
     pub fn new(safe: u64) -> Self {
-        Self {
-            marks: [Some(Mark::before_boot(0)); SOURCES],
-            is_new: true,
-            has_been_level: true,
-            ..Self::unwatched(safe)
-        }
+        Self { marks: [Some(Mark::before_boot(0)); SOURCES], is_new: true, ..Self::unwatched(safe) }
     }
 
     /// For an input of whose past trains nothing is known. It begins with a break.
@@ -199,10 +139,8 @@ impl Ledger {
 
     fn words(&self) -> [u64; WORDS] {
         let flags = [self.is_safe, self.is_broken, self.is_new, self.safe.is_some()];
-        let flags = flags
-            .into_iter()
-            .chain(self.marks.map(|it| it.is_some()))
-            .chain([self.is_spare, self.has_been_level]);
+        let flags =
+            flags.into_iter().chain(self.marks.map(|it| it.is_some())).chain([self.is_spare]);
         let flags = flags.rev().fold(0, |all, flag| all << 1 | u64::from(flag));
         let mut words = [self.source_tick; WORDS];
         let rows = words.as_chunks_mut().0;
@@ -239,7 +177,6 @@ impl Ledger {
             is_safe: flag(0),
             is_broken: flag(1),
             is_spare: flag(4 + SOURCES),
-            has_been_level: flag(5 + SOURCES),
             is_new: flag(2),
             source_tick: words[WORDS - 1],
         })
@@ -253,15 +190,8 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     fn ledger() -> impl Strategy<Value = Ledger> {
-        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 5], u64)>().prop_map(
-            |(
-                safe,
-                total,
-                owed,
-                marks,
-                [is_safe, is_broken, is_spare, is_new, has_been_level],
-                source_tick,
-            )| {
+        any::<(Option<u64>, u64, u8, [Option<[u64; 4]>; SOURCES], [bool; 4], u64)>().prop_map(
+            |(safe, total, owed, marks, [is_safe, is_broken, is_spare, is_new], source_tick)| {
                 let mark =
                     |[boot, lapses, count, total]: [u64; 4]| Mark { boot, lapses, count, total };
                 let marks = marks.map(|it| it.map(mark));
@@ -274,25 +204,10 @@ mod tests {
                     is_broken,
                     is_spare,
                     is_new,
-                    has_been_level,
                     source_tick,
                 }
             },
         )
-    }
-
-    #[test]
-    fn a_change_keeps_whether_an_input_has_been_level_and_reads_what_format_7_kept() {
-        let read = |bytes: Vec<u8>| postcard::from_bytes::<Ledger>(&bytes).unwrap();
-        let level = Ledger { has_been_level: true, ..Ledger::unwatched(1) };
-        for ledger in [Ledger::new(1), Ledger::unwatched(1), level] {
-            assert_eq!(read(postcard::to_allocvec(&ledger).unwrap()), ledger);
-        }
-        for it in [Ledger::new(1), level] {
-            let old =
-                (it.safe, it.total, it.owed, it.marks, it.is_safe, it.is_broken, it.is_new, 0_u64);
-            assert_eq!(read(postcard::to_allocvec(&old).unwrap()), it);
-        }
     }
 
     proptest! {

@@ -63,7 +63,22 @@ impl Stopped {
     /// Where each column ends, in those linked zones that pass their audit and so need no salvage.
     pub fn audited_ends(zones: &[[Config; SEATS]]) -> BTreeMap<Column, u64> {
         let sound = linked(zones).into_iter().filter_map(|it| in_stand_ins(it).ok()).flatten();
-        let columns = sound.filter_map(|it| it.status().ok()).flat_map(|it| it.columns);
+        sound.flat_map(|it| it.ends()).collect()
+    }
+
+    /// Where each column ends on those of these recorders' disks on which 0.4.0 or its fixes were the last to run.
+    pub fn ends_left_by_0_4(configs: impl Iterator<Item = Config>) -> BTreeMap<Column, u64> {
+        let old = configs.filter(|it| it.settings().identity.is_of_0_4_in(&it.data_dir));
+        let zones = old.map(|it| Zone::of(&std::array::from_fn(|_| it.clone())));
+        let mut ends = BTreeMap::<_, u64>::new();
+        for (column, end) in zones.flat_map(|it| remains(&it, None).0.ends()) {
+            ends.entry(column).and_modify(|it| *it = end.max(*it)).or_insert(end);
+        }
+        ends
+    }
+
+    fn ends(&self) -> Vec<(Column, u64)> {
+        let columns = self.status().into_iter().flat_map(|it| it.columns);
         columns.filter_map(|it| Some((it.column, it.next?))).collect()
     }
 

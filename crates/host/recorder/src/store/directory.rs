@@ -64,6 +64,11 @@ impl Identity {
         self.is_in(root) && !(self.is_of(&store) && store.join(UNFILLED).exists())
     }
 
+    /// Whether no release after 0.4.0 and its fixes has run on its store in a data directory.
+    pub(crate) fn is_of_0_4_in(&self, root: &Path) -> bool {
+        self.format_in(&root.join(STORE)) == Some(5)
+    }
+
     fn is_of(&self, store: &Path) -> bool {
         self.format_in(store).is_some()
     }

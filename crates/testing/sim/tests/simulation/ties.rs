@@ -115,26 +115,20 @@ fn outputs_that_were_apart_before_they_became_a_trunk_come_together_with_no_stal
 }
 
 #[test]
-fn inputs_that_have_never_been_level_come_together_with_no_stall_and_then_stay_whole() {
+fn inputs_that_a_restore_finds_far_apart_take_no_tick_from_two_scans() {
     let mut cluster = cluster(1);
-    cluster.declare(|_| field(None));
-    let mut drivers = [(cluster.driver(HOME, 0), &[0][..])];
-    drive(&mut cluster, &mut drivers, 6_000);
-    drive(&mut cluster, &mut [], 500);
-    // As after an upgrade, its log has no ledger of the input that is ahead. The driver is late.
-    cluster.declare_anew(HOME, |input| field((input == 0).then_some(0)));
+    let declared = |safe| move |input| field((input == 0).then_some(safe));
+    cluster.declare(declared(u64::MAX));
+    drive(&mut cluster, &mut [], 6_000);
+    let ahead = saved(&cluster)[0];
+    // As after a restore, its log has no ledger for this safe value.
+    cluster.declare_anew(HOME, declared(0));
     restart(&mut cluster);
-    drive(&mut cluster, &mut [], 1_000);
-    drivers[0].1 = &[0, 1];
-    assert_levels_gently(&mut cluster, &mut drivers);
-
-    let level = saved(&cluster)[1] - 10;
-    drive(&mut cluster, &mut [], 2_000);
-    restart(&mut cluster);
-    drive(&mut cluster, &mut drivers, 5_000);
+    let mut drivers = [(cluster.driver(HOME, 0), &[0, 1][..])];
+    drive(&mut cluster, &mut drivers, 12_000);
     let [a, b] = &cluster.saved().inputs[..] else { panic!() };
-    let mut ticks = a.values.iter().zip(&b.values).skip(level);
-    assert!(ticks.len() > 200 && ticks.all(|(a, b)| a == b || *a == 0));
+    let mut ticks = a.values.iter().zip(&b.values).skip(ahead + 10);
+    assert!(ahead > 250 && ticks.len() > 200 && ticks.all(|(a, b)| a == b));
 }
 
 #[test]
@@ -142,7 +136,9 @@ fn inputs_that_were_level_at_an_upgrade_stay_whole_although_their_driver_is_late
     // No driver ever gives `c`, which so falls behind.
     const WITH_A_THIRD: &str =
         "node main(a, b, c: int) returns (x, y, z: int); let x = a + 1; y = b * 2; z = c; tel";
-    for (model, restarts) in [(MODEL, false), (MODEL, true), (WITH_A_THIRD, false)] {
+    for (model, restarts) in
+        [(MODEL, false), (MODEL, true), (WITH_A_THIRD, false), (WITH_A_THIRD, true)]
+    {
         let mut cluster = cluster_of(model, 1);
         cluster.declare(|_| field(None));
         let mut drivers = [(cluster.driver(HOME, 0), &[0, 1][..])];

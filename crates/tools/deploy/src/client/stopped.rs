@@ -69,6 +69,13 @@ impl Cluster {
         Ok(Stopped::audited_ends(&zones))
     }
 
+    /// See [`Stopped::ends_left_by_0_4`]. It changes no disk.
+    pub fn ends_left_by_0_4(&self) -> Result<BTreeMap<Column, u64>, Error> {
+        let zones =
+            if self.has_logs() && self.is_stopped() { self.recorders()? } else { Vec::new() };
+        Ok(Stopped::ends_left_by_0_4(zones.into_iter().flatten()))
+    }
+
     /// Waits for disks that are in use, unless a run has started on them.
     pub fn open_patiently<T>(
         &self,

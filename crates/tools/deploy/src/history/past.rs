@@ -336,7 +336,8 @@ impl Past {
         self.chapters.push(chapter);
     }
 
-    fn placement(&self, chapter: usize) -> Option<&str> {
+    /// The [`Manifest::placement`] of a chapter's plan.
+    pub fn placement(&self, chapter: usize) -> Option<&str> {
         self.placements.range(..=chapter).next_back()?.1.as_deref()
     }
 }

@@ -222,8 +222,8 @@ impl Change<'_> {
         draft.hold(opening.held.iter().copied());
         // A cross-check reads no rests, and compares no commands.
         if !remains.rests.is_empty() {
-            let chapters = cluster.past.chapters.iter().chain(past.chapters.last());
-            let commands = LastCommands::new(chapters, &self.timeline.libraries, &remains.rests);
+            let closed = (past.chapters.last(), &remains.rests[..]);
+            let commands = LastCommands::new(cluster, &self.timeline.libraries, closed);
             draft.take_commands(planned, commands);
         }
         Ok((remains, draft.finish(past)))
