@@ -115,3 +115,13 @@ fn the_channels_share_no_code_that_decides_a_value_and_each_controller_hashes_wh
         Vec::from_iter(a.iter().chain(&b).filter(|(at, _)| !program.hashed.contains(at)));
     assert!(unhashed.is_empty(), "channels.ld leaves these out: {unhashed:#?}");
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k12-code-that-channels-share.md"]
+fn nor_do_a_drivers_channels_share_any() {
+    let program = Program::read();
+    let [a, b] = ["^field::channel_a::", "^field::channel_b::"].map(|it| program.reached_from(it));
+    assert!(!a.is_empty() && !b.is_empty());
+    let shared = Vec::from_iter(b.iter().filter(|it| a.contains_key(it.0)).map(|it| it.1));
+    assert!(shared.is_empty(), "{} functions: {shared:#?}", shared.len());
+}

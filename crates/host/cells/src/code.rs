@@ -27,6 +27,12 @@ impl Rotation {
         digest(&self.spans, self.turn, self.digests.len()) == self.digests[self.turn]
     }
 
+    /// Takes all turns at once.
+    pub fn is_intact(&self) -> bool {
+        let turns = self.digests.len();
+        (0..turns).all(|turn| digest(&self.spans, turn, turns) == self.digests[turn])
+    }
+
     /// Whether the last turn has completed a pass.
     pub fn has_come_round(&self) -> bool {
         self.turn == 0
@@ -101,7 +107,7 @@ pub fn shared_by_channels() -> io::Result<Vec<&'static [u8]>> {
 /// The C library's routines for copying, filling and comparing memory, which the compiler calls from any code.
 /// The library does not say where they end, so each span has the length of its longest usual variant.
 #[allow(unsafe_code)]
-fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
+pub fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
     use nix::libc::{c_int, c_void, memcmp, memcpy, memmove, memset};
     unsafe extern "C" {
         fn bcmp(a: *const c_void, b: *const c_void, length: usize) -> c_int;

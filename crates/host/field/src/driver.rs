@@ -6,7 +6,9 @@
 use crate::catalogue::Signal;
 use crate::opened::Scope;
 use crate::{Error, Instance, Stream, channel_a, channel_b, since_boot, tape};
+use cells::code::{Rotation, memory_routines};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -48,6 +50,7 @@ pub(crate) trait Names {
 pub struct Driver {
     pub(crate) a: channel_a::Channel,
     pub(crate) b: channel_b::Channel,
+    library: &'static Rotation,
     is_faulty: AtomicBool,
 }
 
@@ -107,7 +110,7 @@ impl Driver {
     pub(crate) fn new([a, b]: [Scope; 2]) -> Result<Self, Error> {
         let (a, b) = (channel_a::Channel::new(a), channel_b::Channel::new(b));
         let is_faulty = AtomicBool::new(!tape::finish());
-        Ok(Self { a: a?, b: b?, is_faulty })
+        Ok(Self { a: a?, b: b?, library: library()?, is_faulty })
     }
 
     /// The field input with exactly this name. The first scan that sets it makes it this driver's.
@@ -179,6 +182,7 @@ impl Driver {
 
     /// Shows the controllers the last scan, which each channel knows to have been taken at its time or later.
     pub(crate) fn show_scan(&mut self, [a, b]: [Duration; 2]) -> Result<(), Error> {
+        self.check_library()?;
         self.a.show_scan(a);
         self.b.show_scan(b);
         self.note_agreement(tape::finish());
@@ -210,6 +214,12 @@ impl Driver {
         }
     }
 
+    /// Both channels copy and compare with the C library's routines. Call it once they have worked out what is to leave.
+    pub(crate) fn check_library(&self) -> Result<(), Error> {
+        self.note_agreement(self.library.is_intact());
+        self.soundness()
+    }
+
     pub(crate) fn soundness(&self) -> Result<(), Error> {
         if self.is_faulty.load(Relaxed) { Err(Error::ChannelsDiffer) } else { Ok(()) }
     }
@@ -226,6 +236,17 @@ impl Driver {
         }
         a
     }
+}
+
+/// As it was when this process opened its first driver.
+fn library() -> Result<&'static Rotation, Error> {
+    static LIBRARY: OnceLock<Rotation> = OnceLock::new();
+    if let Some(known) = LIBRARY.get() {
+        return Ok(known);
+    }
+    let routines =
+        memory_routines().map_err(|cause| Error::File { path: "/proc/self/maps".into(), cause })?;
+    Ok(LIBRARY.get_or_init(|| Rotation::new(routines, 1)))
 }
 
 impl Drop for Driver {

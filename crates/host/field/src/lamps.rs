@@ -124,7 +124,7 @@ impl Driver {
 
     /// Takes in what the controllers have saved.
     pub fn sample(&mut self) -> Result<(), Error> {
-        both!(self.sample())
+        both!(self.sample()).and_then(|()| self.check_library())
     }
 
     /// What to write to the stream's lamp now, as of the last [`Self::sample`]. None means that the
@@ -260,7 +260,7 @@ impl Driver {
         self.soundness()?;
         let [a, b] = each!(self.tell());
         self.note_agreement(a.as_ref().ok() == b.as_ref().ok());
-        self.soundness()?;
+        self.check_library()?;
         Ok(a?.into_iter().zip(b?).map(<[_; 2]>::from))
     }
 

@@ -137,7 +137,6 @@ fn a_bad_bit_in_the_table_of_digits_that_both_channels_share_prints_no_wrong_num
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/k12-code-that-channels-share.md"]
 fn a_bad_bit_in_the_powers_of_ten_that_both_channels_share_latches_no_wrong_real() {
     let site = Sandbox::new();
     site.write("m.lus", "node m(a: real) returns (x: real); let x = a; tel");
@@ -152,4 +151,21 @@ fn a_bad_bit_in_the_powers_of_ten_that_both_channels_share_latches_no_wrong_real
     std::thread::sleep(std::time::Duration::from_secs(1));
     let inputs = site.ok("export --dir run --inputs");
     assert_eq!(inputs.lines().skip(1).find(|it| !it.ends_with(",1.5")), None);
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_bad_bit_in_the_c_librarys_routines_for_memory_is_found() {
+    /// An instruction that does nothing, whatever its last byte is.
+    const PADDING: &[u8] = b"\x0f\x1f\x84\0\0\0\0\0";
+    let library = |pid: u32| {
+        let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+        let first = maps.lines().find(|it| it.contains("/libc.so")).unwrap();
+        u64::from_str_radix(first.split('-').next().unwrap(), 16).unwrap()
+    };
+    let routines = cells::code::memory_routines().unwrap();
+    let padding = routines.iter().flat_map(|it| it.windows(8)).find(|&it| it == PADDING).unwrap();
+    let offset = padding.as_ptr() as u64 + 7 - library(std::process::id());
+    let (said, last) = Bench::new().trial(|it| vec![(library(it.pid()) + offset, 1)]).unwrap();
+    assert!(said.contains("channels differ") && last["value"] == SAFE, "{said}, {last}");
 }

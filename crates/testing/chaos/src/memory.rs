@@ -30,6 +30,10 @@ impl Memory {
         })
     }
 
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
     pub fn read(&self, span: &Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (span.end - span.start) as usize];
         self.file.read_exact_at(&mut bytes, span.start).map(|()| bytes)

@@ -98,7 +98,9 @@ impl<'a> Outbox<'a> {
             self.printers[0].fill::<0>(a, moment, bytes);
             self.printers[1].fill::<1>(b, moment, bytes);
             let [a, b] = self.printers.each_ref().map(|it| it.text.as_bytes().get(it.sent..));
-            let Some(bytes) = a.filter(|_| a == b) else {
+            // After a fault, only values that are not live are left, and those are better than none.
+            let Some(bytes) = a.filter(|_| a == b && (!is_sound || driver.check_library().is_ok()))
+            else {
                 driver.note_agreement(false);
                 self.drop_text();
                 if is_sound { return Ok(false) } else { continue }

@@ -1,5 +1,6 @@
 //! One line as a scan: `{"track_17": true, "train_3.speed": 12, "train_4": {"speed": 9}}`.
 
+use super::readback::{has_parts, is_parsed, is_string};
 use crate::Input;
 use crate::driver::{Names, Readings};
 use crate::tape::keep_apart;
@@ -30,8 +31,7 @@ impl Parser {
         self.scan.taken = taken;
         self.scan.values.clear();
         self.named.clear();
-        let Members(members) = serde_json::from_slice(line?).map_err(malformed)?;
-        members
+        members::<CHANNEL>(line?)?
             .iter()
             .try_for_each(|(Name(name), it)| self.add::<CHANNEL>(names, name, it.get(), 0))?;
         self.named.sort_unstable();
@@ -53,11 +53,13 @@ impl Parser {
         keep_apart::<CHANNEL>();
         let parts: Vec<(String, &RawValue)> = match json.as_bytes()[0] {
             b'{' if depth < MAX_DEPTH => {
-                let Members(members) = serde_json::from_str(json).map_err(malformed)?;
+                let members = members::<CHANNEL>(json.as_bytes())?;
                 members.into_iter().map(|(Name(part), it)| (format!("{name}.{part}"), it)).collect()
             }
             b'[' if depth < MAX_DEPTH => {
                 let items: Vec<&RawValue> = serde_json::from_str(json).map_err(malformed)?;
+                let parts = items.iter().map(|it| (None, it.get()));
+                read_back::<CHANNEL>(|| has_parts(json.as_bytes(), parts))?;
                 (0..).zip(items).map(|(index, it)| (format!("{name}[{index}]"), it)).collect()
             }
             _ => Vec::new(),
@@ -78,12 +80,25 @@ impl Parser {
         };
         let kind = &names.input_signal(input).column.kind;
         let bits = kind.parse(&text).map_err(|cause| format!("`{name}`: {cause}"))?;
-        if CHANNEL == 1 && !super::readback::is_parsed(&text, kind, bits) {
-            return Err(crate::Error::ChannelsDiffer.to_string());
-        }
+        read_back::<CHANNEL>(|| {
+            (!json.starts_with('"') || is_string(json, &text)) && is_parsed(&text, kind, bits)
+        })?;
         self.scan.values.push((input, bits));
         Ok(())
     }
+}
+
+fn members<const CHANNEL: u8>(json: &[u8]) -> Result<Vec<(Name<'_>, &RawValue)>, String> {
+    keep_apart::<CHANNEL>();
+    let Members(members) = serde_json::from_slice(json).map_err(malformed)?;
+    let parts = members.iter().map(|(Name(name), it)| (Some(&**name), it.get()));
+    read_back::<CHANNEL>(|| has_parts(json, parts)).map(|()| members)
+}
+
+/// Channel B refuses what it does not [read back](super::readback), so the channels differ.
+#[inline(always)]
+fn read_back<const CHANNEL: u8>(is_right: impl FnOnce() -> bool) -> Result<(), String> {
+    if CHANNEL == 0 || is_right() { Ok(()) } else { Err(crate::Error::ChannelsDiffer.to_string()) }
 }
 
 fn malformed(cause: serde_json::Error) -> String {
