@@ -7,6 +7,17 @@ loosened, or that had failed and become known issues. This page says what was do
 
 ## Trains and commands
 
+| Row | Outcome |
+|---|---|
+| P4 | Restored in part. [The repeat is fixed](bugs/k9-slow-scans.md), and the guide's exception for it is gone. A substitute for two gaps was tried: it saved 53 trains and invented 169,000. Two short trains that slow drivers each see one of can still be one pulse, which no rule can avoid. |
+| P6 | Not restored. The first design had a flag true for a safe value that only the standby reads. That tick is a substitute, as it is not of its scan, and a flag that is true for a substitute [has released a route](bugs/k68-substitute-with-a-true-flag.md). The later rule stands. |
+| Q1 | Restored with a bound, as `a_flag_is_true_throughout_a_train_under_which_the_standby_dies_and_false_for_under_450_ms_after`. The two substitutes of the other test are the ticks at a train's ends at which only the standby's driver reads it, and follow from P6. |
+| P7 | Crossed drivers: restored by [borrowing](bugs/k13-crossed-drivers.md), and its test passes. The wait after an outage: not done. [No rule avoids it](bugs/k14-wait-after-an-outage.md), and a refusal would come at a running driver's first scan, and end drivers that 0.5.0 serves. |
+| P8 | Restored. `an_instance_that_is_paused_as_it_starts_breaks_no_watch` passes, and the row is gone. |
+| P13 | Not restored. A client that has hung up behind a cut looks like one that waits, and the kernel probes at most once a second. With `timeout`, the lease holds. To require it would refuse every program that follows the manual. A default under 3 s would fail commands that wait for a silent host, and would still exceed the lease. |
+| P16, `set` | Not restored: [each cure gives up another promise](bugs/n-lagging-input-takes-no-command.md). The order that the refusal protects now [holds through every change](bugs/k16-later-command-earlier-tick.md). |
+| Q10 | Not restored. It takes a fault of each sensor while the instances are apart, and [only times in the reports could tell](bugs/k9-slow-scans.md#what-is-left). |
+
 ## Plans and changes
 
 ## Recovery

@@ -5,7 +5,7 @@ Found by model-run outside testing of 0.5.0.
 - **How it showed.** `18f93c1f` let one driver's inputs drift apart. After the upgrade, the lamp of the one ahead stood at Red for 30 s, the sum of that driver's past outages, and there was no way back.
 - **Cause.** Inputs that are ahead wait for the rest of their scan, however far ahead they are. Nothing looked at a stored run for that.
 - **Fix.** `run`, `host` and `bundle --from` refuse a store of format 5 in which a controller's field inputs are over 3 s apart, before they change it. The remedy is a `change` to the same model under the old release,
-  which runs the part ahead at half its rate until all are level. That release keeps no scans whole meanwhile, and never promised to.
+  which runs the part ahead at half its rate until all are level. That release does not keep such a scan whole in any case. With a lead of 7 s, that took it 17 s, and this version then resumed the run.
 - **Cost.** A store does not say which driver had which input, so two drivers that are apart are refused too, although they would not wait for each other. Going on at once with whole scans is [not possible](k14-wait-after-an-outage.md).
 - **Left.** A backup is restored without that check, since it may be all that there is, and the old release can still read it. The input ahead then waits, and `status` names the remedy of a second driver.
 - **Test.** `inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_back`, on files that `18f93c1f` wrote.

@@ -81,6 +81,8 @@ struct Lead {
     sources: Sources,
     /// None unless the other instance's last report had a good reading.
     other_live_until: Option<Duration>,
+    /// Of each source, at the last trigger.
+    is_silent: [bool; super::SOURCES],
     loan: Loan,
     /// The triggers in a row at which it could latch nothing but a substitute.
     waited: u32,
@@ -300,7 +302,12 @@ impl Inputs {
         if self.commits.1 > self.patience && lead.waited != u32::MAX {
             lead.waited = lead.waited.min(self.patience);
         }
-        let sources = &lead.sources;
+        let is_silent = lives.map(|it| it == Life::Silent);
+        let was_silent = core::mem::replace(&mut lead.is_silent, is_silent);
+        let sources = &mut lead.sources;
+        if was_silent.into_iter().zip(is_silent).any(|(was, is)| was && !is) {
+            sources.await_later_scans(now);
+        }
         let waits = if is_outdone { ELECTION } else { RECOVERY };
         let hands_over = *blind > 0 && lead.waited < waits * self.patience;
         let patience = match lead.waited < self.patience {
@@ -311,10 +318,12 @@ impl Inputs {
         };
         let reader = if lead.loan.is_taken { other } else { own };
         let mut verdict = sources.judge(&mut ledger, lives, reader, patience);
+        if sources.count_shown_train(&mut ledger, (lives, is_link.then_some(own)), now) {
+            let differs = verdict.differs;
+            verdict = sources.judge(&mut ledger, lives, reader, patience);
+            verdict.differs |= differs;
+        }
         if is_link {
-            if sources.count_own_train(&mut ledger, verdict, own) {
-                verdict = sources.judge(&mut ledger, lives, own, patience);
-            }
             let is_after = |it: Point| {
                 lead.passage.is_after(&ledger, ledger.tally(own, it.watch), (it.taken, now))
             };
@@ -339,6 +348,7 @@ impl Inputs {
             lead.differs &= !agree;
             if verdict.is_stuck
                 || lead.loan.is_wanted()
+                || verdict.shows_train() && !ledger.is_safe && ledger.owed == 0
                 || !agree && now >= sources.stirred + UNASKED
             {
                 reports.want(at);

@@ -57,6 +57,7 @@ struct World {
     edges: u8,
     edges_at_stir: u8,
     edges_at_rise: u8,
+    edges_at_clear: u8,
     now: Duration,
     /// This plan's, and then the new ones of the next.
     drivers: [Driver; 2 * SOURCES],
@@ -71,6 +72,8 @@ struct World {
     pulses: u8,
     /// Pulses that the promise allows beside the trains. One on which sensors disagree may show again.
     spare: u8,
+    /// How often that has raised the total. A search ends at the third time.
+    repeats: u8,
     /// Whether a train has begun since the last tick with the safe value.
     is_unshown: bool,
     has_broken: bool,
@@ -89,8 +92,8 @@ enum Event {
     MissTrain(usize),
     Bounce(usize),
     PassSkew,
-    /// Only since the last train that was heard of, and not since its end.
-    PassRise,
+    /// Only since the last train that was heard of or the last end of one, whichever came first.
+    PassFirst,
     Hear(usize),
     Delay(usize),
     HearDelayed,
@@ -151,6 +154,13 @@ impl World {
         let is_taken = self.sources.hear(source, report, &self.ledger, self.now);
         self.has_answered[source] = is_taken && !report.echo.is_zero();
         self.reached[source] = self.reached[source].max(reached * u8::from(is_taken));
+        self.note_stir();
+    }
+
+    fn note_stir(&mut self) {
+        if self.sources.cleared == self.now {
+            self.edges_at_clear = self.edges;
+        }
         if self.sources.stirred == self.now {
             self.edges_at_stir = self.edges;
         }
@@ -180,9 +190,15 @@ impl World {
                 1 + marked.map(|it| trains(self.edges) - self.reached[it]).max().unwrap_or(0);
             self.has_broken = true;
         }
-        if self.has_misread && self.ledger.owed > before.owed && self.ledger.total == before.total {
+        if self.sources.count_shown_train(&mut self.ledger, (lives, None), self.now) {
+            self.has_lied |= verdict.differs && !self.has_misread && !self.has_broken;
+            verdict = self.sources.judge(&mut self.ledger, lives, self.own, patience);
+            self.note_stir();
             // A sensor that alone shows a train does so again whenever it has been silent.
-            self.pulses = self.pulses.saturating_sub(1);
+            let reached = self.reached[..SOURCES].iter().max().map(|it| it + self.repeats);
+            if self.has_misread && Some(self.ledger.total) > reached.map(u64::from) {
+                (self.pulses, self.repeats) = (self.pulses.saturating_sub(1), self.repeats + 1);
+            }
         }
         verdict.differs |= self.sources.catch_up(&mut self.ledger);
         self.has_overflowed |= verdict.has_overflowed;
@@ -227,7 +243,7 @@ impl World {
                 self.has_misread = true;
             }
             PassSkew => self.now += 2 * SKEW,
-            PassRise => self.now += SKEW / 2,
+            PassFirst => self.now += SKEW / 2,
             Hear(source) => {
                 self.hear(source, self.report(source), trains(self.drivers[source].edges))
             }
@@ -323,12 +339,16 @@ impl World {
 
     /// Keeps of each time only how the rules will find it to compare with others.
     fn rewrite_times(&mut self) {
-        let (Sources { stirred, raised, .. }, now) = (self.sources, self.now);
+        let (Sources { stirred, raised, cleared, .. }, now) = (self.sources, self.now);
         let settled = |time: Duration| match time > stirred + SKEW {
             true => STIR + SKEW + INSTANT,
-            false => (STIR + SKEW / 2 + INSTANT) * u32::from(time > raised + SKEW),
+            false => (STIR + SKEW / 2 + INSTANT) * u32::from(time > raised.min(cleared) + SKEW),
         };
-        self.sources.raised = STIR - SKEW / 2;
+        let [first, last] = [STIR - SKEW / 2, STIR];
+        (self.sources.raised, self.sources.cleared) =
+            if raised <= cleared { (first, last) } else { (last, first) };
+        *if raised <= cleared { &mut self.edges_at_clear } else { &mut self.edges_at_rise } =
+            self.edges_at_stir;
         for (source, report) in self.delayed.iter_mut().filter(|it| !it.1.echo.is_zero()) {
             let is_later = self.sources.heard[*source].is_none_or(|it| report.echo > it.since);
             (report.echo, report.scanned) =
@@ -345,6 +365,11 @@ impl World {
         }
     }
 
+    /// For [`PassFirst`].
+    fn edges_at_first(&self) -> u8 {
+        self.edges_at_rise.min(self.edges_at_clear)
+    }
+
     fn events(&self) -> Vec<Event> {
         let (left, last_edge) = (self.left, 2 * (trains(self.edges) + self.left.trains));
         let mut events = Vec::new();
@@ -355,10 +380,10 @@ impl World {
             self.drivers.iter().all(|it| it.mode != Mode::On || it.edges >= self.edges_at_stir),
             PassSkew,
         );
-        let has_risen = |it: &Driver| it.mode != Mode::On || it.edges >= self.edges_at_rise;
-        let is_early =
-            self.now <= self.sources.raised + SKEW && self.edges_at_rise < self.edges_at_stir;
-        add(is_early && self.drivers.iter().all(has_risen), PassRise);
+        let (Sources { raised, cleared, .. }, first) = (self.sources, self.edges_at_first());
+        let has_risen = |it: &Driver| it.mode != Mode::On || it.edges >= first;
+        let is_early = self.now <= raised.min(cleared) + SKEW && first < self.edges_at_stir;
+        add(is_early && self.drivers.iter().all(has_risen), PassFirst);
         add(self.delayed.is_some(), HearDelayed);
         add(left.outages > 0, PowerCut);
         add(left.impatience > 0 && self.moving.is_none(), Restore);
@@ -398,8 +423,9 @@ impl World {
     }
 
     fn after(mut self, event: Event) -> Self {
-        if let PassSkew | PassRise = event {
-            let edges = if let PassSkew = event { self.edges_at_stir } else { self.edges_at_rise };
+        if let PassSkew | PassFirst = event {
+            let edges =
+                if let PassSkew = event { self.edges_at_stir } else { self.edges_at_first() };
             // A sensor shows the track whether or not its driver runs.
             for driver in self.drivers.iter_mut().filter(|it| it.mode != Mode::Absent) {
                 driver.edges = driver.edges.max(edges);
@@ -498,7 +524,7 @@ fn explore(first: World) {
         }
         for event in world.events() {
             let next = world.after(event);
-            if next == world {
+            if next == world || next.repeats > 2 {
                 continue;
             }
             bytes.0.clear();
@@ -566,20 +592,33 @@ fn trains_are_dropped_only_beyond_the_cap_and_with_a_finding() {
     explore(world);
 }
 
-#[test]
-#[ignore = "takes minutes"]
-fn the_promises_hold_within_wider_bounds() {
-    check([2, 0], [2, 1, 0, 0, 0]);
-    check([2, 0], [1, 1, 0, 1, 0]);
-    check([2, 0], [1, 2, 0, 0, 0]);
-    check([2, 0], [1, 1, 0, 0, 1]);
-    check([2, 0], [1, 1, 1, 0, 0]);
-    check([2, 0], [2, 0, 2, 0, 0]);
-    check([1, 0], [2, 2, 0, 1, 0]);
-    check([1, 0], [2, 1, 0, 1, 1]);
-    check([2, 1], [1, 0, 0, 0, 0]);
-    check([1, 2], [1, 0, 0, 0, 0]);
-    check([2, 2], [1, 0, 0, 0, 0]);
+/// Each is a test of its own, so that they can run side by side.
+macro_rules! within_wider_bounds {
+    ($($name:ident: $sources:expr, $budget:expr;)*) => {
+        mod wider {
+            $(
+                #[test]
+                #[ignore = "takes minutes"]
+                fn $name() {
+                    super::check($sources, $budget);
+                }
+            )*
+        }
+    };
+}
+
+within_wider_bounds! {
+    two_trains_and_an_outage: [2, 0], [2, 1, 0, 0, 0];
+    an_outage_and_a_break: [2, 0], [1, 1, 0, 1, 0];
+    two_outages: [2, 0], [1, 2, 0, 0, 0];
+    an_outage_and_a_late_report: [2, 0], [1, 1, 0, 0, 1];
+    an_outage_and_a_misreading: [2, 0], [1, 1, 1, 0, 0];
+    two_misreadings: [2, 0], [2, 0, 2, 0, 0];
+    one_source_with_two_outages_and_a_break: [1, 0], [2, 2, 0, 1, 0];
+    one_source_with_an_outage_a_break_and_a_late_report: [1, 0], [2, 1, 0, 1, 1];
+    a_move_from_two_sources_to_one: [2, 1], [1, 0, 0, 0, 0];
+    a_move_from_one_source_to_two: [1, 2], [1, 0, 0, 0, 0];
+    a_move_of_two_sources: [2, 2], [1, 0, 0, 0, 0];
 }
 
 #[test]
@@ -601,7 +640,7 @@ fn the_promises_hold_on_long_random_histories_with_every_fault() {
                     | Hear(_)
                     | Start(..)
                     | PassSkew
-                    | PassRise
+                    | PassFirst
                     | Listen
                     | HearDelayed
                     | Trigger(_, Patience::Lasts, _)

@@ -44,6 +44,8 @@ pub struct Sources {
     pub(super) stirred: Duration,
     /// The same for a change that may have raised the total.
     pub(super) raised: Duration,
+    /// And for one that may have let the input clear.
+    pub(super) cleared: Duration,
 }
 
 /// How long the leader has waited for what an input needs.
@@ -146,9 +148,21 @@ impl Sources {
             {
                 self.raised = now;
             }
+            if !watch.reads_safe || self.heard[source].is_none() {
+                self.cleared = now;
+            }
             (self.heard[source], self.stirred) = (Some(Heard { watch, since: now, scanned }), now);
         }
         is_later
+    }
+
+    /// For when a silent source is heard again. Its first scan may have been read before the silence, and its
+    /// watch may hide a change. So only later scans show that the skew has passed.
+    #[inline]
+    pub fn await_later_scans(&mut self, now: Duration) {
+        for time in [&mut self.stirred, &mut self.raised, &mut self.cleared] {
+            *time = now.saturating_sub(SKEW).max(*time);
+        }
     }
 
     pub fn watch(&self, source: usize) -> Option<Watch> {
@@ -243,16 +257,28 @@ impl Sources {
         differs
     }
 
-    /// For a link, whose last pulse has ended only once the `own` source was past all trains. So a train that this
-    /// source shows now is a new one, even if it has missed so many that its tally does not say so. Returns whether it
-    /// has marked that source anew.
+    /// After [`Self::judge`]: a source that is past all trains that have been latched, and reads the safe value while none
+    /// is owed, shows a new train, even if it has missed so much that its tally does not say so. Returns whether it has
+    /// marked one anew, which calls for another verdict.
+    ///
+    /// A sensor is past them once the skew has passed. A link's pulse ends only once its own `linker` is.
     #[inline]
-    pub fn count_own_train(&self, ledger: &mut Ledger, verdict: Verdict, own: usize) -> bool {
-        let is_uncounted = verdict.own == Some(true) && !ledger.is_safe && ledger.owed == 0;
-        let mark =
-            self.watch(own).filter(|_| is_uncounted).map(|it| Mark::new(it, ledger.total + 1));
-        ledger.marks[own] = mark.or(ledger.marks[own]);
-        mark.is_some()
+    pub fn count_shown_train(
+        &mut self,
+        ledger: &mut Ledger,
+        (lives, linker): ([Life; SOURCES], Option<usize>),
+        now: Duration,
+    ) -> bool {
+        let shows = |&(source, it): &(usize, &Heard)| {
+            let is_past = linker == Some(source)
+                || ledger.is_unbroken(source, it.watch) && it.scanned > self.cleared + SKEW;
+            it.watch.reads_safe && lives[source] != Life::Silent && is_past
+        };
+        let shown = self.each().filter(|_| !ledger.is_safe && ledger.owed == 0).find(shows);
+        let Some((source, &Heard { watch, .. })) = shown else { return false };
+        ledger.marks[source] = Some(Mark::new(watch, ledger.total + 1));
+        (self.stirred, self.raised) = (now, now);
+        true
     }
 
     /// Every sound sensor has shown all trains so far, so all are marked with one total. Returns
@@ -270,7 +296,6 @@ impl Sources {
             differs |= ledger.is_unbroken(source, watch) && !agrees;
             ledger.marks[source] = Some(Mark::new(watch, ledger.total));
         }
-        ledger.owed = ledger.owed.max((is_held && !ledger.is_safe).into());
         differs
     }
 

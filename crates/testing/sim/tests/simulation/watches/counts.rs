@@ -191,7 +191,7 @@ fn pulses_of_slow_scans(
     scans: impl Fn(usize, u64) -> bool,
 ) -> [usize; 2] {
     let mut track = Track::new(seed, true, 0.0);
-    for ms in (0..400).step_by(10) {
+    for ms in (0..1_000).step_by(10) {
         let is_there = trains.iter().any(|&[from, to]| (from..to).contains(&ms));
         for (at, driver) in track.drivers.iter_mut().flatten().enumerate() {
             if scans(at, ms) {
@@ -209,6 +209,53 @@ fn a_driver_that_has_slept_through_a_train_counts_the_next_although_the_other_sl
         let first = seed as usize % 2;
         let sleeps = |at, ms| if at == first { (170..290).contains(&ms) } else { ms < 90 };
         let pulses = pulses_of_slow_scans(seed, [[0, 90], [200, 260]], |at, ms| !sleeps(at, ms));
+        assert_eq!(pulses, [2, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_train_that_one_driver_takes_for_the_last_and_the_other_counts_late_is_one_pulse() {
+    for seed in 0..8 {
+        // The standby's driver sleeps through the gap. Its instance then reports while the home's driver sleeps.
+        let sleeps =
+            |at, ms| if at == 1 { (90..310).contains(&ms) } else { (300..480).contains(&ms) };
+        let pulses = pulses_of_slow_scans(seed, [[0, 100], [300, 700]], |at, ms| !sleeps(at, ms));
+        assert_eq!(pulses, [2, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_reading_that_a_pause_of_its_program_has_held_up_repeats_no_train() {
+    // The pause covers the train's beginning, or its end.
+    for (seed, read_at) in (0..8).zip([0, 0, 500, 500].repeat(2)) {
+        let (mut track, late) = (Track::new(seed, true, 0.0), seed as usize % 2);
+        track.train(read_at);
+        let mut paused = track.drivers[late].take().unwrap();
+        if read_at == 0 {
+            track.train(220)
+        } else {
+            track.run(220)
+        }
+        paused.scan(track.cluster.now_ns(), |input| Some((input == 0 && read_at > 0).into()));
+        if read_at == 0 {
+            track.train(15)
+        } else {
+            track.run(15)
+        }
+        track.drivers[late] = Some(paused);
+        track.train(500 - read_at);
+        assert_eq!(track.trains(), [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_short_train_is_not_taken_for_one_that_its_driver_has_slept_through_while_the_other_sleeps_then()
+ {
+    for seed in 0..16 {
+        let first = seed as usize % 2;
+        let sleeps =
+            |at, ms| if at == first { (160..290).contains(&ms) } else { ms < 170 && ms != 60 };
+        let pulses = pulses_of_slow_scans(seed, [[0, 50], [170, 260]], |at, ms| !sleeps(at, ms));
         assert_eq!(pulses, [2, 0], "seed {seed}");
     }
 }

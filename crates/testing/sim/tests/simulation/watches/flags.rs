@@ -1,6 +1,6 @@
 //! An input's flag is true only at the ticks at which the leader's driver reads what is latched.
 
-use crate::track::{FIELD, HOME, READERS, Track};
+use crate::track::{FIELD, HOME, READERS, STANDBY, Track};
 use protocol::field::Declared;
 
 /// No equation joins the flag to its input.
@@ -51,6 +51,24 @@ fn with_a_standby_a_flag_is_false_only_at_a_trains_ends_also_if_the_leader_dies_
         let valid = Vec::from_iter(changes.iter().filter(|it| it.1 == 1).map(|it| it.0));
         assert_eq!((valid, track.arrivals(0)), (vec![0, 1, 0], 1), "seed {seed}");
         assert!(track.input(0).substitutes.len() <= 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_flag_is_true_throughout_a_train_under_which_the_standby_dies_and_false_for_under_450_ms_after()
+{
+    for seed in 0..16 {
+        let mut track = track(seed, true);
+        track.train(200);
+        track.cluster.kill(STANDBY);
+        track.train(100 + 70 * seed);
+        let left_ns = track.cluster.now_ns();
+        let (changes, busy) = (changes(&mut track), track.input(0));
+        assert_eq!(changes[..2], [(0, 1), (1, 1)], "seed {seed}");
+        assert!(matches!(changes[2..], [(0, 1)] | [(1, 0), (0, 1)]), "seed {seed}: {changes:?}");
+        let after = left_ns..left_ns + 450 * sim::MILLISECOND;
+        let is_after = |&tick: &u64| after.contains(&busy.latched_ns[tick as usize]);
+        assert!(busy.substitutes.iter().all(is_after), "seed {seed}");
     }
 }
 
