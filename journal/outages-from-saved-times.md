@@ -28,7 +28,7 @@ Only the last was built. The others were judged on paper.
 ## Measured
 
 - With datagrams 300 to 600 ms late, five gaps of 1.2 to 3.3 s were each listed with the start and length that `export --times` gave.
-- We feared that a lone recorder would go on dating values that are not committed, and so hide an outage. With two recorders paused for 5 s, the stall began 0.27 s late and was 4.8 s long.
+- We feared that a lone recorder would go on dating values that are not committed, and so hide an outage. With two recorders paused for 5 s, the stall began 0.27 s late and was 4.8 s long. With standbys it was 1.1 s, [which we had not tried](bugs/r-unsaved-values-shorten-an-outage.md).
 
 ## Limits
 

@@ -21,3 +21,11 @@ so they are now joined only by a common cause or start. The test of the page was
 | `the_waits_that_a_deposed_leader_left_behind_raise_nothing` | It expects the alarm's new words. |
 | `no_client_shows_what_only_one_recorder_says_and_that_recorder_heals` | Its forger finds the head by the whole appendix, which now has lulls too. |
 | `the_stored_bytes_change_only_with_the_version` | Its sample volume lists lulls, so store format 7 has another digest. No release has had that format. |
+
+## Two tests of stalls where the times and the notes differ
+
+`the_notes_alone_have_the_time_from_a_leaders_standing_down_to_the_next_lead` was expected to fail, and wanted a stall of 6 s. The notes do not show that nobody led meanwhile.
+`the_notes_alone_have_a_gap_from_a_leaders_standing_down_to_the_next_lead` has the same notes, and wants a gap of exactly 6 s.
+
+`a_note_gives_only_the_cause_where_the_times_are_known` wanted no line for a noted wait for the recorders that has no lull. [That was the bug](../bugs/r-unsaved-values-shorten-an-outage.md).
+It now wants that of the same notes with any other cause.

@@ -79,7 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "the list has a gap, where events may be missing"
     );
     if let Some(cause) = commands {
-        bail!("the list may lack commands or stalls that only the saved history has: {cause}");
+        bail!("the list may lack commands that only the saved history has: {cause}");
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use super::{Context, Event};
 use deploy::events::{Fact, Observation, unheard};
 use std::collections::BTreeSet;
 
-const KIND: &str = "gap";
+pub(super) const KIND: &str = "gap";
 
 pub(super) fn events(
     observations: &BTreeSet<Observation>,

@@ -22,6 +22,7 @@ mod takeovers;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod unrest;
 mod vacancies;
 
 pub(crate) use models::Models;
@@ -158,7 +159,7 @@ pub struct Events(pub Vec<Event>);
 pub struct Lacks {
     /// The hosts whose last events may be missing, with the cause.
     pub hosts: BTreeMap<String, String>,
-    /// Why the saved history could not be read, if it may have commands or outages that no host has noted.
+    /// Why the saved history could not be read, if it may have commands that no host has noted.
     pub commands: Option<String>,
 }
 
@@ -203,8 +204,7 @@ impl Events {
         listed.extend(all.iter().filter_map(|it| it.latch.clone()));
         all.extend(sets::unlisted(&saved, &listed, &timeline));
         all.sort_by_key(|event| event.order);
-        let commands = failure
-            .filter(|_| sets::may_be_unnoted(&timeline) || outages::may_be_unnoted(&timeline));
+        let commands = failure.filter(|_| sets::may_be_unnoted(&timeline));
         Ok((Self(all), Lacks { hosts: gathered.lacking, commands }))
     }
 
@@ -231,7 +231,13 @@ impl Events {
         all.extend(faults.events(grouping));
         all.extend(takeovers::events(timeline, places, &mut faults, context));
         let (mut stalled, substituted) = spells::all(timeline, places, context);
-        let outages = outages::decide(lulls, &mut stalled, timeline, places);
+        // A survey reads no saved times, and may lack a lead.
+        let dates = context.is_whole.then(|| outages::Dates::of(timeline));
+        let decide = |dates| outages::decide(lulls, &mut stalled, dates, places);
+        let outages = dates.as_ref().map(decide).unwrap_or_default();
+        if let Some(dates) = &dates {
+            all.extend(unrest::gaps(timeline, (lulls.0, dates, places), (&stalled, &outages)));
+        }
         let suspects = stalls::Suspects { faults: &faults, absences };
         all.extend(stalls::events((&stalled, &outages), &suspects, places, grouping));
         all.extend(spells::substitutions(&substituted, context));

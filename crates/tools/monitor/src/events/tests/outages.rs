@@ -240,11 +240,39 @@ fn the_stall_of_a_host_that_is_late_for_a_change_ends_when_the_new_plan_runs() {
     assert_eq!([10_200, 12_000, 14_000].map(lengths), [vec![], vec![2_000], vec![3_000]]);
 }
 
-#[test]
-#[ignore = "expected to fail: journal/bugs/p-deposed-leader-leaves-an-outage-unlisted.md"]
-fn the_notes_alone_have_the_time_from_a_leaders_standing_down_to_the_next_lead() {
+/// The lengths of the stalls and of the gaps. `c0` leads, and stands down after 10 s.
+fn after_standing_down(east: &[(u64, Fact)], west: &[(u64, Fact)]) -> [Vec<u64>; 2] {
     let deposed = Fact::Deposed { node: "c0".into(), failing: None };
-    let (east, west) =
-        ([(500, leading("c0", 1)), (10_000, deposed)], [(16_000, leading("c0+standby", 2))]);
-    assert_eq!(texts("stall", &ALL, &east, &west), ["2 streams stalled for 6 s"]);
+    let east = [&[(500, leading("c0", 1)), (10_000, deposed)], east].concat();
+    let observations = [written_by("east", &east), written_by("west", west)].concat();
+    let all = events(&ALL, &observations, Grouping::Together);
+    ["stall", "gap"]
+        .map(|kind| all.iter().filter(|it| it.kind == kind).flat_map(|it| it.duration_ms).collect())
+}
+
+#[test]
+fn the_notes_alone_have_a_gap_from_a_leaders_standing_down_to_the_next_lead() {
+    let (lead, none) = (|at| (at, leading("c0+standby", 2)), [[0; 0]; 2]);
+    assert_eq!(after_standing_down(&[], &[lead(16_000)]), [vec![], vec![6_000]]);
+    for at in [100, 4_000, 9_900, 10_400] {
+        assert_eq!(after_standing_down(&[], &[lead(at)]), none, "{at}");
+    }
+    let stall = [(8_000, waits("c0", 2, Awaited::Recorders))];
+    assert_eq!(after_standing_down(&stall, &[lead(16_000)]), [vec![8_000], vec![]]);
+    let night = [(10_300, Fact::Stopped), (90_000, started())];
+    assert_eq!(after_standing_down(&night, &[&night[..], &[lead(90_400)]].concat()), none);
+}
+
+#[test]
+fn the_notes_alone_have_a_gap_while_the_instances_keep_deposing_each_other() {
+    let turns = |node: &str, first: u64| {
+        let turn = |epoch: u64| {
+            let (at, deposed) =
+                (8_300 + 800 * epoch, Fact::Deposed { node: node.into(), failing: None });
+            [(at, leading(node, epoch)), (at, takeover(node, epoch)), (at + 900, deposed)]
+        };
+        Vec::from_iter((first..9).step_by(2).flat_map(turn))
+    };
+    let east = [turns("c0", 3), vec![(15_500, leading("c0", 9))]].concat();
+    assert_eq!(after_standing_down(&east, &turns("c0+standby", 2)), [vec![], vec![5_600]]);
 }
