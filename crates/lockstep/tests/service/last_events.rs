@@ -65,3 +65,38 @@ fn a_spare_has_keepers_and_all_that_it_takes_while_it_is_retired_is_listed() {
     it.await_health();
     assert_listed(&it, taken);
 }
+
+#[test]
+fn a_host_that_waits_for_a_keeper_before_its_upgrade_notes_who_sends_commands_meanwhile() {
+    let mut it = deployment();
+    let shell = |script: &str| {
+        let mut shell = std::process::Command::new("sh");
+        shell.current_dir(it.path(".")).args(["-c", script, env!("CARGO_BIN_EXE_lockstep")]);
+        shell
+    };
+    let (host, mut install) = (
+        shell("ln -s $0 bin && exec ./bin host h4 --data data-h4"),
+        shell("cp $0 new && echo >> new && ln -sf new bin && ./new version --json"),
+    );
+    it.kill(4);
+    it.hosts[3] = Some(crate::support::Background::spawn(host));
+    it.await_health();
+    let build = serde_json::from_slice(&install.output().unwrap().stdout).unwrap();
+    let cluster = Cluster::read(&it.path("client")).unwrap();
+    let (setter, client) = (client::Setter::new(&cluster).unwrap(), cluster.client().unwrap());
+    let keeper = it.hosts[0].as_ref().unwrap().pid();
+    signal(keeper, Signal::STOP);
+    let order = deploy::upgrade::Restart { build, is_stop: true };
+    let order = client.post_json(api::supervisor(3), deploy::upgrade::ROUTE, &order, PATIENCE);
+    let () = net::runtime().unwrap().block_on(order).unwrap();
+    let ticks = Vec::from_iter((1..=15).flat_map(|it| setter.set("a", &it.to_string(), PATIENCE)));
+    signal(keeper, Signal::CONT);
+    it.await_health();
+    let events = it.events("client");
+    let is_listed = |tick: &&u64| {
+        let tick = format!(" at tick {tick} ");
+        let has_tick = |text: &str| text.replace(',', " ").contains(&tick);
+        events.iter().any(|it| it["operator"] == "client" && has_tick(it["text"].as_str().unwrap()))
+    };
+    assert!(ticks.len() > 10 && ticks.iter().all(|it| is_listed(&it)), "{ticks:?}: {events:#?}");
+}

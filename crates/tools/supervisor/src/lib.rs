@@ -153,7 +153,8 @@ pub fn run(
         let (end, host) = (work(&mut supervisor).await, supervisor.host.clone());
         host.machine().save(&mut host.files());
         match end {
-            Ok(End::Upgrade) => part(&host, UPGRADING).await,
+            // The nodes still take commands, so the logbook stays open. The next start passes on the rest.
+            Ok(End::Upgrade) => drop(tokio::time::timeout(UPGRADING, events::copy(&host)).await),
             Ok(End::Host) | Err(_) => {
                 host.halt();
                 part(&host, PARTING).await
