@@ -121,6 +121,17 @@ fn bad_memory_in_a_recorder_gives_no_wrong_value_and_no_lasting_stall() {
 }
 
 #[test]
+fn bad_memory_in_a_checker_a_supervisor_or_a_shared_file_gives_no_wrong_value_and_no_lasting_stall()
+{
+    let report = keeps_every_promise(
+        &Sandbox::new(),
+        "--kind line --controllers 3 --rounds 1 --outage 0 --faults 8 \
+         --only flip-checker,flip-files,flip-supervisor -- --random-inputs",
+    );
+    assert_eq!(report["faults"].as_object().unwrap().len(), 3);
+}
+
+#[test]
 fn the_rate_before_and_after_the_faults_is_judged_only_on_request() {
     let sandbox = Sandbox::with_passing_loop();
     keeps_every_promise(

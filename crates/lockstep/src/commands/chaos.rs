@@ -152,7 +152,8 @@ impl Args {
         }
         let is_chosen = !self.only.is_empty();
         let kinds = if is_chosen { &self.only } else { Fault::value_variants() };
-        let kinds = kinds.iter().copied().filter(|it| lacks(it).is_none()).collect();
+        let kinds = kinds.iter().copied().filter(|it| is_chosen || !it.is_only_named());
+        let kinds = kinds.filter(|it| lacks(it).is_none()).collect();
         let (rounds, outage, faults) = match self.no_faults || self.calm {
             true => (0, Duration::ZERO, 0),
             false => (self.rounds, Duration::from_secs_f64(self.outage), self.faults),

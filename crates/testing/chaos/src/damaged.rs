@@ -18,9 +18,13 @@ impl Damaged {
         let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline"))?;
         let file = arguments.split('\0').find(|it| it.ends_with(".node"));
         let name = file.and_then(|it| Path::new(it).file_stem()).ok_or(io::ErrorKind::NotFound)?;
+        self.add_as(&name.display().to_string(), pid)
+    }
+
+    pub fn add_as(&self, name: &str, pid: u32) -> io::Result<()> {
         let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
         let threads = threads.map(|it| format!("({}) panicked", it.file_name().display()));
-        self.all().insert(name.display().to_string(), threads.collect());
+        self.all().entry(name.into()).or_default().extend(threads);
         Ok(())
     }
 

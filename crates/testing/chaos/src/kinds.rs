@@ -50,6 +50,9 @@ pub enum Fault {
     FlipMedium,
     FlipFeeder,
     FlipRecorder,
+    FlipChecker,
+    FlipSupervisor,
+    FlipFiles,
     FlipCode,
     BadProcessor,
     Restore,
@@ -168,6 +171,8 @@ impl Fault {
             Self::MixedDisk | Self::DamagedDisk | Self::PauseSupervisor => 4,
             Self::FlipController | Self::FlipCode | Self::BadProcessor => 35,
             Self::FlipMedium | Self::FlipFeeder | Self::FlipRecorder => 12,
+            Self::FlipChecker | Self::FlipFiles => 12,
+            Self::FlipSupervisor => 2,
             Self::OldZone | Self::DeletePorts => 1,
             Self::Restore | Self::Rewind | Self::Change => 2,
             Self::KillDriver | Self::PauseDriver => 12,
@@ -183,6 +188,11 @@ impl Fault {
     /// its storms, so the default mix of a run with no standby or driver never grows.
     pub(crate) fn is_by_request(self) -> bool {
         (Self::MixedDisk..=Self::Change).contains(&self)
+    }
+
+    /// Whether it is not even timed alone unless it was named, so that earlier seeds keep their rounds too.
+    pub fn is_only_named(self) -> bool {
+        (Self::FlipChecker..=Self::FlipFiles).contains(&self)
     }
 
     pub(crate) fn is_takeover(self) -> bool {

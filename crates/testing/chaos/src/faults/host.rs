@@ -24,9 +24,7 @@ impl Injector<'_> {
     /// Deletes a controller's port, every port, or all of their directory, and kills the controller.
     pub(super) fn delete_ports(&mut self, controller: &String) -> Result<()> {
         self.await_remedies()?;
-        let port = await_some(&format!("{controller} has opened its port"), || {
-            Ok(shared_file(self.await_pid(controller)?))
-        })?;
+        let port = self.await_port(controller)?;
         let reach = self.rng.random_range(0..3);
         let directory = port.parent().expect("a mapped file has a whole path");
         let files = fs::read_dir(directory)?.map(|file| Ok(file?.path()));
@@ -48,6 +46,12 @@ impl Injector<'_> {
         send(Signal::STOP)?;
         self.wait(pause)?;
         Ok(send(Signal::CONT)?)
+    }
+
+    pub(super) fn await_port(&self, node: &str) -> Result<PathBuf> {
+        await_some(&format!("{node} has opened its port"), || {
+            Ok(shared_file(self.await_pid(node)?))
+        })
     }
 
     pub(super) fn await_pid(&self, node: &str) -> Result<u32> {

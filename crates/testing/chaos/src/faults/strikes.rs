@@ -30,7 +30,9 @@ impl Injector<'_> {
             self.clients.focus.store(first as u32, SeqCst);
         }
         // These choose their own victims, or hit no node.
-        if (Fault::Restore..=Fault::PauseDriver).contains(&fault) {
+        if (Fault::Restore..=Fault::PauseDriver).contains(&fault)
+            || [Fault::FlipChecker, Fault::FlipSupervisor].contains(&fault)
+        {
             nodes.clear();
         }
         self.clients.record.note(&Event::Fault { at, fault, nodes: nodes.clone() })?;
@@ -44,6 +46,9 @@ impl Injector<'_> {
             Fault::MixedDisk | Fault::DamagedDisk => self.spoil(first, fault == Fault::MixedDisk),
             Fault::PauseSupervisor => self.pause_supervisor(&nodes[0], lasts),
             Fault::DeletePorts => self.delete_ports(&nodes[0]),
+            Fault::FlipChecker => self.flip_checker(),
+            Fault::FlipSupervisor => self.flip_supervisor(),
+            Fault::FlipFiles => self.flip_files(&nodes[0]),
             Fault::KillRun => self.kill_run(),
             Fault::PowerCut => self.cut_power(lasts),
             Fault::FailedFsync => self.fail_fsyncs(&nodes),
@@ -138,7 +143,7 @@ impl Injector<'_> {
                 seats.shuffle(rng);
                 seats
             }
-            Fault::PauseSupervisor | Fault::DeletePorts => vec![controller],
+            Fault::PauseSupervisor | Fault::DeletePorts | Fault::FlipFiles => vec![controller],
             Fault::FailedFsync => {
                 let count = rng.random_range(1..=3);
                 zone.choose_multiple(rng, count)
