@@ -33,5 +33,5 @@ After an upgrade, `replay`, a change or a backup replays the whole present plan 
 |---|---|
 | A base that an earlier release stored | The inputs behind it are gone. |
 | A state that an earlier change carried | The controllers run on it. `verify` compares it if the model changed. |
-| A backup's last state, and what a restore works out | One client machine makes them, and the promises leave that machine out. |
+| The buffers that a restore makes of its state | The planning machine makes them, like the programs. [The state itself is worked out twice](bugs/r-backup-ends-in-a-wrong-state.md). |
 | A checkpoint without an endorsement, in a salvage | It may be the only state that is left. |

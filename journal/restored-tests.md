@@ -24,5 +24,7 @@ loosened, or that had failed and become known issues. This page says what was do
 
 ## History and events
 
+No row of the review is about these.
+
 ## Links and CI
 

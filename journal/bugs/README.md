@@ -471,6 +471,9 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [`prune` named the tick of the last change as the first](p-prune-names-a-false-tick.md)
 - [A deployment of two hosts lost its checks when one died](p-two-hosts-lose-their-checks.md)
 - [K31: a salvage failed on an earlier model's lost volume](k31-salvage-fails-on-an-earlier-model.md)
+- [A restore began from a state that one machine had worked out](r-backup-ends-in-a-wrong-state.md)
+- [A repeated `backup` did not mend a damaged line of its events](r-repeated-backup-keeps-damaged-events.md)
+- [A `watch` on a copy of the client bundle stood for a second at a change](r-watch-on-a-copy-stands-at-a-change.md)
 - [A salvage gave up a minute of sound plans after a lost volume](p-salvage-skips-a-plans-start.md)
 
 ### Links
@@ -542,6 +545,9 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [An outage of 11.6 s was listed as 1.4 s, since the last recorder had restarted](p-restarted-recorder-witnesses-no-outage.md)
 - [A backup that overlapped a change had no events](p-backup-beside-a-change-has-no-events.md)
 - [Outages were unlisted if the leader was deposed in their first second](p-deposed-leader-leaves-an-outage-unlisted.md)
+- [Regression: an outage of two recorders was listed 1.1 s short, or not at all](r-unsaved-values-shorten-an-outage.md)
+- [A stall that lasted through a change was listed twice](r-stall-through-a-change-is-listed-twice.md)
+- [`upgrade --stop` left confirmed commands with no operator](r-upgrade-loses-a-commands-operator.md)
 - [A host that was late for a change listed a stall that never was](p-late-host-lists-a-false-stall.md)
 - [A stall counted more streams than the model has](p-restart-counts-streams-twice.md)
 - [`status` gave too short a length for an outage in which a host restarted](p-status-shortens-an-outage.md)
@@ -588,7 +594,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K5: a history that was never written kept a zone from starting](k5-unwritten-history-is-a-rival.md)
 - [K36: `status` called a silent recorder "starting"](k36-silent-recorder-is-starting.md)
 - [K118: a busy machine's recorders kept growing](k118-busy-machine-grows-recorders.md)
-- [K120: volumes lack half a minute](k120-volumes-lack-half-a-minute.md)
+- [K120: volumes lacked half a minute](k120-volumes-lack-half-a-minute.md)
 - [K158: one cut link stalled two hosts that stand by for each other](k158-cut-between-paired-hosts.md)
 - [K159: a longer route was taken for a queue](k159-longer-route-is-no-queue.md)
 - [Paired hosts that reboot beside their cut link stall every stream](p-paired-hosts-reboot-beside-their-cut.md)

@@ -10,8 +10,8 @@ Model-run outside testing found the cost: it waits also if nothing is pruned, wh
 But a prune leaves a mark on the shelf, and the supervisor that serves the volumes can read it. So such a watch now asks the recorders' hosts whether they keep all ticks, and reads on if some host of each zone says so and none
 denies it: `a_watch_prints_an_earlier_plans_ticks_while_no_recorder_answers_if_nothing_is_pruned`.
 
-With a prune or `--keep` it still waits. A mark may be of another history, and the floor is in the chain, so only a recorder knows where the history begins. To begin too early would end the watch at the gap.
-A run on one machine that had `--keep`, and is resumed without it, can still meet that gap, as a watch from a given tick can. The values that it prints are saved ones.
+With a prune or `--keep` it still waited (K32), since a mark may be of another history, and the floor is in the chain. But the store's checkpoint file has both the lineage and the chain's head. So the supervisor now reads that file, and says what its recorder would:
+`a_watch_prints_what_a_prune_has_left_of_an_earlier_plan_while_no_recorder_answers`, and `a_watch_prints_an_earlier_plan_from_the_floor_while_no_recorder_answers`. The watch waits only if no disk of some zone tells.
 
 Any other reads on, since to wait would hold up the streams of zones that run. So it may print saved ticks that are pruned but not yet deleted. At a volume that is missing, it asks again what is pruned or dropped,
 and stalls until it knows. Only if that explains nothing is the volume lost: `a_watch_from_a_pruned_tick_reports_no_loss_in_an_outage`.

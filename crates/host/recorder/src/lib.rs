@@ -125,6 +125,13 @@ impl Config {
         false
     }
 
+    /// The tick below which its disk has no outputs, and its floor. None unless that disk is whole, and tells.
+    pub fn beginning(&self) -> Option<(u64, u64)> {
+        let is_whole = self.identity().is_filled_in(&self.data_dir);
+        let (pruned, floor) = is_whole.then(|| store::beginning(&self.settings()))??;
+        Some((pruned.max(self.pruned), floor))
+    }
+
     fn local_sources(&self) -> Sources {
         Sources::new(self.shelves.iter().cloned())
     }

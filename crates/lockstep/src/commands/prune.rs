@@ -4,7 +4,6 @@ use anyhow::Context;
 use deploy::events::{Command, Fact, Logbook, Observation};
 use deploy::{Cluster, DirLock, HostBundle};
 use indicatif::DecimalBytes;
-use recorder::api::Status;
 use std::path::PathBuf;
 
 /// Delete old saved outputs from a stopped run or host, for good.
@@ -62,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for (_, recorder::Config { data_dir, .. }) in &recorders {
         recorder::require_owner(data_dir).bad_input()?;
     }
+    let (mut least, whole_from) = (None::<u64>, first_whole_tick(&bundle));
     for zone in recorders.chunk_by(|(a, _), (b, _)| a.zone == b.zone) {
         let (names, configs): (Vec<_>, Vec<_>) = zone.iter().map(|it| (&*it.0.name, &it.1)).unzip();
         let statuses = recorder::prune(&configs, args.before).with_context(|| names.join(", "))?;
@@ -71,16 +71,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 continue;
             };
             let [was, is] = [&whole, &pruned].map(|it| DecimalBytes(it.disk.used_bytes));
-            let first = first_tick(&bundle, &pruned);
-            println!("{name}: {was} -> {is}; its streams start by tick {first}");
+            let first = pruned.pruned.max(pruned.base.map_or(0, |it| it.reach));
+            let start = match &whole_from {
+                Ok(tick) => format!("its streams start by tick {}", first.max(*tick)),
+                Err(_) => format!("it has no outputs below tick {first}"),
+            };
+            println!("{name}: {was} -> {is}; {start}");
+            least = least.into_iter().chain([pruned.pruned]).min();
         }
     }
     // Only now is there surely room.
-    Ok(Logbook::within(&data).add_page(&[command])?)
+    Logbook::within(&data).add_page(&[command])?;
+    if let Some((shelf, before)) = bundle.restored_shelf().zip(least) {
+        let chains = Vec::from_iter(recorders.iter().flat_map(|it| &it.1.inherited).copied());
+        // A mark there would be taken for that of a restored backup.
+        let mark = shelf.pruned();
+        if shelf.names().next().is_some() {
+            let pruned = shelf.prune(&chains, before, &[]).and_then(|()| shelf.forget_prune());
+            if let Err(error) = pruned.and_then(|()| shelf.note_prune(mark, &[])) {
+                tracing::warn!("the bundle keeps its own copy of the restored outputs: {error}");
+            }
+        }
+    }
+    Ok(())
 }
 
-/// From there on, neither a prune of this plan or an earlier one nor `--keep` has taken a tick.
-fn first_tick(bundle: &HostBundle, status: &Status) -> u64 {
-    let past = Cluster::read(&bundle.client_dir()).map(|it| it.past.first_whole_tick());
-    status.pruned.max(status.base.map_or(0, |it| it.reach)).max(past.unwrap_or(0))
+/// From there on, no prune of an earlier plan has taken a tick. Only a host of the first zone can tell.
+fn first_whole_tick(bundle: &HostBundle) -> Result<u64, deploy::Error> {
+    match bundle.opening.earlier_plans.is_empty() {
+        true => Ok(0),
+        false => Cluster::read(&bundle.client_dir()).map(|it| it.past.first_whole_tick()),
+    }
 }

@@ -165,6 +165,15 @@ fn lose_the_first_plans_end(site: &Sandbox) {
 #[test]
 fn a_salvage_begins_with_the_next_model_although_a_region_has_yet_to_reach_the_lost_volumes_ticks()
 {
+    salvage_beside_a_lagging_region(false);
+}
+
+#[test]
+fn a_salvage_begins_with_the_next_model_although_the_floor_is_between_its_first_ticks() {
+    salvage_beside_a_lagging_region(true);
+}
+
+fn salvage_beside_a_lagging_region(has_floor: bool) {
     let site = Sandbox::new();
     write_stations(&site, 0);
     let run = site.start(STATIONS);
@@ -172,8 +181,9 @@ fn a_salvage_begins_with_the_next_model_although_a_region_has_yet_to_reach_the_l
     site.ok(&format!("watch --dir run near --to {}", site.count("run") + 400));
     site.signal("c1", rustix::process::Signal::CONT);
     site.await_more("run", 5);
-    change_stations(&site, 1_000_000);
+    let first = change_stations(&site, 1_000_000);
     site.await_more("run", 10);
+    has_floor.then(|| site.set_base(&site.store_checkpoint(first + 5)));
     site.ok("stop --dir run");
     run.expect(0, "");
     let saved = ["near", "far"].map(|it| site.ok(&format!("export --dir run {it}")));
@@ -289,7 +299,6 @@ fn a_salvage_begins_at_a_later_checkpoint_if_the_base_is_lost() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/k120-volumes-lack-half-a-minute.md"]
 fn a_volume_is_sealed_within_15_seconds_however_short_the_journal() {
     let site = sandbox();
     let _run = site.spawn(&format!("{RUN} --random-inputs"));

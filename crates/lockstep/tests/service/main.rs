@@ -32,6 +32,7 @@ mod replay;
 mod retiring;
 mod revocations;
 mod safe_values;
+mod salvages;
 mod seconder;
 mod spares;
 mod stopping;

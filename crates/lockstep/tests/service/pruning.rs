@@ -132,6 +132,48 @@ fn a_watch_prints_an_earlier_plans_ticks_while_no_recorder_answers_if_nothing_is
 }
 
 #[test]
+fn a_watch_prints_what_a_prune_has_left_of_an_earlier_plan_while_no_recorder_answers() {
+    let (site, _run, _) = pruned_run(|_| 5, &["rec-0a", "rec-0b", "rec-0c"]);
+    let first = site.spawn("watch --dir run sum --stall-ms 30000").line();
+    assert!(first.as_ref().is_some_and(|it| it.starts_with("sum 5 ")), "{first:?}");
+}
+
+#[test]
+fn a_watch_prints_an_earlier_plan_from_the_floor_while_no_recorder_answers() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (sum: int); let sum = x + 1; tel");
+    let _run = site.start("m.lus --controllers 1 --keep 1h");
+    await_more(&site, "run", "sum", 20);
+    site.ok("change --dir run m.lus --controllers 1 --yes");
+    await_more(&site, "run", "sum", 5);
+    site.set_floor(7);
+    ["rec-0a", "rec-0b", "rec-0c"].into_iter().for_each(|it| site.signal(it, Signal::STOP));
+    let first = site.spawn("watch --dir run sum --stall-ms 30000").line();
+    assert_eq!(first.as_deref(), Some("sum 7 1"));
+}
+
+#[test]
+fn a_prune_frees_the_copy_in_the_bundle_of_a_restored_host_too() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (sum: int); let sum = x + 1; tel");
+    let plan = "m.lus --controllers 1 --random-inputs";
+    site.ok(&format!("run {plan} --ticks 50 --dir run"));
+    let host = |n| format!("[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\n", site.subnet());
+    site.write("hosts.toml", &String::from_iter((1..=3).map(host)));
+    let mut it = Deployment::begin(site, 3, &format!("{plan} --from run"));
+    let shelf = volumes::Shelf::within(&it.path("h1"));
+    let bytes = || shelf.files().map(|it| it.metadata().unwrap().len()).sum::<u64>();
+    let before = bytes();
+    it.kill(1);
+    it.ok("prune --dir h1 --data data-h1 --before 60");
+    assert!(bytes() < before && shelf.pruned() == 0, "{} of {before} bytes", bytes());
+    it.wipe(1);
+    it.start(1);
+    it.await_health();
+    it.ok("verify --dir client");
+}
+
+#[test]
 fn a_watch_from_a_pruned_tick_reports_no_loss_in_an_outage() {
     let (site, _run, pids) = pruned_run(|changed| changed + 1, &["rec-0a", "rec-0b", "rec-0c"]);
     let watch = site.spawn("watch --dir run sum --from 0");

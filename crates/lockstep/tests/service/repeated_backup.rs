@@ -193,3 +193,21 @@ fn a_backup_that_has_waited_for_another_goes_by_what_that_one_has_left() {
     assert_ne!(second.exit_code(), Some(0));
     assert_eq!(site.ok("export --dir copy"), site.ok("export --dir restored"));
 }
+
+#[test]
+fn a_backup_mends_a_damaged_line_of_its_events_and_names_a_damaged_file_that_it_cannot_mend() {
+    let site = site_with_new_model();
+    run_to(&site, 25);
+    site.ok("backup --dir run --out copy");
+    let events = site.ok("events --dir copy");
+    let flip = |path: std::path::PathBuf| {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[30] ^= 1;
+        fs::write(path, bytes).unwrap();
+    };
+    fs::read_dir(site.path("copy/events")).unwrap().for_each(|it| flip(it.unwrap().path()));
+    site.ok("backup --dir run --out copy");
+    assert_eq!(site.ok("events --dir copy"), events);
+    flip(site.path("copy/manifest.bin"));
+    site.expect(2, "manifest.bin is damaged", "backup --dir run --out copy");
+}

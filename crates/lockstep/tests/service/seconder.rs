@@ -97,3 +97,51 @@ fn a_host_with_two_recorders_goes_on_storing_checkpoints_while_the_only_other_ho
     let last = || last_stored(&mut Timeline::new(&cluster), u64::MAX).ok()?;
     eventually("a checkpoint is stored", || last().filter(|it| it.0 > tick));
 }
+
+#[test]
+fn a_wrong_state_at_the_end_of_a_backup_reaches_no_replay_and_no_restored_controller() {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    let run = site.start("model.lus --controllers 1");
+    site.ok("set --dir run axles 77777 --pulse");
+    crate::await_more(&site, "run", "shown", 10);
+    site.ok("backup --dir run --out copy");
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    fs::remove_dir_all(site.path("run")).unwrap();
+    fs::rename(site.path("copy"), site.path("run")).unwrap();
+
+    let mut backup = deploy::Cluster::open(&site.path("run")).unwrap();
+    let model = backup.model().unwrap().load().unwrap();
+    let chapter = std::sync::Arc::make_mut(&mut backup.past).chapters.last_mut().unwrap();
+    let (tick, bytes) = chapter.closing.as_mut().unwrap();
+    let (tick, mut state) = (*tick, reference::Checkpoint::from_bytes(bytes, &model).unwrap());
+    *state.memories.iter_mut().find(|it| **it == Ok(COUNT)).unwrap() = Ok(COUNT ^ 1);
+    *bytes = state.to_bytes(&model);
+    backup.write_backup(&site.path("run")).unwrap();
+
+    let backup = deploy::Cluster::open(&site.path("run")).unwrap();
+    let replay = Replay::with_properties_before(&mut Timeline::new(&backup), tick).unwrap();
+    assert!(replay.interpreter.state().contains(&Ok(COUNT)));
+    let run = site.start("model.lus --controllers 1");
+    assert_count_is_true(&site);
+    site.ok("stop --dir run");
+    run.expect(0, "does not follow from its inputs");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/r-backup-ends-in-a-wrong-state.md"]
+fn a_wrong_base_of_an_earlier_release_reaches_no_controller() {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    let _run = site.start("model.lus --controllers 1");
+    site.ok("set --dir run axles 77777 --pulse");
+    let (cluster, tick) = (site.as_host(), crate::await_more(&site, "run", "shown", 20) + 5);
+    let mut timeline = Timeline::new(&cluster);
+    let mut replay = Replay::with_properties_before(&mut timeline, tick).unwrap();
+    let mut state = replay.checkpoint(&mut timeline).unwrap();
+    *state.memories.iter_mut().find(|it| **it == Ok(COUNT)).unwrap() = Ok(COUNT ^ 1);
+    let envelope = Envelope { state: state.to_bytes(&replay.model), ..Envelope::default() };
+    site.set_base(&envelope.into_base(tick));
+    assert_count_is_true(&site);
+}

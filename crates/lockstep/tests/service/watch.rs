@@ -131,3 +131,22 @@ fn a_watch_that_began_just_before_a_resume_follows_the_run_and_its_changes() {
         }
     }
 }
+
+#[test]
+fn a_watch_on_a_copy_of_the_bundle_hurries_the_next_plan_into_that_copy() {
+    let it = crate::hosts::Deployment::new(3, false);
+    // No thread of its own asks for a later plan.
+    let cluster = deploy::Cluster::read(&it.path("client")).unwrap();
+    let mut watch = Watch::new(&cluster, &Options::default()).unwrap();
+    eventually("it has values", || watch.poll().unwrap().filter(|it| !it.is_empty()));
+    it.make_change();
+    let runtime = net::runtime().unwrap();
+    let due = async { tokio::time::timeout(crate::support::PATIENCE, cluster.refresh.due()).await };
+    std::thread::scope(|scope| {
+        let due = scope.spawn(|| runtime.block_on(due));
+        while !due.is_finished() {
+            watch.poll().unwrap();
+        }
+        due.join().unwrap().unwrap();
+    });
+}

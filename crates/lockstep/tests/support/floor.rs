@@ -17,7 +17,9 @@ impl Sandbox {
     }
 
     pub fn as_host(&self) -> Cluster {
-        let network = deploy::stored::read_json(&self.path("run/network.json")).unwrap();
+        let mut network: net::Network =
+            deploy::stored::read_json(&self.path("run/network.json")).unwrap();
+        network.directory.plan = Cluster::read(&self.path("run")).unwrap().manifest.run;
         Cluster::of_host(&self.path("run"), network).unwrap()
     }
 

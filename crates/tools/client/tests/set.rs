@@ -49,6 +49,7 @@ fn error_after(turn: StatusCode, answer: (StatusCode, &'static str)) -> Error {
     };
     let cluster = Cluster {
         revocation: Default::default(),
+        refresh: Default::default(),
         dir: Default::default(),
         manifest,
         settings,

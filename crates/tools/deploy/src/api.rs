@@ -77,8 +77,8 @@ pub const DIFFERENCE: &str = "/peer/plan/difference";
 pub const CHANGE: &str = "/v1/plan/change";
 /// `GET`: the [`Succession`] by which the host's plan came. It is null while that may be of an abandoned history.
 pub const SUCCESSION: &str = "/v1/plan/succession";
-/// `GET`: true if no disk of the host has been pruned, and its plan drops no old ticks.
-pub const KEEPS_ALL: &str = "/v1/keeps-all";
+/// `GET`: for each of the host's recorders whose disk tells, its zone, the tick below which it has no outputs, and its floor.
+pub const BEGINNINGS: &str = "/v1/beginnings";
 
 pub const LINGER: Duration = Duration::from_secs(10);
 /// How long a supervisor waits for an order to take effect.

@@ -6,7 +6,7 @@ use client::replay::Replay;
 use client::timeline::{Side, Timeline};
 use client::{Libraries, at_once};
 use deploy::past::{Base, Chapter, Kept};
-use deploy::{Cluster, DirLock, Form};
+use deploy::{Cluster, DirLock, Form, names};
 use provision::bundles;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,6 +26,15 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
         return Err(deploy::Error::Refused(format!("{} {cause}", out.display())).into());
     }
     if earlier.is_none() {
+        let has = |name| out.join(name).exists();
+        let was_backup = has(names::BACKUP) || has(names::PAST) && !has(names::NETWORK);
+        if let Some(cause) = Cluster::read(out).err().filter(|_| was_backup) {
+            return Err(deploy::Error::Refused(format!(
+                "the backup in {} cannot be added to, so back up into a new directory: {cause}",
+                out.display()
+            ))
+            .into());
+        }
         bundles::scratch(out)?;
     }
     let mut resumption = match cluster.salvage {

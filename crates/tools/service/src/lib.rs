@@ -69,6 +69,10 @@ pub enum Error {
         "a second host has worked out another state at tick {0}, so one of the two computes wrongly. Both begin again at the last checkpoint"
     )]
     Contested(u64),
+    #[error(
+        "this machine has worked out two different states for tick {0}, so it computes wrongly. Use another machine"
+    )]
+    Unsteady(u64),
     #[error("{0} had no reading when the change began, and has one now")]
     Woken(String),
     #[error(

@@ -11,11 +11,12 @@ use crate::sweep::Sweep;
 use crate::{Error, Tell, WrongValue};
 use client::replay::{Envelope, Replay};
 use client::timeline::Timeline;
-use deploy::past::Past;
+use deploy::past::{Chapter, Past};
 use deploy::{At, Cluster, Form, Handover, ModelText};
 use flatten::Begins;
 use machine::program::Program;
 use provision::Planned;
+use reference::Checkpoint;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -76,7 +77,12 @@ impl Resumption {
                 let shelf = Shelf::within(scratch.path());
                 close(&mut timeline, (&saved, takes_later_inputs), &shelf, &mut past)?;
             }
-            match Self::check(cluster.ended(past, scratch.clone()), may_differ, tell) {
+            let ended = cluster.ended(past, scratch.clone());
+            let outcome = match is_backup {
+                true => Self::check(ended, may_differ, tell),
+                false => Self::check_twice(ended, may_differ, tell),
+            };
+            match outcome {
                 // An input is committed before any recorder knows it.
                 Err(Error::Unfounded { .. })
                     if !cluster.is_stopped() && began.elapsed() < PATIENCE =>
@@ -99,9 +105,56 @@ impl Resumption {
         Ok(cluster.ended(past, scratch))
     }
 
-    /// Replays to the end, and gives the last chapter the checkpoints that it lacks.
-    pub(crate) fn check(mut cluster: Cluster, may_differ: bool, tell: Tell) -> Result<Self, Error> {
+    /// No plan goes on from a state that has been worked out only once. A backup's own counts as the first time.
+    fn check_twice(ended: Cluster, may_differ: bool, tell: Tell) -> Result<Self, Error> {
+        let model = ended.past.editions.last().expect("it has ended").model.load();
+        let model = model.map_err(client::Error::from)?;
+        let last = |it: &Cluster| it.past.chapters.last().cloned().expect("it has ended");
+        let state = |it: &Chapter| {
+            let (tick, bytes) = it.closing.as_ref()?;
+            Some((*tick, Checkpoint::from_bytes(bytes, &model).ok()?))
+        };
+        let differ = |one: &Chapter, other: &Chapter| {
+            let (one, other) = state(one).zip(state(other)).filter(|(a, b)| a.0 == b.0)?;
+            Some(!one.1.has_values_of(&other.1))
+        };
+        let agree = |a: &Chapter, b: &Chapter| a.heads == b.heads && differ(a, b) == Some(false);
+        let replay = || Self::replay(ended.clone(), (may_differ, true), tell);
+        let first = replay()?;
+        let (stored, own, tick) = (last(&ended), last(&first.cluster), first.least());
+        if agree(&stored, &own) {
+            return Ok(first);
+        } else if !agree(&last(&replay()?.cluster), &own) {
+            return Err(Error::Unsteady(tick));
+        } else if differ(&stored, &own) == Some(true) {
+            // The controllers' saved values do not bear this machine out.
+            first.wrong_value().map_or(Ok(()), |it| Err(Error::Differs(it.clone())))?;
+            let cause =
+                "so the machine that made it may be faulty. The new plan gets the state that does";
+            tell(
+                &format!(
+                    "the backup's state at tick {tick} does not follow from its inputs, {cause}"
+                ),
+                0,
+                0,
+            );
+        }
+        Ok(first)
+    }
+
+    /// Replays to the end, for a backup.
+    pub(crate) fn check(cluster: Cluster, may_differ: bool, tell: Tell) -> Result<Self, Error> {
+        Self::replay(cluster, (may_differ, false), tell)
+    }
+
+    /// Gives the last chapter its closing state, whatever it has had. If it `adds_checkpoints`, also those that it lacks.
+    fn replay(
+        mut cluster: Cluster,
+        (may_differ, adds_checkpoints): (bool, bool),
+        tell: Tell,
+    ) -> Result<Self, Error> {
         let shelf = Shelf::within(cluster.scratch.last().expect("it has ended").path());
+        Arc::make_mut(&mut cluster.past).chapters.last_mut().expect("it has ended").closing = None;
         let (mut timeline, mut past) = (Timeline::new(&cluster), Past::clone(&cluster.past));
         let ends = Ends::ask(&mut timeline)?.passing_wrong_values(may_differ);
         let (least, chapter) = (ends.least(), past.chapters.last_mut().expect("it has ended"));
@@ -118,7 +171,7 @@ impl Resumption {
             }
             tell("replaying", tick, least);
             // Whoever looks for the chapter's wrong values replays it from its last checkpoint.
-            if ends.wrong_value().is_some() {
+            if !adds_checkpoints || ends.wrong_value().is_some() {
                 continue;
             }
             // So does whoever needs the properties' own memories, which this replay lacks.

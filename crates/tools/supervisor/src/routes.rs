@@ -29,7 +29,7 @@ pub fn routes(host: Arc<Host>) -> Router {
         .route(&format!("{}/{{cursor}}", api::SURVEY), get(survey))
         .route(api::CHECKING, get(async |host: Shared| Json(checker::checking(&host))))
         .route(api::MOVES, get(moves))
-        .route(api::KEEPS_ALL, get(keeps_all))
+        .route(api::BEGINNINGS, get(beginnings))
         .route(api::ORDER, post(order))
         .route(api::STOP, post(stop))
         .route(api::ENDING, get(ending))
@@ -83,12 +83,12 @@ async fn moves(host: Shared) -> Json<Moves> {
     Json(host.bundle.network.directory.replacements())
 }
 
-async fn keeps_all(host: Shared) -> Json<bool> {
-    let keeps_all = move || {
-        host.bundle.settings.keep_seconds.is_none()
-            && host.bundle.shelves().iter().all(|shelf| shelf.pruned() == 0)
+async fn beginnings(host: Shared) -> Json<Vec<(u32, (u64, u64))>> {
+    let read = move || {
+        let recorders = host.bundle.recorders().map(|it| it.1);
+        recorders.filter_map(|it| Some((it.image.zone, it.beginning()?))).collect()
     };
-    Json(tokio::task::spawn_blocking(keeps_all).await.unwrap_or(false))
+    Json(tokio::task::spawn_blocking(read).await.unwrap_or_default())
 }
 
 /// The body keeps its receiver, and so the recorders, until the client closes the connection.

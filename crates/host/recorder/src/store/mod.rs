@@ -14,6 +14,7 @@ mod floor;
 mod footprint;
 #[cfg(test)]
 mod format;
+mod glance;
 mod journal;
 mod lone_ends;
 mod mirror;
@@ -38,6 +39,7 @@ pub(crate) use directory::LOCK;
 pub use directory::{Identity, Stamp};
 pub use footprint::{Digests, hand_footprint, note_stop, read_footprint};
 pub(crate) use footprint::{take_handed, was_opened};
+pub(crate) use glance::beginning;
 pub use journal::Journal;
 pub use lone_ends::SureLengths;
 pub use mirror::{Reach, Readiness};

@@ -11,6 +11,7 @@ use super::repair::Repair;
 use super::sealed::Layout;
 use super::sealer::Job;
 use super::second_opinion::Jury;
+use super::state::State;
 use super::stopwatch::Stopwatch;
 use super::times::Witnesses;
 use super::usage::Usage;
@@ -77,18 +78,11 @@ impl Reader {
         jobs: Sender<Job>,
     ) -> Self {
         let shelf = Shelf::within(&settings.dir);
-        let is_own = |history: Vec<u8>| {
-            postcard::from_bytes(&history).is_ok_and(|(plan, era): (u64, quorum::Epoch)| {
-                plan == settings.identity.run && mirror.state.lineage.knows(era)
-            })
-        };
-        let pruned = if shelf.pruned_history().is_none_or(is_own) {
-            shelf.pruned()
-        } else {
-            // The file has been put back from another history. If it stays, it is passed over again.
+        let pruned = own_prune(&shelf, settings, &mirror.state).unwrap_or_else(|| {
+            // If the file stays, it is passed over again.
             let _ = shelf.forget_prune();
             0
-        };
+        });
         Self {
             identity: settings.identity,
             dir,
@@ -127,7 +121,8 @@ impl Reader {
     /// Does background work. No thread keeps the low priority, since a busy machine would be slow to end it,
     /// and the next process waits for this one's lock.
     pub(super) fn at_leisure<T: Send>(&self, work: impl FnOnce() -> T + Send) -> Result<T> {
-        match self.is_offline.load(Relaxed) || self.is_behind.load(Relaxed) {
+        let is_urgent = self.is_offline.load(Relaxed) || self.is_behind.load(Relaxed);
+        match is_urgent || !node::idle::has_time() {
             true => Ok(work()),
             false => node::idle::run(work).map_err(Error::Thread),
         }
@@ -325,6 +320,16 @@ impl Reader {
         let refusal = || Error::Starting("waiting for its peers before it seals a volume".into());
         head.recv().ok().flatten().ok_or_else(refusal)
     }
+}
+
+/// The tick below which a shelf has no outputs. None if its mark has been put back from another history.
+pub(super) fn own_prune(shelf: &Shelf, settings: &Settings, state: &State) -> Option<u64> {
+    let is_own = |history: Vec<u8>| {
+        postcard::from_bytes(&history).is_ok_and(|(plan, era): (u64, quorum::Epoch)| {
+            plan == settings.identity.run && state.lineage.knows(era)
+        })
+    };
+    shelf.pruned_history().is_none_or(is_own).then(|| shelf.pruned())
 }
 
 fn copying() -> Error {

@@ -10,12 +10,17 @@ use crate::api::{Seal, Verdict};
 use crate::error::{Error, Result};
 use std::cmp::Ordering;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use volumes::{Marks, Name, Volume};
 
 const REFRESH: Duration = Duration::from_millis(100);
+/// The longest that the first seat leaves a value out of the volumes, and how much longer each later seat does. A salvage
+/// from volumes alone must lack no more than 15 s.
+const PERIOD: Duration = Duration::from_secs(10);
+const TURN: Duration = Duration::from_secs(2);
 
 pub enum Job {
     /// The journal is long.
@@ -42,6 +47,8 @@ struct Work {
     reports: Sender<Result<Report>>,
     /// By seat.
     offers: [Option<Offer>; quorum::SEATS],
+    /// When it last tried to move the chain on, or had no need to.
+    since: Instant,
 }
 
 impl Sealer {
@@ -52,7 +59,8 @@ impl Sealer {
         reports: Sender<Result<Report>>,
     ) -> Result<Self> {
         let sender = reader.jobs.clone();
-        let mut work = Work { reader, file, reports, offers: Default::default() };
+        let mut work =
+            Work { reader, file, reports, offers: Default::default(), since: Instant::now() };
         let run = move || {
             if let Err(error) = work.run(&jobs) {
                 let _ = work.reports.send(Err(error));
@@ -97,7 +105,31 @@ impl Work {
                 Ok(Job::End) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 _ => {}
             }
+            if self.is_due() {
+                self.seal(&Seal::Plain, false)?;
+                self.since = Instant::now();
+            }
         }
+    }
+
+    fn is_due(&mut self) -> bool {
+        let is_live = !self.reader.is_offline.load(Relaxed) && self.reader.has_jury();
+        let has_news = || {
+            let mirror = self.reader.mirror();
+            mirror
+                .views
+                .iter()
+                .zip(&mirror.sealed.cuts)
+                .any(|(view, cut)| view.counted > cut.length)
+        };
+        if !(is_live && self.reader.is_serving() && has_news()) {
+            self.since = Instant::now();
+        }
+        let has_waited = |turn: Duration| {
+            self.since.elapsed() >= PERIOD + turn * self.reader.identity.seat.into()
+        };
+        // On a busy machine an earlier seat may still be at work, and a second volume would only hold it up.
+        has_waited(TURN) && (has_waited(10 * TURN) || node::idle::has_time())
     }
 
     fn report(&self, report: Report) {
@@ -107,6 +139,7 @@ impl Work {
 
     /// Returns the head, unless a log has a gap, or times that may be late, or no peer agrees with the volume.
     fn seal(&mut self, seal: &Seal, is_needed: bool) -> Result<Option<Name>> {
+        self.since = Instant::now();
         let Ok(Some(rest)) = self.reader.with_true_times(|| self.reader.unsealed()) else {
             let sealed = self.reader.mirror().sealed.clone();
             return self.write(sealed).map(|()| None);
@@ -203,6 +236,7 @@ impl Work {
             !self.reader.is_in_chain(new.name, own.name, own.contents.number)
         });
         self.write(chain)?;
+        self.since = Instant::now();
         self.reader.repair.note_adoption(lost, has_left);
         if is_outvoted {
             return Err(Error::Faulty(

@@ -53,6 +53,10 @@ impl Reader {
         let _ = self.jury.ask.set(Box::new(ask));
     }
 
+    pub(super) fn has_jury(&self) -> bool {
+        self.jury.ask.get().is_some()
+    }
+
     fn poll_peers(&self, summary: &Summary, poll: Poll) -> Vec<Verdict> {
         self.jury.ask.get().map_or(Vec::new(), |ask| ask(summary, poll))
     }
@@ -77,7 +81,7 @@ impl Reader {
                 Err(wrong("both peers have"))
             }
             verdicts if verdicts.contains(&Verdict::Differs) => Ok(false),
-            _ if !is_needed && self.jury.ask.get().is_some() => Ok(false),
+            _ if !is_needed && self.has_jury() => Ok(false),
             _ => Ok(!self.judge_logs(&summary, true)?.contains(&Verdict::Differs)),
         }
     }

@@ -126,13 +126,15 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
     }
     let mut chapters = cluster.past.chapters.iter().rev().filter(|it| it.edition == edition);
     let found = chapters.find_map(|chapter| {
-        let closing = chapter.closing.clone().filter(|it| (floor..=tick).contains(&it.0));
+        let is_borne_out = chapter.closing.is_some() && !cluster.is_backed_up_at(chapter);
+        let closing =
+            chapter.closing.clone().filter(|it| is_borne_out && (floor..=tick).contains(&it.0));
         closing.map(|(tick, state)| Found::settled(tick, state, Vec::new())).or_else(|| {
             let heads = Vec::from_iter(chapter.heads.iter().copied().map(Some));
             // The chain of a salvaged chapter may go on into ticks that were given up.
             let last = chapter.closing.as_ref().map_or(tick, |closing| closing.0.min(tick));
             // The next plan began from a chapter's closing state, whatever its checkpoints say. A salvage may have no other.
-            let takes_one_word = chapter.closing.is_some() || cluster.salvage.is_some();
+            let takes_one_word = is_borne_out || cluster.salvage.is_some();
             let (tick, found) = in_chains(timeline, &heads, floor..=last, takes_one_word)?;
             Some(Found::settled(tick, found.state, found.findings))
         })
@@ -191,9 +193,12 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
     Ok(Some(found.base()))
 }
 
-/// The same base, but resting on no volume, for a history that begins anew at its floor.
-pub fn settled_base(timeline: &Timeline, base: Base) -> Result<Volume, Error> {
+/// The same base, but resting on no volume, for a history that begins anew at its floor, and has `forgotten` so many
+/// of its first models.
+pub fn settled_base(timeline: &Timeline, base: Base, forgotten: usize) -> Result<Volume, Error> {
     let Found { tick, envelope, earlier, .. } = Found::of_base(timeline, base)?;
+    let renumber = |(number, state): (usize, _)| Some((number.checked_sub(forgotten)?, state));
+    let earlier = earlier.into_iter().filter_map(renumber).collect();
     Ok(Found { earlier, ..Found::settled(tick, envelope.state, envelope.findings) }.base())
 }
 

@@ -137,22 +137,10 @@ impl<'a> Timeline<'a> {
         &mut self,
         tracks: impl Iterator<Item = &'t mut Track>,
     ) -> Result<(), Error> {
-        let outputs = |piece: &Piece| match piece.source {
-            Source::Chapter { zone, column: Column::Output(_), .. } => {
-                Some((zone, piece.ticks.clone()))
-            }
-            _ => None,
-        };
         let tracks = Vec::from_iter(tracks);
-        let zones = tracks.iter().flat_map(|it| &it.pieces).filter_map(outputs).map(|it| it.0);
+        let zones = tracks.iter().flat_map(|it| it.past_outputs()).map(|it| it.0);
         let pruned = self.pruned(zones.collect())?;
-        for track in tracks {
-            let cut = |(zone, ticks): (u32, Range<u64>)| {
-                (pruned[&zone] > ticks.start).then(|| pruned[&zone].min(ticks.end))
-            };
-            let first = track.pieces.iter().filter_map(outputs).filter_map(cut).max();
-            track.drop_below(first.unwrap_or(0));
-        }
+        tracks.into_iter().for_each(|track| track.leave_out_pruned(|zone| pruned[&zone]));
         Ok(())
     }
 

@@ -53,6 +53,24 @@ impl Piece {
 }
 
 impl Track {
+    /// The zone and the ticks of each piece that a prune may have taken from an earlier plan.
+    pub(super) fn past_outputs(&self) -> impl Iterator<Item = (u32, Range<u64>)> {
+        self.pieces.iter().filter_map(|piece| match piece.source {
+            Source::Chapter { zone, column: Column::Output(_), .. } => {
+                Some((zone, piece.ticks.clone()))
+            }
+            _ => None,
+        })
+    }
+
+    /// `pruned` gives the tick below which a zone of an earlier plan has no outputs.
+    pub(crate) fn leave_out_pruned(&mut self, pruned: impl Fn(u32) -> u64) {
+        let cut = |(zone, ticks): (u32, Range<u64>)| {
+            (pruned(zone) > ticks.start).then(|| pruned(zone).min(ticks.end))
+        };
+        self.drop_below(self.past_outputs().filter_map(cut).max().unwrap_or(0));
+    }
+
     /// The first tick that it has, or would have.
     pub fn first(&self) -> u64 {
         self.pieces.first().map_or(0, |piece| piece.ticks.start)

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use trace::Kind;
 
-/// How long a host gets to say whether it keeps all ticks.
+/// How long a host gets to say where its history begins.
 const HOST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whether the watch delivers what the chapter of this number has of a stream.
@@ -105,6 +105,20 @@ impl Earlier {
         timeline.ask_floor().map(|floor| self.drop_below(floor))
     }
 
+    /// Begins where the recorders would say, if their hosts can tell. Returns whether they can.
+    fn ask_hosts(&mut self, cluster: &Cluster) -> Result<bool, Error> {
+        let Some(zones) = beginnings(cluster)? else { return Ok(false) };
+        let pruned = |zone: u32| zones[zone as usize % zones.len()].0;
+        let floor = zones.iter().map(|it| it.1).fold(0, u64::max);
+        for (stream, track) in &mut self.tracks {
+            let present = cluster.manifest.streams.get(*stream as usize).map(|it| pruned(it.zone));
+            let present = present.filter(|&it| it > track.end()).unwrap_or(0);
+            track.leave_out_pruned(pruned);
+            track.drop_below(floor.max(present));
+        }
+        Ok(true)
+    }
+
     /// A volume is only `lost` once the recorders have said that no more is pruned or dropped than it knew of.
     fn explain(
         &mut self,
@@ -129,7 +143,7 @@ impl Earlier {
         }
         let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
         if self.must_ask
-            && !hosts_keep_all(cluster)?
+            && !self.ask_hosts(cluster)?
             && let Err(error) = self.ask_again(&mut timeline, cursors)
             && !timeline.archive.has_heard()
         {
@@ -194,17 +208,21 @@ impl Earlier {
     }
 }
 
-/// Whether the recorders' hosts say that no tick is gone. Some host of each zone must answer, as some recorder
-/// would have to.
-fn hosts_keep_all(cluster: &Cluster) -> Result<bool, Error> {
+/// By zone, what the recorders' hosts find on their disks: the tick below which there are no outputs, and the floor.
+/// Some disk of each zone must tell, as some recorder would have to.
+fn beginnings(cluster: &Cluster) -> Result<Option<Vec<(u64, u64)>>, Error> {
     let client = cluster.client()?;
-    let ask = |host| client.get_json::<bool>(api::supervisor(host), api::KEEPS_ALL, HOST_PATIENCE);
+    let ask = |host| {
+        let host = api::supervisor(host);
+        client.get_json::<Vec<(u32, (u64, u64))>>(host, api::BEGINNINGS, HOST_PATIENCE)
+    };
     let ask_zone = async |zone| {
-        let answers = join_all(cluster.keepers(zone).map(&ask)).await;
-        answers.into_iter().flatten().reduce(|one, other| one && other)
+        let answers = join_all(cluster.keepers(zone).map(&ask)).await.into_iter().flatten();
+        let own = answers.flatten().filter(|it| it.0 == zone).map(|it| it.1);
+        own.reduce(|one, other| (one.0.max(other.0), one.1.max(other.1)))
     };
     let zones = (0..cluster.manifest.zones.len() as u32).map(&ask_zone);
-    Ok(net::runtime()?.block_on(join_all(zones)).into_iter().all(|it| it == Some(true)))
+    Ok(net::runtime()?.block_on(join_all(zones)).into_iter().collect())
 }
 
 /// A stream that may begin anywhere begins after the last tick that is pruned. That may be one of the

@@ -36,8 +36,8 @@ const PROMPT_STREAMS: usize = 4_000;
 const PAUSE_US_PER_STREAM: usize = 3;
 
 enum News {
-    /// The bundle has been, as this message says.
-    Revoked(String),
+    /// The bundle is revoked, or cannot follow a change, as this message says.
+    Denied(String),
     Batch(Vec<(Series, Ages)>),
     /// Two recorders vouch for fewer ticks of a stream than they once did.
     Fallen {
@@ -98,6 +98,7 @@ impl Followers {
                 for (seat, recorder) in cluster.manifest.zones[zone as usize].iter().enumerate() {
                     let follower = Follower {
                         client: self.client.clone(),
+                        refresh: cluster.refresh.clone(),
                         recorder: recorder.clone(),
                         seat,
                         votes: votes.clone(),
@@ -124,7 +125,7 @@ impl Followers {
                 let name = cluster.manifest.streams[stream as usize].column.name.clone();
                 Err(Error::Lost { name, from, to })
             }
-            Ok(News::Revoked(cause)) => Err(Error::Denied(cause)),
+            Ok(News::Denied(cause)) => Err(Error::Denied(cause)),
             Err(_) => Ok(Vec::new()),
         }
     }
@@ -155,6 +156,7 @@ impl Vote {
 
 struct Follower {
     client: Client,
+    refresh: Arc<deploy::moves::Refresh>,
     recorder: Service,
     seat: usize,
     /// By stream. The zone's other two followers share them.
@@ -217,7 +219,12 @@ impl Follower {
         let reader = ages::now();
         let answer = self.client.get_json(self.recorder.endpoint, api::CLOCK, SILENCE).await;
         if let Some(error) = answer.as_ref().err().filter(|it| it.is_revoked()) {
-            self.queue.send(News::Revoked(error.to_string())).ok()?;
+            self.queue.send(News::Denied(error.to_string())).ok()?;
+        }
+        if matches!(answer, Err(net::Error::Refused { status: net::OTHER_PLAN, .. }))
+            && let Some(cause) = self.refresh.hurry()
+        {
+            self.queue.send(News::Denied(cause.clone())).ok()?;
         }
         let writer = answer.ok()?;
         Some(Echo { reader, writer }).filter(|echo| echo.improves(known)).or(known)

@@ -358,12 +358,7 @@ impl<'a> Watch<'a> {
             let live = self.followers.as_mut().map(|it| it.receive(cluster, POLL)).transpose()?;
             let live = live.into_iter().flatten().map(|it| (it.0, it.1, None));
             events = self.accept(live)?;
-            if self.was_live && self.searched.elapsed() >= POLL {
-                self.searched = Instant::now();
-                let mut cursors = lock(&self.cursors);
-                cursors.excuse(lanes.unplaced(), self.searched);
-                cursors.find_stalls(self.searched, &mut events);
-            }
+            self.search_for_stalls(lanes.unplaced(), &mut events);
         }
         self.lanes = (!lanes.are_over()).then_some(lanes);
         Ok(events)
@@ -481,14 +476,24 @@ impl<'a> Watch<'a> {
             }
         };
         let mut events = self.accept(series.into_iter().map(|it| (it.0, it.1, None)))?;
-        if self.was_live && self.searched.elapsed() >= POLL {
+        let has_searched = self.search_for_stalls(std::iter::empty(), &mut events);
+        Ok((!(has_searched && events.is_empty() && self.is_outdated())).then_some(events))
+    }
+
+    /// If that is due, which it returns.
+    fn search_for_stalls(
+        &mut self,
+        excused: impl Iterator<Item = u32>,
+        events: &mut Vec<Event>,
+    ) -> bool {
+        let is_due = self.was_live && self.searched.elapsed() >= POLL;
+        if is_due {
             self.searched = Instant::now();
-            lock(&self.cursors).find_stalls(self.searched, &mut events);
-            if events.is_empty() && self.is_outdated() {
-                return Ok(None);
-            }
+            let mut cursors = lock(&self.cursors);
+            cursors.excuse(excused, self.searched);
+            cursors.find_stalls(self.searched, events);
         }
-        Ok(Some(events))
+        is_due
     }
 
     /// A series with no type of its own has that of the present model.

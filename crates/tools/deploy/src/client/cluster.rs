@@ -43,6 +43,7 @@ pub struct Cluster {
     pub scratch: Vec<Arc<TempDir>>,
     /// A host's message that the bundle has been revoked.
     pub revocation: Arc<OnceLock<String>>,
+    pub refresh: Arc<crate::moves::Refresh>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -232,6 +233,7 @@ impl Cluster {
             salvage: None,
             scratch: Vec::new(),
             revocation: Arc::default(),
+            refresh: Arc::default(),
         };
         if !is_listed && form != Form::Released {
             cluster.check_past()?;

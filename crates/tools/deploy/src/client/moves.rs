@@ -11,9 +11,11 @@ use futures_util::future::select_ok;
 use net::{Client, Network};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{sync::Notify, task::JoinSet, time::timeout};
 
 /// How long a client waits for silent hosts before it goes on with the addresses that it has.
 const LIMIT: Duration = Duration::from_millis(250);
@@ -22,7 +24,28 @@ const LATER_LIMIT: Duration = Duration::from_secs(2);
 /// Once most hosts have answered, the rest get this, and as long again as those took.
 const STRAGGLERS: Duration = Duration::from_millis(20);
 const INTERVAL: Duration = Duration::from_secs(1);
+const HURRIED: Duration = Duration::from_millis(100);
 const HOSTS_AT_A_TIME: usize = 4;
+
+/// Ties a client's other connections to the thread that takes a later plan into its bundle.
+#[derive(Debug, Default)]
+pub struct Refresh {
+    is_due: Notify,
+    failure: OnceLock<String>,
+}
+
+impl Refresh {
+    /// For a client that a host has refused since it runs another plan. Gives the cause if the bundle cannot follow.
+    pub fn hurry(&self) -> Option<&String> {
+        self.is_due.notify_one();
+        self.failure.get()
+    }
+
+    /// Returns once it has been hurried.
+    pub async fn due(&self) {
+        self.is_due.notified().await
+    }
+}
 
 /// Whose word a client has before it goes on.
 pub enum Whom {
@@ -79,7 +102,8 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
             let _ = first_round.send(moves);
             for some in hosts.chunks(HOSTS_AT_A_TIME).cycle().take_while(|_| !opened.has_changed())
             {
-                tokio::time::sleep(INTERVAL).await;
+                tokio::time::sleep(HURRIED).await;
+                let _ = timeout(INTERVAL - HURRIED, opened.refresh.due()).await;
                 ask(some, (LATER_LIMIT, LIMIT)).await;
             }
         });
@@ -152,7 +176,9 @@ async fn ask_by_hints(cluster: &Cluster) -> Option<Moves> {
 /// Also says how many answered. What is new to the network is noted in its bundle.
 async fn ask(
     client: &Client,
-    Cluster { dir, network: Network { credentials, directory }, revocation, .. }: &Cluster,
+    Cluster {
+        dir, network: Network { credentials, directory }, revocation, refresh: shared, ..
+    }: &Cluster,
     hosts: &[u32],
     (mut limit, stragglers): (Duration, Duration),
 ) -> (Moves, usize) {
@@ -166,8 +192,17 @@ async fn ask(
         timeout(limit.saturating_sub(began.elapsed()), asked.join_next()).await
     {
         if let Ok((host, Err(net::Error::Refused { status: net::OTHER_PLAN, .. }))) = answer {
-            // A bundle that cannot be written goes on being refused, with the cause.
-            if refresh(dir, client, host, limit).await == Some(true) || began.elapsed() > limit {
+            match refresh(dir, client, host, limit).await {
+                Some(Ok(true)) => break,
+                Some(Err(Error::File { path, cause }))
+                    if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) =>
+                {
+                    let what = "the plan has been changed, and this bundle cannot take the new one";
+                    shared.failure.get_or_init(|| format!("{what}: {}: {cause}", path.display()));
+                }
+                _ => {}
+            }
+            if began.elapsed() > limit {
                 break;
             }
         }
@@ -202,7 +237,12 @@ pub async fn succession(client: &Client, host: u32) -> Option<Succession> {
 
 /// Takes a host's plan into the bundle, unless all that keep it are silent for `limit`. Returns whether
 /// the bundle has changed.
-async fn refresh(dir: &Path, client: &Client, host: u32, limit: Duration) -> Option<bool> {
+async fn refresh(
+    dir: &Path,
+    client: &Client,
+    host: u32,
+    limit: Duration,
+) -> Option<Result<bool, Error>> {
     let succession = succession(client, host).await?;
     if !succession.keepers.contains_key(&host) {
         let client = Client::new(&reaching(client.network(), &succession.keepers)).ok()?;
@@ -210,6 +250,6 @@ async fn refresh(dir: &Path, client: &Client, host: u32, limit: Duration) -> Opt
         select_ok(succession.keepers.keys().map(ask)).await.ok()?;
     }
     let (dir, network) = (dir.to_owned(), client.network().clone());
-    let install = move || install_client(&dir, Vec::new(), &network, &succession).ok();
-    tokio::task::spawn_blocking(install).await.ok()?
+    let install = move || install_client(&dir, Vec::new(), &network, &succession);
+    tokio::task::spawn_blocking(install).await.ok()
 }

@@ -96,7 +96,7 @@ impl Cluster {
     /// Returns those hosts, each with the cause.
     pub fn back_up_events(&self, dir: &Path) -> Result<BTreeMap<String, String>, Error> {
         let logbook = Logbook::within(dir);
-        let own = logbook.pages();
+        let own = logbook.sound_lengths();
         let first_difference = |theirs: Lengths| {
             let page = theirs.into_iter().find(|(page, bytes)| own.get(page) != Some(bytes));
             page.map_or(u64::MAX, |it| it.0.day)

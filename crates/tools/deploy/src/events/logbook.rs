@@ -87,6 +87,12 @@ impl Logbook {
         fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(page).collect()
     }
 
+    /// The same without damaged lines. It reads every page.
+    pub fn sound_lengths(&self) -> Lengths {
+        let length = |page| lines(&self.read(page)).map(|it| it.0.len() as u64).sum();
+        self.pages().into_keys().map(|page| (page, length(page))).collect()
+    }
+
     pub fn length(&self, page: Page) -> u64 {
         self.path(page).metadata().map_or(0, |it| it.len())
     }

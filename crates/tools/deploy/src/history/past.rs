@@ -362,6 +362,14 @@ impl Cluster {
         ended.chain(present).enumerate().map(record).collect()
     }
 
+    /// Whether this is a backup as it was stored, and that its last chapter. Only the machine that made the backup has
+    /// worked out the state in which that chapter closes.
+    pub fn is_backed_up_at(&self, chapter: &Chapter) -> bool {
+        !self.has_logs()
+            && self.scratch.is_empty()
+            && self.past.plans().last() == Some(&chapter.plan)
+    }
+
     /// Makes a backup of `dir`, whose shelf has the volumes of this [ended](Self::ended) cluster. The
     /// files of an earlier backup there give way in one durable step.
     pub fn write_backup(&self, dir: &Path) -> Result<(), Error> {

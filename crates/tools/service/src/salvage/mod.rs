@@ -27,7 +27,7 @@ pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Er
             let Some(floor) = begin_after(&mut ended, name)? else {
                 let next = ended.past.chapters[chapter].edition + 1;
                 if next < ended.past.editions.len() {
-                    cluster = begin_with_edition(ended, next).ok_or(lost)?;
+                    cluster = begin_with_edition(ended, next)?.ok_or(lost)?;
                     let (lost, from) = (volumes::Error::Lost(name), cluster.past.editions[0].from);
                     tell(
                         &format!("{lost}, so the backup begins with the model of tick {from}"),
@@ -75,7 +75,10 @@ fn last_lost(ended: &Cluster) -> Option<(Name, usize, u32)> {
 fn begin_after(ended: &mut Cluster, lost: Name) -> Result<Option<u64>, Error> {
     let ends = ended.past.chapters.iter().flat_map(|it| &it.heads).map(|head| head.reach);
     let (last, mut timeline) = (ends.max().unwrap_or(0), Timeline::new(ended));
-    let mut base = replayed_base(&mut timeline, lost.reach + 1);
+    let [mut base, again] = [(); 2].map(|()| replayed_base(&mut timeline, lost.reach + 1));
+    if base.as_ref().map(Volume::name) != again.as_ref().map(Volume::name) {
+        return Err(Error::Unsteady(lost.reach + 1));
+    }
     let mut ticks = BTreeSet::from_iter((lost.reach..last + INTERVAL).step_by(INTERVAL as usize));
     ticks.extend(ended.past.editions.iter().map(|it| it.from));
     ticks.extend(ended.past.chapters.iter().filter_map(|it| Some(it.closing.as_ref()?.0)));
@@ -107,12 +110,19 @@ fn replayed_base(timeline: &mut Timeline, tick: u64) -> Option<Volume> {
     Some(Envelope { state, findings, ..Envelope::default() }.into_base(tick))
 }
 
-/// Forgets all models before this one, whose first state has each region at its own tick. None if that state is not
-/// stored, or if the floor has passed it.
-fn begin_with_edition(mut ended: Cluster, number: usize) -> Option<Cluster> {
+/// Forgets all models before this one, whose first state has each region at its own tick. So has the base, if
+/// the floor has passed the first of those ticks. None if neither is stored.
+fn begin_with_edition(mut ended: Cluster, number: usize) -> Result<Option<Cluster>, Error> {
+    let Edition { from, state, .. } = &ended.past.editions[number];
+    match ended.past.base.filter(|it| it.name.reach > *from) {
+        Some(base) => {
+            let settled = settled_base(&Timeline::new(&ended), base, number)?;
+            set_base(&mut ended, &settled)?
+        }
+        None if matches!(state, FirstState::ByName { .. }) => return Ok(None),
+        None => Arc::make_mut(&mut ended.past).base = None,
+    }
     let past = Arc::make_mut(&mut ended.past);
-    let Edition { from, state, .. } = &past.editions[number];
-    (past.floor() <= *from && !matches!(state, FirstState::ByName { .. })).then_some(())?;
     let first = past.chapters.partition_point(|it| it.edition < number);
     let placement = past.placements.range(..=first).next_back().map(|it| (first, it.1.clone()));
     let placements = placement.into_iter().chain(past.placements.split_off(&first));
@@ -120,8 +130,7 @@ fn begin_with_edition(mut ended: Cluster, number: usize) -> Option<Cluster> {
     (past.editions, past.chapters) =
         (past.editions.split_off(number), past.chapters.split_off(first));
     past.chapters.iter_mut().for_each(|it| it.edition -= number);
-    past.base = None;
-    Some(ended)
+    Ok(Some(ended))
 }
 
 /// Gives up the ticks of a plan that has ended from a lost volume on, and all later plans.
@@ -181,7 +190,7 @@ fn begin_at_floor(ended: &mut Cluster, tell: Tell) -> Result<(), Error> {
         }
         tell(&format!("zone {zone} ends before tick {floor}, where the kept history begins"), 0, 0);
     }
-    let settled = settled_base(&Timeline::new(ended), base)?;
+    let settled = settled_base(&Timeline::new(ended), base, 0)?;
     set_base(ended, &settled)
 }
 
