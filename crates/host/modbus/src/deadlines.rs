@@ -30,7 +30,7 @@ pub fn check(fit: &Fit) -> Result<Vec<Fault>, Fault> {
 
 /// The heads that could stay lit past their limit if this gateway died. [`check`] refuses a map that has any.
 pub fn unguarded(fit: &Fit) -> HashSet<usize> {
-    let lasts = fit.timing.answer + ms(fit.needs.watchdog_ms.unwrap_or(0));
+    let lasts = fit.slow_scans + fit.timing.answer + ms(fit.needs.watchdog_ms.unwrap_or(0));
     let late = fit.lamps().filter(|(_, placed)| placed.age + lasts > fit.max_age).map(|it| it.0);
     late.map(|it| it.head).chain(feeders::unguarded(fit)).collect()
 }
@@ -96,7 +96,7 @@ fn check_twins(fit: &Fit) -> Result<(), Fault> {
 fn check_lamps(fit: &Fit) -> Result<Option<Fault>, Fault> {
     let (timing, limit) = (&fit.timing, fit.max_age);
     let margin = |output: &Output, timing: &Timing| match fit.split_units.contains(&output.unit) {
-        true => timing.margin().max(timing.rescue()),
+        true => timing.margin().max(timing.rescue() + fit.slow_scans),
         false => timing.margin(),
     };
     // The limits at which a lamp is accepted, and at which it outlasts every takeover.
@@ -187,7 +187,7 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
     else {
         return Ok(());
     };
-    let (name, age) = (&point.name, placed.age + timing.answer);
+    let (name, age) = (&point.name, placed.age + fit.slow_scans + timing.answer);
     let room = fit.max_age.saturating_sub(age + timing.write_gap() + start(timing));
     // The leader's gateway may die with its host. If there is no room for a slow takeover, the lamps' note says so.
     let handover = match fit.lamps().all(|it| it.1.is_sole) {
@@ -226,7 +226,8 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
 fn note_second_death(fit: &Fit) -> Option<Fault> {
     let exposed = fit.lamps().filter(|it| fit.split_units.contains(&it.0.unit));
     let (Output { row, .. }, placed) = exposed.min_by_key(|it| Reverse(it.1.age))?;
-    let enough = placed.age + fit.timing.second_death() + ms(fit.needs.watchdog_ms?);
+    let enough =
+        placed.age + fit.slow_scans + fit.timing.second_death() + ms(fit.needs.watchdog_ms?);
     let [enough, limit] = [enough, fit.max_age].map(|it| it.as_millis());
     let cause = format!(
         "`{}` could outlast the lamps' age limit by {} ms if both hosts' gateways died one just after the \

@@ -95,15 +95,23 @@ impl Gateway {
         let again = if map.is_file() { map::read(map)? } else { mapped.clone() };
         map::check_names(map, &mapped)?;
         channel::await_signals(map, &mapped, driver, is_ahead, tell)?;
-        let first = channel::load(map, &mapped, driver)?.into_iter().zip(&mapped);
+        let first = Vec::from_iter(channel::load(map, &mapped, driver)?.into_iter().zip(&mapped));
+        let mut slow_scans = Duration::ZERO;
+        for (channel, device) in &first {
+            let needs = Needs::new(device, channel, period).map_err(refuse)?;
+            slow_scans = channel.fit(&needs).slow_scans.max(slow_scans);
+        }
+        let needs_of = |device, channel: &_| {
+            Needs::new(device, channel, period).map(|it| it.beside(slow_scans)).map_err(refuse)
+        };
         let (mut loaded, mut notes) = (Vec::new(), Vec::new());
-        for ((mut channel, device), again) in first.zip(&again) {
-            let needs = Needs::new(device, &channel, period).map_err(refuse)?;
+        for ((mut channel, device), again) in first.into_iter().zip(&again) {
+            let needs = needs_of(device, &channel)?;
             let fit = channel.fit(&needs);
             notes.extend(deadlines::check(&fit).map_err(refuse)?);
             channel.outputs.adopt(&fit);
             let plan = channel.plan(fit, device.limits.has_single_writes == Some(true));
-            let needs = [needs, Needs::new(again, &channel, period).map_err(refuse)?];
+            let needs = [needs, needs_of(again, &channel)?];
             let timing = channel.fit(&needs[1]).timing;
             let monitor = Monitor::new(again, &mut channel, timing).map_err(refuse)?;
             let troubles = Troubles::new(&device.server, tell);

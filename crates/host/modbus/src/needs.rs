@@ -15,6 +15,9 @@ use std::mem::discriminant;
 use std::time::Duration;
 use trace::Kind;
 
+/// Any driver may scan so seldom, and a planned age has been seen to cover that.
+const USUAL_SCAN: Duration = Duration::from_millis(50);
+
 #[derive(Serialize, Deserialize)]
 pub struct Needs {
     pub server: String,
@@ -24,6 +27,8 @@ pub struct Needs {
     /// For each unit with inputs: the first, and the number of reads.
     pub scans: Vec<(Mention, u32)>,
     has_late_answers: bool,
+    /// The [`Fit::slow_scans`] of the map's devices when it was read.
+    slow_scans: Duration,
     /// The first inputs of two reads that are [twins].
     pub twins: Option<[Mention; 2]>,
     /// With their units, in the order of their places, as are the outputs.
@@ -104,6 +109,8 @@ impl Whereabouts {
 pub struct Fit<'a> {
     pub needs: &'a Needs,
     pub max_age: Duration,
+    /// How much older the map's readings get than a usual driver's. Any lamp may show any of them.
+    pub slow_scans: Duration,
     pub timing: Timing,
     pub blocks: Vec<Block>,
     /// Without those that a change has dropped.
@@ -156,7 +163,21 @@ impl Needs {
         };
         let (server, watchdog_ms) = (server.clone(), limits.watchdog_ms);
         let has_late_answers = limits.has_late_answers != Some(false);
-        Ok(Self { server, timing, watchdog_ms, scans, has_late_answers, twins, inputs, outputs })
+        Ok(Self {
+            server,
+            timing,
+            watchdog_ms,
+            scans,
+            has_late_answers,
+            slow_scans: Duration::ZERO,
+            twins,
+            inputs,
+            outputs,
+        })
+    }
+
+    pub fn beside(self, slow_scans: Duration) -> Self {
+        Self { slow_scans, ..self }
     }
 
     /// `place` is asked about each row's stream, and `latch` about each input, in the order of their places.
@@ -189,9 +210,13 @@ impl Needs {
                 split_units.insert(output.unit);
             }
         }
+        let readings = self.scans.iter().map(|it| timing.usual_reading_age(it.1));
+        let slow_scans =
+            readings.map(|it| it.saturating_sub(USUAL_SCAN)).fold(self.slow_scans, Ord::max);
         Fit {
             needs: self,
             max_age,
+            slow_scans,
             timing,
             blocks,
             outputs,
@@ -219,7 +244,9 @@ impl Fit<'_> {
         for (_, Placed { controller, age, .. }) in exposed() {
             oldest.entry(controller).and_modify(|it| *it = *age.max(it)).or_insert(*age);
         }
-        let life = |placed: &Placed| self.max_age.saturating_sub(oldest[&placed.controller]);
+        let life = |placed: &Placed| {
+            self.max_age.saturating_sub(oldest[&placed.controller] + self.slow_scans)
+        };
         exposed().map(|(output, placed)| (output.head, life(placed))).collect()
     }
 }

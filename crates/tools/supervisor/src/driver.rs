@@ -49,7 +49,12 @@ impl Driver {
     pub fn start(bundle: &HostBundle, origin: Origin) -> Result<Self> {
         let (profile, mut files) = (storage::profile(bundle), Files { bundle, ports: None });
         let machine = control::Host::start(profile, origin, rand::random(), now(), &mut files);
-        let machine = machine.map_err(|end| explain(bundle, end))?;
+        let machine = machine.map_err(|end| {
+            if matches!(end, End::Replaced) {
+                dismiss_drivers(bundle);
+            }
+            explain(bundle, end)
+        })?;
         bundle.adopt();
         Ok(Self {
             status: watch::Sender::new(machine.plan_status()),
@@ -73,6 +78,13 @@ impl Driver {
 
     pub fn reply(&self, request: RequestId, reply: Reply) {
         let _ = lock(&self.requests).1.remove(&request).map(|it| it.send(reply));
+    }
+}
+
+/// For a host that has been replaced or retired, once its nodes have ended.
+pub fn dismiss_drivers(bundle: &HostBundle) {
+    if let Err(cause) = bundle.close_field() {
+        tracing::warn!("end this host's drivers, which cannot be told that it is gone: {cause}");
     }
 }
 

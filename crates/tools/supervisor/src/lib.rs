@@ -81,6 +81,7 @@ pub struct Supervisor {
     host: Arc<Host>,
     tasks: JoinSet<anyhow::Result<()>>,
     interrupts: [Signal; 2],
+    is_replaced: bool,
     _witness_writer: WitnessWriter,
 }
 
@@ -160,6 +161,11 @@ pub fn run(
                 part(&host, PARTING).await
             }
             Ok(End::Plan(_) | End::Overruled | End::Run) => {}
+        }
+        if supervisor.is_replaced {
+            drop(supervisor);
+            driver::dismiss_drivers(&host.bundle);
+            return end.map(|_| Sequel::Exit);
         }
         match end? {
             End::Plan(origin) => return Ok(Sequel::Next(supervisor.into_successor(origin).into())),
@@ -356,7 +362,7 @@ impl Supervisor {
         let may_fire = host.bundle.is_local() || host.bundle.check_report_cells().is_ok();
         host.release(|node| node.role != Role::Recorder && (may_fire || !node.role.fires()));
         host.step(control::host::Event::Timer);
-        Ok(Self { host, tasks, interrupts, _witness_writer })
+        Ok(Self { host, tasks, is_replaced: false, interrupts, _witness_writer })
     }
 
     /// Supervises until `work` ends, the run fails, or someone asks for its end.
@@ -375,7 +381,10 @@ impl Supervisor {
             end = self.host.await_end() => match end? {
                 control::host::End::Switched(origin) => Ok(End::Plan(origin)),
                 control::host::End::Overruled if !self.host.bundle.runs_its_bundle() => Ok(End::Overruled),
-                end => Err(driver::explain(&self.host.bundle, end).into()),
+                end => {
+                    self.is_replaced = matches!(end, control::host::End::Replaced);
+                    Err(driver::explain(&self.host.bundle, end).into())
+                }
             },
             () = self.host.upgrade.notified() => {
                 tokio::select! {

@@ -65,6 +65,11 @@ impl Timing {
         self.period.max(self.requests(reads)) + self.cycle()
     }
 
+    /// The same while no unit times out.
+    pub fn usual_reading_age(&self, reads: u32) -> Duration {
+        self.period.max(self.requests(self.writes + self.reads)) + self.requests(reads)
+    }
+
     /// The same if all other units die together. Each has one time-out in place of at least one answer.
     pub fn worst_reading_age(&self, reads: u32) -> Duration {
         self.reading_age(reads)

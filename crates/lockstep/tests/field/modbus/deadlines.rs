@@ -77,6 +77,19 @@ fn an_age_limit_that_leaves_no_time_for_a_slow_request_is_refused() {
 }
 
 #[test]
+fn a_watchdog_must_leave_time_for_the_scans_of_the_maps_slowest_device() {
+    let model = "node main(a: bool) returns (x: bool); let x = not a; tel";
+    let (site, _run) = hut(model, "a x", "a,true\nx,false", "--field a");
+    let [(_tracks, slow), (_lamps, quick)] = [(); 2].map(|()| device(Limits::default()));
+    // Readings that take 48 ms get 96 ms old, which is 46 more than a usual driver's.
+    for (answer, most) in [(1, "at most 415"), (48, "at most 369")] {
+        let rows = format!("{quick},x,coil,0,1,5,20,499\n{slow},a,discrete,0,1,{answer},90");
+        site.write("map.csv", &format!("device,{HEADER}\n{rows}"));
+        site.expect(2, most, "modbus --dir run --map map.csv");
+    }
+}
+
+#[test]
 fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
     let (site, (device, address)) = (near_and_far(), device(Limits::default()));
     // The margin is 12 ms more than the time-out.

@@ -66,6 +66,33 @@ fn a_change_that_leaves_a_units_lamps_on_two_hosts_is_refused() {
     site.ok(change);
 }
 
+#[test]
+fn the_gateway_of_a_retired_host_falls_silent() {
+    let (site, (device, address)) = (two_lamps(), device(Limits::default()));
+    let host = |number: u8, keys: &str| {
+        format!("[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\n{keys}\n", site.subnet())
+    };
+    let leaving = host(2, "controllers = ['post']\nrecorders = false");
+    site.write("hosts.toml", &(host(1, "controllers = ['hut']") + &leaving));
+    let files = "model.lus --placement placement.csv --hosts hosts.toml";
+    site.ok(&format!("bundle {files} --out b --safe safe.csv"));
+    let [_staying, leaving] = [1, 2].map(|it| site.spawn(&format!("host b/hosts/h{it}")));
+    site.ok("begin --bundles b");
+    let map = write_map(&site, address, "signal,table,address\ny,coil,0");
+    let gateway = site.spawn(&format!("modbus --dir b/hosts/h2/data --map {map}"));
+    await_words(&device, RED, &[1]);
+    site.write("hosts.toml", &host(1, "controllers = ['hut', 'post']"));
+    site.ok(&format!("change {files} --bundles b --yes"));
+    leaving.expect(2, "retired");
+    await_told(&gateway, "no longer have `y`");
+    await_words(&device, RED, &[0]);
+    eventually("it writes no more", || {
+        device.take_record();
+        std::thread::sleep(ms(1_000));
+        take_writes(&device).is_empty().then_some(())
+    });
+}
+
 /// The track of `y` is wired only to the home, so the new leader has no value of `y`.
 #[test]
 fn a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value() {

@@ -383,6 +383,27 @@ impl HostBundle {
             .at(&path)
     }
 
+    /// Tells this machine's drivers that it runs no controller, and never will. They would take its end for a stop, and go on
+    /// writing safe values to lamps that another host now has.
+    pub fn close_field(&self) -> Result<(), Error> {
+        let catalogue = Catalogue {
+            format: catalogue::FORMAT,
+            run: self.share.run,
+            follows: None,
+            staged: None,
+            clock_offsets: catalogue::clock_offsets(),
+            max_age_ms: self.settings.field.max_age_ms,
+            inputs: Vec::new(),
+            numbers: Vec::new(),
+            fed: Vec::new(),
+            streams: Vec::new(),
+            has_all_streams: true,
+            ports: Vec::new(),
+            links: None,
+        };
+        self.publish_field(&serde_json::to_vec(&catalogue).expect("it has no paths")).map(drop)
+    }
+
     /// Gives it to them again, if it has been deleted, damaged or put back.
     pub fn mend_field(&self, json: &[u8]) -> Result<(), Error> {
         let text = catalogue::text(&self.data, json).at(&self.data)?;
