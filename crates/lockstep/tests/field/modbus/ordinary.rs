@@ -83,6 +83,9 @@ fn assert_no_lamp_falls(controllers: usize, units: usize, answer: u64, timeout: 
             let gateways = ["home", "standby"]
                 .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
             await_greens(&server);
+            // Two new gateways that each lead some lamps put out the other's until they have heard of each other.
+            site.await_more("run", if controllers > 1 { 50 } else { 0 });
+            let began = if controllers > 1 { since_boot().as_millis() } else { 0 };
             let is_calm =
                 is_calm_during(&site, [&run, &server, &gateways[0], &gateways[1]], || {
                     site.await_more("run", 50);
@@ -90,7 +93,9 @@ fn assert_no_lamp_falls(controllers: usize, units: usize, answer: u64, timeout: 
                     site.await_more("run", 50);
                 });
             signal(server.pid(), Signal::KILL);
-            let changes = Vec::from_iter(std::iter::from_fn(|| server.line()));
+            let is_new =
+                |line: &String| line.rsplit(' ').next().unwrap().parse::<u128>().unwrap() >= began;
+            let changes = Vec::from_iter(std::iter::from_fn(|| server.line()).filter(is_new));
             let told = gateways.map(|it| it.stderr()).concat();
             assert!(!told.contains("may fall"), "{told}");
             assert!(changes.is_empty() || !is_calm, "{changes:?}: {told}");
@@ -105,7 +110,7 @@ fn await_greens(server: &Background) {
         || coils.iter().any(|(&(_, coil), &on)| on != u16::from(coil % 3 == 2))
     {
         let line = server.line().expect("the server runs");
-        let numbers = Vec::from_iter(line.split(' ').map(|it| it.parse::<u16>().unwrap()));
+        let numbers = Vec::from_iter(line.split(' ').take(3).map(|it| it.parse::<u16>().unwrap()));
         coils.insert((numbers[0], numbers[1]), numbers[2]);
     }
 }

@@ -1,6 +1,7 @@
-"""A pymodbus server on loopback: pymodbus_device.py PORT UNITS DELAY_MS. It prints each write that changes a coil."""
+"""A pymodbus server on loopback: pymodbus_device.py PORT UNITS DELAY_MS. It prints each write that changes a coil, with its time."""
 import asyncio
 import sys
+import time
 
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
@@ -18,7 +19,7 @@ def device(unit):
         for coil, value in enumerate(values or [], address):
             if coils.get(coil) != value:
                 coils[coil] = value
-                print(unit, coil, int(value), flush=True)
+                print(unit, coil, int(value), int(time.clock_gettime(time.CLOCK_BOOTTIME) * 1000), flush=True)
 
     def table(kind, value):
         return [SimData(0, count=128, values=value, datatype=kind)]

@@ -1,0 +1,21 @@
+# A retired host's gateway fought for its lamp
+
+Found by model-run outside testing. After a change or a replacement had moved a lamp to another host, it fell 272 times in 3 s.
+
+## Cause
+
+The retired host left its last catalogue, so its drivers took its end for a stop. A gateway then writes the safe value for good.
+
+## Fix
+
+A host that learns that it has been replaced or retired leaves a catalogue with no controllers. Its drivers say that their signals are gone, leave their lamps safe once, and fall silent.
+
+We also weighed letting any gateway fall silent while its host is down. But then each stop would trip the watchdogs, and a head could go dark where it shows Red today.
+
+## Test
+
+`the_gateway_of_a_retired_host_falls_silent` in `crates/lockstep/tests/field/modbus`.
+
+## What is left
+
+A host whose `lockstep host` is not running learns nothing, so its drivers must be ended by hand, as the guide now says.
