@@ -34,6 +34,11 @@ pub enum Slip {
     Flips(u8),
     Sets(u8),
     Clears(u8),
+    /// Each result becomes some other number, by this seed, of which only the bits of the mask differ.
+    Garbles {
+        seed: u64,
+        mask: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,5 +93,9 @@ pub fn result(unit: Unit, right: u64) -> u64 {
         Some(Slip::Flips(bit)) => right ^ 1 << bit,
         Some(Slip::Sets(bit)) => right | 1 << bit,
         Some(Slip::Clears(bit)) => right & !(1 << bit),
+        Some(Slip::Garbles { seed, mask }) => {
+            let mixed = (right ^ seed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            right ^ (mixed ^ mixed >> 32) & mask
+        }
     }
 }

@@ -106,18 +106,28 @@ fn compare(test: Test, a: u64, b: u64) -> u64 {
     !(holds & is_less | holds >> 1 & is_equal | holds >> 2 & is_greater)
 }
 
-/// `-xy - 1` is `(-x - 1)y + y - 1`. The multiplier gets half of `a`, so that a wrong bit in its result has
-/// twice the weight that it has in channel A.
+/// By shifts and sums, one for each bit of the smaller factor. A multiplier whose errors follow no pattern could spoil
+/// any two products alike.
+#[inline(always)]
+fn whole_product(x: u64, y: u64) -> u128 {
+    let (mut bits, larger, mut sum) = (x.min(y), u128::from(x.max(y)), 0);
+    while bits != 0 {
+        sum += larger << bits.trailing_zeros();
+        bits &= bits - 1;
+    }
+    sum
+}
+
 #[inline(always)]
 fn product(a: u64, y: u64) -> u64 {
-    let rest = (y & (a & 1).wrapping_neg()).wrapping_add(y).wrapping_sub(1);
-    cpu::add(cpu::mul(a >> 1, y) << 1, rest)
+    !(whole_product(!a, y) as u64)
 }
 
 #[inline(always)]
 fn checked_product(a: u64, y: u64) -> Option<u64> {
-    let exact = wide(a).wrapping_mul(wide(y)).wrapping_add(wide(y)).wrapping_sub(1);
-    i64::try_from(exact).is_ok().then(|| product(a, y))
+    let (x, y) = (!a as i64, y as i64);
+    let size = whole_product(x.unsigned_abs(), y.unsigned_abs()) as i128;
+    i64::try_from(if (x < 0) == (y < 0) { size } else { -size }).ok().map(|it| !it as u64)
 }
 
 #[inline(always)]

@@ -195,11 +195,12 @@ mod tests {
     use rand::seq::IndexedRandom;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
-    /// Four states and `constants` constants, then code that mostly builds on its last result.
-    fn random_stage(rng: &mut StdRng, constants: u32) -> Stage {
+    /// Four states and `constants` constants, then code that mostly builds on its last result. Only results that the row
+    /// leaves out can be links of a chain, so a stage that `has_chains` shows few.
+    fn random_stage(rng: &mut StdRng, constants: u32, has_chains: bool) -> Stage {
         use Op::*;
         let ops = [Add, Add, Mul, Mul, Sub, Mod, Div, And, Or, Not, Select, Neg, BitOr];
-        let chains = [And, Or].repeat(rng.random_range(0..20));
+        let chains = [And, Or].repeat(if has_chains { rng.random_range(0..20) } else { 0 });
         let ops = [&ops[..], &chains, &[Test::Eq, Test::Lt, Test::Ge].map(Compare)].concat();
         let first = 4 + constants;
         let end = first + rng.random_range(1..30);
@@ -212,8 +213,8 @@ mod tests {
         };
         let code = (first..end).map(instruction).collect();
         let updates = (0..4).map(|state| (state, rng.random_range(0..end))).collect();
-        let share = rng.random::<f64>().powi(3);
-        let row = (first..end).filter(|_| rng.random_bool(share)).collect();
+        let share = has_chains.then(|| rng.random::<f64>().powi(3));
+        let row = (first..end).filter(|_| share.is_none_or(|it| rng.random_bool(it))).collect();
         Stage { registers, reads: Vec::new(), code, row, updates }
     }
 
@@ -234,12 +235,23 @@ mod tests {
     }
 
     #[test]
-    fn a_routine_gives_what_its_instructions_give_one_by_one_with_chains_faults_and_far_registers()
-    {
+    fn a_routine_gives_what_its_instructions_give_one_by_one_with_faults_and_far_registers() {
+        compare_with_instructions(false);
+    }
+
+    #[test]
+    fn so_it_does_with_chains() {
+        let terms = compare_with_instructions(true);
+        assert!(terms > 5_000, "the cases have only {terms} terms in chains");
+    }
+
+    /// Returns how many terms its chains have had.
+    fn compare_with_instructions(has_chains: bool) -> usize {
         let mut rng = StdRng::seed_from_u64(1);
         let mut terms = 0;
         for case in 0..5_000 {
-            let mut stage = random_stage(&mut rng, if case % 250 == 0 { 65_520 } else { 3 });
+            let mut stage =
+                random_stage(&mut rng, if case % 250 == 0 { 65_520 } else { 3 }, has_chains);
             let mut routine = Routine::new(&stage);
             terms += routine.steps.terms.len();
             let mut registers = Registers::new([&routine].into_iter(), Tables::new());
@@ -259,6 +271,6 @@ mod tests {
                 stage.registers[..4].copy_from_slice(&state);
             }
         }
-        assert!(terms > 5_000, "the cases have only {terms} terms in chains");
+        terms
     }
 }

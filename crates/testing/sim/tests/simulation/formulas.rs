@@ -146,6 +146,22 @@ fn on_a_bad_processor_each_of_channel_bs_rows_is_right_until_it_objects() {
 }
 
 #[test]
+fn so_it_is_on_a_unit_whose_errors_follow_no_pattern() {
+    for unit in Unit::ALL {
+        let mut wrong = 0;
+        for (seed, stage, mut rng) in stages(5_000) {
+            let mask = *[1, 3, 0xff, u64::MAX, rng.random()].choose(&mut rng).unwrap();
+            let defect = Defect { unit, slip: Slip::Garbles { seed: rng.random(), mask } };
+            let right = values!(machine, &stage);
+            let [a, b] = defects::with(Some(defect), || both(&stage));
+            assert!(right.starts_with(&b), "seed {seed}, {defect:?}: {b:x?} for {right:x?}");
+            wrong += usize::from(a != right);
+        }
+        assert!(wrong > 100, "{unit:?} has made only {wrong} stages wrong");
+    }
+}
+
+#[test]
 fn a_flipped_bit_in_a_register_leaves_one_channel_right() {
     let mut wrong = [0, 0];
     for (seed, stage, mut rng) in stages(5_000) {
