@@ -279,12 +279,17 @@ fn streams_go_on_while_the_link_between_two_hosts_that_stand_by_for_each_other_i
     site.write("hosts.toml", &format!("standby = true\n{}", String::from_iter(hosts.map(host))));
     site.ok("generate line --controllers 8 --out .");
     site.ok("bundle model.lus --placement placement.csv --hosts hosts.toml --out b");
-    let _hosts = [0, 1, 2].map(|host| site.spawn(&format!("host b/hosts/h{host}")));
+    let start = |host| site.spawn(&format!("host b/hosts/h{host}"));
+    let (pair, _third) = ([0, 1].map(start), start(2));
     site.ok("begin --bundles b");
     site.await_more("b/client", 50);
     for [from, to] in [[0, 1], [1, 0]].map(|it| it.map(address)) {
         let rule = ["rule", "add", "pref", "1", "from", &from, "to", &to, "blackhole"];
         assert!(Command::new("ip").args(rule).status().unwrap().success());
     }
+    site.await_more("b/client", 150);
+
+    drop(pair);
+    let _pair = [0, 1].map(start);
     site.await_more("b/client", 150);
 }

@@ -12,7 +12,7 @@ use core::time::Duration;
 /// So many alarms in a row are heeded from one recorder.
 const STRIKES: u8 = 3;
 /// Its alarms are heeded again after this long, so a true one is never ignored for good.
-const CALM: Duration = Duration::from_secs(60);
+pub(super) const CALM: Duration = Duration::from_secs(60);
 
 /// The recorder that has raised the latest alarms, with no other recorder's between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

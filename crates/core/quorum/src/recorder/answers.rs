@@ -22,6 +22,12 @@ impl Recorder {
         if let Some(ending) = self.ending() {
             return Ok(Some(Reply { route, answer: Answer::Ended(ending.clone()) }));
         }
+        // That opener finds no quorum, and so makes way for another.
+        if matches!(question, Question::Canvass { .. } | Question::Promise { .. })
+            && self.disowned.is_some_and(|(opener, until)| opener == route.from && self.now < until)
+        {
+            return Ok(None);
+        }
         self.unless_stopped(|this| {
             let clock = this.membership.note(route, question, &this.ledger, &this.tuning, this.now);
             if *question != Question::Starts || without!(StartsAreNoLife) {
@@ -69,7 +75,7 @@ impl Recorder {
                     Some(Answer::Evidence { attempt, era, evidence: this.examine(store, inquiry)? })
                 }
                 Question::Mark { attempt, ref opening } if this.is_meant(attempt) => {
-                    this.mark(store, opening).map(|()| None)?
+                    this.mark(store, route.from, opening).map(|()| None)?
                 }
                 Question::Go { attempt, era } if this.is_meant(attempt) => {
                     this.go(era);

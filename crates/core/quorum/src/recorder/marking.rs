@@ -1,6 +1,7 @@
 //! A recorder's part in opening an era: it promises, reports, takes the bases, and goes (rule 13).
 
 use super::Recorder;
+use super::alarmist::CALM;
 use super::catch_up::CatchUp;
 use super::opener::PROPOSAL_PATIENCE;
 use super::replica::{Offer, Replica};
@@ -192,6 +193,7 @@ impl Recorder {
     pub(super) fn mark<S: Store>(
         &mut self,
         store: &mut S,
+        opener: Address,
         Opening { lineage, bases, is_replayed, keeps_write_off, is_covered }: &Opening,
     ) -> Result<(), S::Error> {
         let (logs, id) = (self.ledger.replicas.len(), lineage.last());
@@ -207,7 +209,10 @@ impl Recorder {
         let is_covered = is_covered[self.ledger.seat]
             && ![without!(CoveredDisk), without!(AuditDigest), without!(MarkedOnce)]
                 .contains(&true);
-        if !(is_due && is_new && is_answered) || differs && is_covered {
+        if !(is_due && is_new && is_answered) {
+            return Ok(());
+        } else if differs && is_covered {
+            self.disowned = Some((opener, self.now + CALM)).filter(|_| !without!(DisownedOpener));
             return Ok(());
         }
         self.is_covered = is_covered;

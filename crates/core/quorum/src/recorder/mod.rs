@@ -79,6 +79,8 @@ pub struct Recorder {
     bases: Vec<u64>,
     /// While it is marked, whether the audit has found that those have all that it has settled.
     is_covered: bool,
+    /// An opener whose bases have contradicted its own audit, and until when it goes unanswered (rule 28).
+    disowned: Option<(Address, Duration)>,
     cells: Cells,
     replies: Vec<Reply>,
     /// Whether its disk has all for which it has ever given a receipt. Unlike being current, that outlasts a start.
@@ -117,6 +119,7 @@ impl Recorder {
             summaries: Summaries::new(),
             bases: Vec::new(),
             is_covered: false,
+            disowned: None,
             cells: Cells::new(wiring, tuning.beat_gap),
             replies: Vec::new(),
             is_intact: false,

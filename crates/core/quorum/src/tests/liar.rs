@@ -260,9 +260,8 @@ fn an_opener_that_gets_a_base_wrong_has_no_audited_disk_set_aside() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-faulty-recorder-holds-up-an-era.md"]
 fn an_era_opens_beside_an_opener_that_always_gets_a_base_wrong() {
-    assert_peers_serve(SHORT_BASE);
+    assert_needs(Rule::DisownedOpener, || assert_peers_serve(SHORT_BASE));
 }
 
 #[test]

@@ -13,6 +13,6 @@ mod recovery;
 mod rollback;
 pub mod rules;
 pub(crate) mod standby;
-mod wires;
+pub(crate) mod wires;
 mod writer;
 mod zone;

@@ -1,5 +1,6 @@
 //! When a writer must give up its epoch, and which recorder it blames for that.
 
+use super::standby::shown_twice;
 use super::{Writer, WriterPhase};
 use crate::SEATS;
 use crate::frames::Status;
@@ -20,15 +21,21 @@ impl Writer {
         is_receipt && (!has_offered || self.lacks(status.tip(), without!(ReceiptDigest)))
     }
 
-    /// Rule 26. A writer that waits for ever keeps no time, and so shuns nobody.
+    /// Rule 26. A writer that waits for ever keeps no time, and so shuns nobody. One that stands by can do without a
+    /// recorder only while the two others agree: beside a cut link, the recorder that hears both instances is always alone.
     #[inline]
     pub(super) fn shun(&mut self) {
-        if self.patience.is_some() && !self.doubts {
-            let is_moving = self.waited == 0 || self.tail.settled == self.len();
-            self.suspects.pass(self.phase == WriterPhase::Running && is_moving || self.stands_by());
-        }
         if let Some(seat) = self.suspects.shunned() {
             self.statuses[seat] = None;
+        }
+        if self.patience.is_some() && !self.doubts {
+            let is_moving = self.waited == 0 || self.tail.settled == self.len();
+            let is_informed = || {
+                let promises = self.statuses.each_ref().map(|it| it.as_ref().map(Status::promised));
+                shown_twice(promises).is_some() || without!(ShunnedWitness)
+            };
+            let leads = self.phase == WriterPhase::Running && is_moving;
+            self.suspects.pass(leads || self.stands_by() && is_informed());
         }
     }
 
@@ -78,5 +85,34 @@ impl Writer {
             self.patience = Some(patience.saturating_mul(2));
         }
         spent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::tests::rules::{Rule, removing};
+    use crate::tests::standby::{HOME, STANDBY, leads, running};
+    use crate::tests::wires::End::{Recorder, Writer};
+
+    /// Each instance is cut off from the recorder beside the other, and the third's word has outbid the standby three times.
+    fn is_relieved() -> bool {
+        let mut zone = running();
+        for (writer, seat) in [(Writer(HOME), Recorder(1)), (Writer(STANDBY), Recorder(0))] {
+            zone.cuts.extend([(writer, seat), (seat, writer)]);
+        }
+        zone.boot_controller(HOME);
+        zone.run(20);
+        assert!(leads(&zone, HOME));
+        let standby = &mut zone.controllers[STANDBY].as_mut().unwrap().writer;
+        (0..3).for_each(|_| standby.suspects.strike(2));
+        zone.run(60);
+        zone.controllers[HOME].as_mut().unwrap().writer.resign();
+        zone.run(100);
+        leads(&zone, STANDBY)
+    }
+
+    #[test]
+    fn a_standby_does_not_go_on_shunning_the_only_recorder_that_hears_both_instances() {
+        assert!(is_relieved() && !removing(Some(Rule::ShunnedWitness), is_relieved));
     }
 }

@@ -105,7 +105,7 @@ impl Writer {
 }
 
 #[inline]
-fn shown_twice<T: Copy + PartialEq>([a, b, c]: [Option<T>; SEATS]) -> Option<T> {
+pub(super) fn shown_twice<T: Copy + PartialEq>([a, b, c]: [Option<T>; SEATS]) -> Option<T> {
     if a.is_some() && (a == b || a == c) { a } else { b.filter(|_| b == c) }
 }
 
