@@ -4,9 +4,12 @@ use super::MILLISECOND_NS;
 use super::pace::RoundTrip;
 use super::window::Receipt;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
 /// A datagram may wait for a medium that sleeps, so the quickest of this many round trips counts.
 const PROBES: usize = 8;
+/// A round trip has no more, unless it lasts over a quarter of a second.
+const MOST_SENDINGS: usize = 128;
 
 /// The worse of two compares as the greater.
 #[derive(
@@ -24,10 +27,12 @@ pub struct Quality {
 pub struct Gauge {
     /// The frame that is being timed, and when it left.
     probe: Option<(u64, u64)>,
+    /// The same for the last frame of each of the latest sendings, in order.
+    sendings: VecDeque<(u64, u64)>,
     round_trips_ms: [u32; PROBES],
     probes: usize,
-    /// The highest frame that had arrived when the last round trip ended.
-    timed: u64,
+    /// The highest frame that had arrived when each of the last two round trips ended, the latest first.
+    timed: [u64; 2],
     /// A bit for each recent sending.
     full: u128,
     receipt: Receipt,
@@ -43,21 +48,28 @@ impl Gauge {
     #[inline]
     pub fn sent(&mut self, now_ns: u64, number: u64, is_full: bool) {
         self.probe.get_or_insert((number, now_ns));
+        if self.sendings.len() == MOST_SENDINGS {
+            self.sendings.pop_front();
+        }
+        self.sendings.push_back((number, now_ns));
         self.full = self.full << 1 | u128::from(is_full);
     }
 
     /// `held_ms` is how long the receipt waited for a frame to ride on, which on an idle link is
-    /// most of the time. If it is for a later frame than the probe, that one waited longer still.
+    /// most of the time. It counts from the highest frame's arrival, so that is the frame to time: the probe has also waited out any pause of the peer.
     /// Gives the round trip that has just ended, if one has.
     #[inline]
     pub fn heard(&mut self, now_ns: u64, receipt: Receipt, held_ms: u16) -> Option<RoundTrip> {
         self.receipt = receipt;
-        let (_, sent_ns) = self.probe.take_if(|probe| probe.0 <= receipt.highest)?;
+        let probe = self.probe.take_if(|probe| probe.0 <= receipt.highest)?;
+        let at = self.sendings.partition_point(|it| it.0 < receipt.highest);
+        let is_kept = at > 0 || self.sendings.len() < MOST_SENDINGS;
+        let &(_, sent_ns) = self.sendings.get(at).filter(|_| is_kept).unwrap_or(&probe);
         let round_trip_ns = now_ns.saturating_sub(sent_ns + u64::from(held_ms) * MILLISECOND_NS);
         self.round_trips_ms[self.probes % PROBES] = (round_trip_ns / MILLISECOND_NS) as u32;
         self.probes += 1;
-        let is_lossy =
-            receipt.shows_heavy_loss_after(std::mem::replace(&mut self.timed, receipt.highest));
+        let is_lossy = receipt.shows_heavy_loss_after(self.timed[1]);
+        self.timed = [receipt.highest, self.timed[0]];
         Some(RoundTrip { length_ns: round_trip_ns, is_lossy })
     }
 

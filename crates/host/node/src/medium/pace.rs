@@ -24,7 +24,7 @@ const TRIAL_NS: u64 = 2_000 * MILLISECOND_NS;
 #[derive(Clone, Copy, Default)]
 pub struct RoundTrip {
     pub length_ns: u64,
-    /// Whether many of the frames since the one before were lost.
+    /// Whether many of the frames of the round trip before were lost.
     pub is_lossy: bool,
 }
 
@@ -42,6 +42,8 @@ struct Trial {
     ends_ns: u64,
     /// What it takes for the round trip of the empty path.
     quickest_ns: u64,
+    /// The most by which a round trip has been quicker than the one before. A growing queue has none of that.
+    jitter_ns: u64,
 }
 
 impl Default for Pace {
@@ -70,9 +72,16 @@ impl Pace {
             && self.latest[0].length_ns.abs_diff(self.latest[ROUND_TRIPS - 1].length_ns)
                 <= TOLERATED_NS / 4;
         let is_delayed = self.queue_ns() > TOLERATED_NS;
+        if let Some(trial) = &mut self.trial {
+            let fall_ns = self.latest[1].length_ns.saturating_sub(self.latest[0].length_ns);
+            trial.jitter_ns = trial.jitter_ns.max(fall_ns);
+        }
         match &mut self.trial {
             _ if !is_delayed => self.trial = None,
-            Some(trial) if overflows || standing_ns > trial.quickest_ns + TOLERATED_NS => {
+            Some(trial)
+                if overflows
+                    || standing_ns > trial.quickest_ns + TOLERATED_NS + trial.jitter_ns =>
+            {
                 (self.trial, self.queued_until_ns) = (None, now_ns + SPAN_NS)
             }
             Some(trial) if now_ns >= trial.ends_ns => {
@@ -81,7 +90,11 @@ impl Pace {
             Some(trial) => trial.quickest_ns = trial.quickest_ns.min(standing_ns),
             None if now_ns < self.queued_until_ns => self.queued_until_ns = now_ns + SPAN_NS,
             None if is_steady && !overflows => {
-                self.trial = Some(Trial { ends_ns: now_ns + TRIAL_NS, quickest_ns: standing_ns })
+                self.trial = Some(Trial {
+                    ends_ns: now_ns + TRIAL_NS,
+                    quickest_ns: standing_ns,
+                    jitter_ns: 0,
+                })
             }
             None => {}
         }

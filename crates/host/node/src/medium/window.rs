@@ -42,10 +42,13 @@ impl Receipt {
         self.missing != 0
     }
 
-    /// Whether over an eighth of the later frames in its window are missing.
+    /// Whether over an eighth of the older half of the later frames in its window are missing. The newer half may only
+    /// have been overtaken.
     pub fn shows_heavy_loss_after(&self, number: u64) -> bool {
         let later = self.highest.saturating_sub(number).min(u128::BITS.into()) as u32;
-        8 * self.missing.unbounded_shl(u128::BITS - later).count_ones() > later
+        let older =
+            self.missing.unbounded_shl(u128::BITS - later).unbounded_shr(u128::BITS - later / 2);
+        8 * older.count_ones() > later / 2
     }
 
     /// Zero outside the window.

@@ -80,3 +80,22 @@ fn a_longer_route_is_not_taken_for_a_queue() {
         assert!(behind <= on_the_way + 2 * u64::from(loss > 0.0), "{behind} rows in case {seed}");
     }
 }
+
+#[test]
+fn a_longer_route_with_jitter_is_not_taken_for_a_queue() {
+    for (seed, jitter_ms) in (0..40).zip([15, 20, 25, 40].into_iter().cycle()) {
+        let mut pipelines = Pipelines::new(seed);
+        pipelines.rate(2);
+        pipelines.world.conditions.loss = 1.0;
+        pipelines.world.run(50 * MS);
+        let conditions = &mut pipelines.world.conditions;
+        (conditions.delay_ns, conditions.jitter_ns, conditions.loss) =
+            (35 * MS, jitter_ms * MS, 0.0);
+        pipelines.rate(5);
+        let before = pipelines.world.counts(0).sent;
+        assert_eq!(pipelines.rate(10), 50, "seed {seed}");
+        // A link that takes the route for a queue sends about 300.
+        let sent = pipelines.world.counts(0).sent - before;
+        assert!(sent > 1_500, "{sent} datagrams with seed {seed}");
+    }
+}
