@@ -9,7 +9,7 @@ Model-run outside testing found it, and [the earlier account](n-one-cut-link-blo
 The earlier account feared that every argument about a start would have to be made again. That is so only if B speaks for C. Here B's core never sees the message: A gets C's own sealed reply to its own nonce. The log already allows for messages that are late or
 repeated, so it gains no rule, and its model check is unchanged. Both B and C check that they know the same machines for the zone as A does, so a replaced machine gets no further by the detour.
 
-**Cost.** C takes B's word that a request is A's, and A takes B's that the reply is C's. That matters only if B's host is an attacker's, which was not covered before either. A long reply must reach B within 4 s. A host with an empty or moved disk still has to greet its peers directly.
+**Cost.** At first C took B's word that a request is A's, which [a tag has ended](r-detour-lets-a-thief-pose-as-a-peer.md). A long reply must reach B within 4 s. A host with an empty or moved disk still has to greet its peers directly.
 
 **Second reader.** A model that had not written the change found no way for it to lose a tick, or to let a replaced machine in. It noted that a long examination over a link that is slow, beside one that is cut, can still stall.
 

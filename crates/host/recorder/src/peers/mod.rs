@@ -72,11 +72,9 @@ impl Zones {
         seal(&(self.members(request.to().zone)?, request.clone()))
     }
 
-    /// From its asker, or else from the third recorder of a zone, which has checked the same.
     fn unpack(&self, body: &[u8], net::Sender(host): net::Sender) -> Result<Request, StatusCode> {
         let (members, request): (Members, Request) = unseal(body).ok_or(StatusCode::BAD_REQUEST)?;
-        let senders = [Some(request.from()), detour::third(&request)].into_iter().flatten();
-        if !senders.filter_map(|it| self.endpoint(it)).any(|seat| seat.host == host) {
+        if self.endpoint(request.from()).is_none_or(|seat| seat.host != host) {
             return Err(StatusCode::FORBIDDEN);
         }
         (Some(members) == self.members(request.to().zone))
@@ -114,6 +112,8 @@ pub struct Peers {
     client: net::Client,
     runtime: Handle,
     zones: Arc<Zones>,
+    /// This host's private key.
+    key: net::Key,
     places: BTreeMap<u32, [Places; SEATS]>,
     /// By the seat that is asked.
     detours: [Places; SEATS],
@@ -138,7 +138,8 @@ impl Peers {
         let (places, detours) = (endpoints.keys().map(|&zone| (zone, free())).collect(), free());
         let zones = Arc::new(Zones { directory: network.directory.clone(), endpoints });
         let client = net::Client::new(network)?;
-        Ok(Self { host, client, runtime, zones, places, detours, post, inbox })
+        let key = network.credentials.member.as_ref().map(|it| it.key).unwrap_or_default();
+        Ok(Self { host, client, runtime, zones, key, places, detours, post, inbox })
     }
 
     /// Each call of what it gives posts a [`Message::Notice`].
