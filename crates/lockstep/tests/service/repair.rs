@@ -104,6 +104,8 @@ fn a_repair_waits_for_hosts_that_are_out_of_reach_and_leaves_a_wired_controller_
     it.await_health();
     it.ok(&format!("change --bundles bundles {NEW} --hosts hosts.toml --yes"));
     assert!(it.seats().contains(&4) && !it.seats().contains(&dead));
+    let after = places(&it);
+    assert_eq!([after["east"], after["east+standby"]], [before["east"], before["east+standby"]]);
     assert_sums(&it, "client", Some(0));
 }
 

@@ -28,6 +28,9 @@ pub struct Deployment {
     /// By zone, the places in this file of the hosts of the running plan's recorders.
     #[serde(skip)]
     seats: Vec<[Option<u32>; 3]>,
+    /// By name, the same for the two instances of each controller that is wired to drivers.
+    #[serde(skip)]
+    pub(crate) wired_pairs: HashMap<String, [u32; 2]>,
     /// For one area's part of the file: the keys by which the other areas know it.
     #[serde(skip)]
     pub(crate) authority: Option<net::Authority>,

@@ -1,6 +1,6 @@
 //! Which hosts stay, come and go at a change. They are told apart by name.
 
-use crate::Deployment;
+use crate::{Arrangement, Deployment};
 use deploy::{Cluster, Error, HostBundle, moves, names, stored};
 use net::{Host, Network};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -72,12 +72,19 @@ impl Roster {
 }
 
 impl Deployment {
-    /// For a plan after the running one. Recorders stay where they can, since their history is there.
+    /// For a plan after the running one. Recorders stay where they can, since their history is there, and so do
+    /// standbys that are wired.
     pub fn after(mut self, cluster: &Cluster) -> Result<Self, Error> {
         let places: HashMap<_, _> =
             Roster::new(&self, cluster)?.numbers.into_iter().zip(0..).collect();
         let seats = |zone| cluster.keepers(zone).map(|host| places.get(&host).copied());
         self.keep_seats((0..cluster.manifest.zones.len() as u32).map(seats).collect());
+        let manifest = &cluster.manifest;
+        let pair = |controller: u32| {
+            let [home, standby] = manifest.instances(controller)?.map(|it| &manifest.nodes[it]);
+            Some((home.name.clone(), [*places.get(&home.host)?, *places.get(&standby.host)?]))
+        };
+        self.wired_pairs = Arrangement::wired(cluster).into_iter().filter_map(pair).collect();
         Ok(self)
     }
 }

@@ -4,7 +4,7 @@
 use super::{Deployment, Entry, MAX_NETWORK_MS, refusal};
 use deploy::Error;
 use flatten::Graph;
-use planner::hosts::{DATAGRAM_US, DISK_MB_S, Host};
+use planner::hosts::{DATAGRAM_US, DISK_MB_S, Host, Standby};
 use planner::topology::Adjacency;
 use planner::{Hosts, Placement};
 use serde::Deserialize;
@@ -60,7 +60,10 @@ impl Deployment {
                 } else {
                     0.0
                 },
-                standby: standbys[at],
+                standby: match (standbys[at], self.wired_partner(at as u32, &held[at], names)) {
+                    (Standby::Elsewhere, Some(partner)) => Standby::On(partner),
+                    (declared, _) => declared,
+                },
                 is_spare: entry.spare,
             }
         };
@@ -71,6 +74,20 @@ impl Deployment {
             seats: self.seats.clone(),
             topology: None,
         })
+    }
+
+    /// The host that has the drivers of this one's wired controllers too, if it may still stand by for them. Of several,
+    /// it is the one that has the most.
+    fn wired_partner(&self, host: u32, controllers: &[u32], names: &[String]) -> Option<u32> {
+        let mut counts = BTreeMap::<u32, usize>::new();
+        for pair in controllers.iter().filter_map(|&it| self.wired_pairs.get(&names[it as usize])) {
+            if let Some(at) = pair.iter().position(|&it| it == host) {
+                *counts.entry(pair[1 - at]).or_default() += 1;
+            }
+        }
+        let entry = |host: u32| &self.hosts[host as usize];
+        counts.retain(|&it, _| !entry(it).spare && entry(it).domain() != entry(host).domain());
+        counts.into_iter().max_by_key(|it| it.1).map(|it| it.0)
     }
 
     pub(super) fn check_figures(&self) -> Result<(), String> {
