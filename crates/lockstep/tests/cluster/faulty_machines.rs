@@ -395,12 +395,22 @@ fn a_host_that_computes_wrongly_twice_is_named_and_leads_only_where_it_must_unti
     drop(east);
     let _east = railway.boot("east");
     eventually("east is still faulty", || railway.alarms("faulty_host").pop());
-    // On a loaded machine, east rightly leads for a moment whenever the sound instance is late.
-    let refusal = eventually("a switch is refused", || {
-        Some(site.output(&format!("switch --dir b/client {other}")))
-            .filter(|it| String::from_utf8_lossy(&it.stderr).contains("is on a faulty host"))
+    // On a loaded machine, east rightly leads for a moment whenever the sound instance is late. A switch then takes it away.
+    let is_home_there = site
+        .node("b/client", other)
+        .is_some_and(|it| (it["host"] == "east") == (it["at_home"] == true));
+    let away = match is_home_there {
+        true => "handed 1 controller to standbys, and 0 back home",
+        false => "handed 0 controllers to standbys, and 1 back home",
+    };
+    crate::support::until_met("the sound instance leads at the switch", || {
+        railway.await_leader(other, |host| host != "east");
+        let output = site.output(&format!("switch --dir b/client {other}"));
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_refused = said.contains("is on a faulty host");
+        assert!(!output.status.success() || !is_refused && said.contains(away), "{said}");
+        is_refused
     });
-    assert_eq!(refusal.status.code(), Some(1));
     let sound = eventually("the sound instance leads", || {
         site.node("b/client", other).filter(|it| it["host"] != "east")?["pid"].as_u64()
     }) as u32;

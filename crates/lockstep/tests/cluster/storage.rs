@@ -151,6 +151,12 @@ fn a_full_disk_under_the_journal_ends_the_recorder_and_loses_nothing() {
     survives_failing("pwrite64", 100, "ENOSPC", "is full");
 }
 
+/// Blank pages and records are written in turns of 64, so either this test or the last one fails the write of a record.
+#[test]
+fn so_does_a_disk_that_fills_up_one_turn_of_writes_later() {
+    survives_failing("pwrite64", 164, "ENOSPC", "is full");
+}
+
 /// When each tick of `step` was stored.
 fn times(site: &Sandbox, dir: &str) -> Vec<u64> {
     let export = site.ok(&format!("export --dir {dir} --inputs --times"));

@@ -32,8 +32,6 @@ pub struct Subject {
     process: Process,
     excused: Excused,
     pub damaged: Arc<Damaged>,
-    /// When its supervisor first answered.
-    pub began: std::time::Instant,
     client: net::Client,
     runtime: tokio::runtime::Runtime,
 }
@@ -84,15 +82,7 @@ impl Subject {
                 && runtime.block_on(host(&client)).is_ok_and(|it| it.pid == process.child.id());
             Ok(answers.then_some((Arc::new(cluster), client)))
         })?;
-        Ok(Self {
-            cluster,
-            process,
-            excused,
-            damaged,
-            began: std::time::Instant::now(),
-            client,
-            runtime,
-        })
+        Ok(Self { cluster, process, excused, damaged, client, runtime })
     }
 
     pub fn order(&self, action: Action, nodes: &[String]) -> Result<Vec<NodeStatus>> {

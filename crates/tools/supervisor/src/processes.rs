@@ -29,7 +29,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// The least wait for an instance that has found a fault, or has failed twice in a row. The other instance is elected
 /// meanwhile. Otherwise this instance would take its log back, only to fail again.
 const TAKEOVER: Duration = Duration::from_millis(300);
-/// A node that has never been sound and fails this often in a row cannot start.
+/// A node that has never been sound and fails in one way this often in a row cannot start. Bad memory ends it in many ways.
 const HOPELESS: u32 = 7;
 
 #[derive(Clone, Copy)]
@@ -58,6 +58,8 @@ struct Process {
     started: Option<Instant>,
     /// In a row, by its own doing.
     failures: u32,
+    /// How many of the latest of those were alike.
+    repeats: u32,
     was_sound: bool,
     /// Whether it is one of a controller's two instances.
     is_paired: bool,
@@ -124,18 +126,8 @@ impl Processes {
                 crowding::most_to_a_core()
             );
         }
-        let status = NodeStatus::down(node, data_dir);
-        self.all.push(Process {
-            status,
-            file,
-            pid: None,
-            desired: DesiredState::Wait,
-            started: None,
-            failures: 0,
-            was_sound: false,
-            is_paired: matches!(job, Job::Controller { image, .. } if image.instance().is_some()),
-            is_wedged: false,
-        });
+        let is_paired = matches!(job, Job::Controller { image, .. } if image.instance().is_some());
+        self.all.push(Process::new(NodeStatus::down(node, data_dir), file, is_paired));
     }
 
     /// Takes the nodes that were started ahead into the table, and lets them begin.
@@ -339,6 +331,21 @@ impl Processes {
 }
 
 impl Process {
+    fn new(status: NodeStatus, file: PathBuf, is_paired: bool) -> Self {
+        Self {
+            status,
+            file,
+            pid: None,
+            desired: DesiredState::Wait,
+            started: None,
+            failures: 0,
+            repeats: 0,
+            was_sound: false,
+            is_paired,
+            is_wedged: false,
+        }
+    }
+
     fn runs_as(&mut self, pid: Pid, is_crowded: bool) {
         if is_crowded && self.status.role.fires() {
             crowding::make_way(pid, &self.file);
@@ -366,13 +373,15 @@ impl Process {
         self.was_sound |= was_sound;
         self.failures = u32::from(own_doing) * if was_sound { 1 } else { self.failures + 1 };
         let NodeStatus { name, role, last_exit, .. } = &mut self.status;
+        let is_alike = last_exit.as_ref() == Some(&how);
+        self.repeats = self.failures.min(if is_alike { self.repeats + 1 } else { 1 });
         let how = last_exit.insert(how);
         if self.desired != DesiredState::FollowPolicy {
             return Ok(());
         }
         // With no second try, a crash does not show that it cannot start. Only its giving up does.
         let has_given_up = !policy.restart && end.is_none_or(WaitStatus::exited);
-        let hopeless = own_doing && !self.was_sound && (self.failures >= HOPELESS || has_given_up);
+        let hopeless = own_doing && !self.was_sound && (self.repeats >= HOPELESS || has_given_up);
         if hopeless
             && policy.fail_fast
             && *role != Role::Recorder
@@ -417,4 +426,32 @@ fn describe(end: WaitStatus) -> String {
 fn is_own_doing(end: WaitStatus) -> bool {
     let from_others = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(Signal::as_raw);
     !end.terminating_signal().is_some_and(|signal| from_others.contains(&signal))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of these ends a young feeder has before the run gives up on it, if it does.
+    fn ends_borne(ends: impl Iterator<Item = &'static str>) -> Option<usize> {
+        let node = deploy::Node {
+            name: "feed-0".into(),
+            role: Role::Feeder,
+            host: 0,
+            segment: 0,
+            zone: None,
+        };
+        let mut process = Process::new(NodeStatus::down(&node, None), PathBuf::new(), false);
+        ends.take(30).position(|how| {
+            process.desired = DesiredState::FollowPolicy;
+            process.ended(how.into(), None, Policy { restart: true, fail_fast: true }).is_err()
+        })
+    }
+
+    #[test]
+    fn a_run_gives_up_only_on_a_young_node_that_keeps_failing_in_one_way() {
+        let [segv, ill] = ["was ended by signal 11", "was ended by signal 4"];
+        assert_eq!(ends_borne([segv].into_iter().cycle()), Some(6));
+        assert_eq!(ends_borne([segv, segv, segv, ill].into_iter().cycle()), None);
+    }
 }

@@ -14,8 +14,6 @@ use std::time::Duration;
 
 /// Most single bits are never read again.
 const FLIPS: usize = 8;
-/// A run gives up on a node that crashes again and again before it has once lived this long.
-const PROBATION: Duration = Duration::from_secs(6);
 
 /// A supervisor stores its notes within this time.
 const DELUSION: Duration = Duration::from_secs(3);
@@ -49,7 +47,6 @@ impl Injector<'_> {
     pub(super) fn damage(&mut self, fault: Fault, node: &str) -> Result<()> {
         // The victim may be held down by an earlier fault.
         self.await_remedies()?;
-        self.wait(PROBATION.saturating_sub(self.subject.began.elapsed()))?;
         // What a process's memory holds must not steer the later faults of this seed.
         let mut rng = StdRng::from_rng(&mut self.rng);
         let pid = self.await_pid(node)?;

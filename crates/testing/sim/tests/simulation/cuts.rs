@@ -143,13 +143,44 @@ fn a_dead_neighbour_does_not_hide_a_cut_from_another() {
     line.assert_no_takeover();
 }
 
+impl Line {
+    /// Its middle controller's standby leads, since the home is cut off from a neighbour.
+    fn with_a_cut_home() -> Self {
+        let mut line = Line::new(0, [false, true, false]);
+        line.part(Controller(0), Controller(1));
+        line.assert_goes_on();
+        line
+    }
+
+    /// Pauses that standby from so long after one of its triggers. Returns how many it has slept through.
+    fn pause_standby(&mut self, after_ms: u64, length_ms: u64) -> u64 {
+        let report = |it: &mut Self| {
+            let summary = |it: &Self| it.cluster.health_of(Standby(1)).unwrap().summary;
+            let last = summary(it).triggers;
+            while summary(it).triggers == last {
+                it.cluster.run_for(MILLISECOND / 4).unwrap();
+            }
+            (summary(it).triggers, it.cluster.now_ns())
+        };
+        let (first, began_ns) = report(self);
+        self.cluster.run_for(after_ms * MILLISECOND).unwrap();
+        self.cluster.pause(Standby(1), true);
+        self.cluster.run_for(length_ms * MILLISECOND).unwrap();
+        self.cluster.wake_all();
+        let (last, ended_ns) = report(self);
+        self.cluster.run_for(SECOND * 2 / 5).unwrap();
+        (ended_ns - began_ns + 10 * MILLISECOND) / (20 * MILLISECOND) - (last - first)
+    }
+}
+
 #[test]
 fn an_instance_that_is_cut_off_is_not_elected_for_being_punctual() {
-    let mut line = Line::new(0, [false, true, false]);
-    line.part(Controller(0), Controller(1));
-    line.assert_goes_on();
+    let mut line = Line::with_a_cut_home();
     let before = line.epochs();
-    // A longer pause may take two triggers, and the leader is then rightly replaced for its silence.
+    for _ in 0..20 {
+        assert_eq!(line.pause_standby(8, 22), 1);
+    }
+    assert_eq!(line.epochs(), before);
     for _ in 0..60 {
         line.cluster.pause(Standby(1), true);
         line.cluster.run_for(13 * MILLISECOND).unwrap();
@@ -157,6 +188,19 @@ fn an_instance_that_is_cut_off_is_not_elected_for_being_punctual() {
         line.cluster.run_for(SECOND / 5).unwrap();
     }
     assert_eq!(line.epochs(), before);
+}
+
+#[test]
+fn a_pause_as_short_ends_a_lead_only_if_it_takes_two_triggers() {
+    let outcomes = Vec::from_iter((0..20).map(|after_ms| {
+        let mut line = Line::with_a_cut_home();
+        let before = line.epochs();
+        (line.pause_standby(after_ms, 22), line.epochs() != before)
+    }));
+    assert!(
+        outcomes.contains(&(2, true)) && outcomes.iter().all(|it| it.0 == 2 || !it.1),
+        "{outcomes:?}"
+    );
 }
 
 /// Only the third recorder then hears both instances of a controller.

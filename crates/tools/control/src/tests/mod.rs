@@ -124,7 +124,7 @@ fn run(scenario: Scenario, seed: u64, without: Option<Rule>) -> Option<Violation
 }
 
 fn assert_holds(scenario: Scenario) {
-    let seeds = variable("SEED").map_or(0..variable("SEEDS").unwrap_or(300), |it| it..it + 1);
+    let seeds = variable("SEED").map_or(0..variable("SEEDS").unwrap_or(1_000), |it| it..it + 1);
     let failures =
         seeds.into_par_iter().filter_map(|seed| Some((run(scenario, seed, None)?, seed)));
     let mut failures: Vec<_> = failures.collect();
