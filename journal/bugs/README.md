@@ -599,6 +599,13 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K120: volumes lacked half a minute](k120-volumes-lack-half-a-minute.md)
 - [K158: one cut link stalled two hosts that stand by for each other](k158-cut-between-paired-hosts.md)
 - [K159: a longer route was taken for a queue](k159-longer-route-is-no-queue.md)
-- [Paired hosts that reboot beside their cut link stall every stream](p-paired-hosts-reboot-beside-their-cut.md)
-- [A longer route with jitter is still taken for a queue](p-jittery-route-still-throttles.md)
+- [Paired hosts that rebooted beside their cut link stalled every stream](p-paired-hosts-reboot-beside-their-cut.md)
+- [A longer route with jitter was still taken for a queue](p-jittery-route-still-throttles.md)
+- [`upgrade --stop` exited 0 with a driver missing](r-stop-passes-over-a-missing-driver.md)
+- [A halted `upgrade` relieved all switched homes or none](r-halt-relieves-all-or-none.md)
+- [`upgrade --stop` gave a false cause for a bundle that had missed a change](r-stale-bundle-cannot-upgrade.md)
+- [A change moved a wired standby to a host with no drivers](r-change-unwires-a-standby.md)
+- [Ports that were deleted during a change ended the host](r-deleted-ports-in-a-change-end-the-host.md)
+- [A multiplier whose errors follow no pattern could fool both channels](r-bad-multiplier.md)
+- [The detour let a stolen host speak as another](r-detour-lets-a-thief-pose-as-a-peer.md)
 

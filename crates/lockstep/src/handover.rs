@@ -47,6 +47,12 @@ impl<'a> Handover<'a> {
         }
     }
 
+    /// Leaves those controllers and their marks as they are, and returns why.
+    pub fn give_up_unfit(&mut self) -> BTreeMap<u32, String> {
+        self.wanted.retain(|it, _| !self.unfit.contains_key(it));
+        std::mem::take(&mut self.unfit)
+    }
+
     /// Returns the leads that have moved, once their new leaders run. The homes that are not to lead stay away. After
     /// a failure, only those do that were kept away before.
     pub async fn make(mut self, by: Away) -> Result<Goals> {

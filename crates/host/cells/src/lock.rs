@@ -14,6 +14,11 @@ pub fn try_lock(file: &File, byte: u32) -> io::Result<bool> {
     }
 }
 
+/// For a byte that any number of openings may hold, and that none locks for itself.
+pub fn share(file: &File, byte: u32) -> io::Result<()> {
+    Ok(set(file, byte, libc::F_RDLCK as _)?)
+}
+
 pub fn unlock(file: &File, byte: u32) -> io::Result<()> {
     Ok(set(file, byte, libc::F_UNLCK as _)?)
 }
@@ -28,7 +33,8 @@ pub fn is_locked(file: &File, byte: u32) -> io::Result<bool> {
     has_lock_in(file, byte, 1)
 }
 
-fn has_lock_in(file: &File, first: u32, length: u32) -> io::Result<bool> {
+/// The same for so many bytes from the `first` on.
+pub fn has_lock_in(file: &File, first: u32, length: u32) -> io::Result<bool> {
     let mut bytes = range(first, length, libc::F_WRLCK as _);
     fcntl(file, FcntlArg::F_OFD_GETLK(&mut bytes))?;
     Ok(bytes.l_type != libc::F_UNLCK as libc::c_short)

@@ -20,6 +20,8 @@ pub const FILE: &str = "field.json";
 pub const PROSPECT: &str = "field-next.json";
 /// A driver of any other protocol could read none of the field's cells.
 pub const FORMAT: u32 = port::PROTOCOL;
+/// From here on, the catalogue's file has a byte for each of its streams, which each driver of that lamp locks.
+pub(crate) const LAMP_BYTES: u32 = 1 << 31;
 /// How long a host waits for a driver that is paused or stuck.
 const JOINING: Duration = Duration::from_millis(500);
 
@@ -202,7 +204,7 @@ impl Joining {
     /// for failed.
     pub fn wait(&self) -> io::Result<()> {
         while let Some(last) = self.last.as_ref().filter(|_| self.began.elapsed() < JOINING)
-            && cells::lock::has_locks(last)?
+            && cells::lock::has_lock_in(last, 0, LAMP_BYTES)?
         {
             std::thread::sleep(Duration::from_millis(1));
         }

@@ -35,6 +35,7 @@ mod linker;
 pub mod moves;
 mod opened;
 pub mod owners;
+pub mod served;
 mod tape;
 
 pub use clock::since_boot;

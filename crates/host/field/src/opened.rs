@@ -3,7 +3,9 @@
 //! A gateway has a driver for each device. Those share one reading of the catalogue, and each serves
 //! only the ports of its own signals, so that the work follows the map and not the machine.
 
-use crate::catalogue::{Catalogue, FILE, FORMAT, PROSPECT, Port, Prospect, clock_offsets, parse};
+use crate::catalogue::{
+    Catalogue, FILE, FORMAT, LAMP_BYTES, PROSPECT, Port, Prospect, clock_offsets, parse,
+};
 use crate::owners::Owner;
 use crate::tape::Side;
 use crate::{Error, Instance, since_boot};
@@ -181,6 +183,16 @@ impl Opened {
 
     pub fn try_lock(&self, byte: u32) -> Result<bool, Error> {
         cells::lock::try_lock(&self.file, byte).map_err(|cause| self.failed(cause))
+    }
+
+    /// Shows that the lamp of the catalogue's stream at this `position` has a driver, for as long as this one lives.
+    pub fn hold_lamp(&self, position: usize) -> Result<(), Error> {
+        cells::lock::share(&self.file, LAMP_BYTES + position as u32).map_err(|it| self.failed(it))
+    }
+
+    pub fn is_lamp_held(&self, position: usize) -> Result<bool, Error> {
+        cells::lock::is_locked(&self.file, LAMP_BYTES + position as u32)
+            .map_err(|it| self.failed(it))
     }
 
     pub fn unlock(&self, byte: u32) -> Result<(), Error> {

@@ -5,7 +5,7 @@
 //! locks on neighbouring bytes, and searches all the others each time, so a hash would not do.
 
 use crate::{Error, Instance};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -42,6 +42,18 @@ pub fn enrol<'a>(dir: &Path, names: impl Iterator<Item = &'a str>) -> io::Result
         })
     }));
     file.write_all(added.as_bytes()).map(|()| numbers)
+}
+
+/// For a host: each input that it has ever had, and whether a driver of any protocol owns it just now.
+pub fn owned(dir: &Path) -> io::Result<BTreeMap<String, bool>> {
+    let (mut file, mut text) = (File::open(dir.join(FILE))?, Vec::new());
+    file.read_to_end(&mut text)?;
+    let is_owned = |instance, number| cells::lock::is_locked(&file, byte(instance, number));
+    let entry = |(name, number)| {
+        let is_owned = is_owned(Instance::Home, number)? || is_owned(Instance::Standby, number)?;
+        Ok((String::from_utf8_lossy(name).into(), is_owned))
+    };
+    text.split(|&byte| byte == b'\n').zip(0..).map(entry).collect()
 }
 
 /// For a host: tells by an input's number whether its driver may have scans that it has yet to count.

@@ -6,12 +6,12 @@ use crate::handover::{self, Goals, Handover};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::upgrade::{Action, Event, Group, Layout, Member, Options, Upgrade};
 use deploy::api::Away;
-use deploy::upgrade::{Build, Builds, Look, ROUTE, Restart};
+use deploy::upgrade::{Build, Builds, Look, Loss, ROUTE, Restart, Trouble, UNSERVED, Unserved};
 use deploy::{Cluster, Instance, Role, api};
 use futures_util::future::join_all;
 use monitor::Surveyor;
 use provision::Deployment;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -23,6 +23,8 @@ const PAUSE: Duration = Duration::from_millis(150);
 const ANSWER: Duration = Duration::from_secs(30);
 /// For a host to be back that an interrupted command has only just restarted.
 const RESTART: Duration = Duration::from_secs(10);
+
+const STALE: &str = "hosts of another protocol cannot bring a bundle up to date; first give `status` on this bundle with the binary that they run";
 
 /// Restart each host on the binary that is installed there, one domain at a time, while the railway runs.
 #[derive(clap::Args)]
@@ -43,6 +45,10 @@ pub struct Args {
     /// Restart all hosts of an area at once, as another protocol needs. Its lamps fall for a moment.
     #[arg(long)]
     stop: bool,
+    /// With --stop: a sensor that is known to be dead, or a lamp that is known to have no driver, or a prefix and `*`. May
+    /// be repeated.
+    #[arg(long, value_name = "SIGNAL", requires = "stop")]
+    unwired: Vec<String>,
     /// Only say what would be done.
     #[arg(long)]
     dry_run: bool,
@@ -145,7 +151,6 @@ impl Area<'_> {
             return Ok(());
         }
         let (mut surveyor, mut action) = (Surveyor::new(self.cluster)?.patient(), Action::Look);
-        let mut has_acted = false;
         let ended = |outcome: Result<()>| match outcome {
             Ok(()) => Event::Done,
             Err(error) => {
@@ -154,40 +159,85 @@ impl Area<'_> {
             }
         };
         loop {
-            has_acted |= !matches!(action, Action::Look | Action::Halt(_));
             let event = match action {
                 Action::Look => {
                     tokio::time::sleep(PAUSE).await;
-                    Event::Looked(surveyor.look().await.redundancy(&self.cluster.settings))
+                    let mut look = surveyor.look().await.redundancy(&self.cluster.settings);
+                    if args.stop {
+                        let asked = look.hosts.keys().map(|&it| self.missing_drivers(it, &look));
+                        let missing = join_all(asked).await;
+                        look.troubles.splice(0..0, missing.into_iter().flatten());
+                    }
+                    Event::Looked(look)
                 }
                 Action::HandOver(goals) => ended(self.hand_over(goals).await),
                 Action::RestartDrivers(group) => ended(self.restart_drivers(&group)),
                 Action::Restart(builds) => ended(self.restart(builds).await),
                 Action::Finish(troubles) => {
-                    match troubles.first() {
-                        None => {
+                    match troubles.is_empty() {
+                        true => {
                             eprintln!("every host runs its installed binary, with full redundancy")
                         }
-                        Some(first) => {
-                            eprintln!("every host runs its installed binary, but {first}")
-                        }
+                        false => eprintln!(
+                            "every host runs its installed binary, but {}",
+                            troubles.join(";\n")
+                        ),
                     }
                     return Ok(());
                 }
                 Action::Halt(cause) => {
-                    if has_acted {
-                        self.put_leads_back(
-                            surveyor.look().await.redundancy(&self.cluster.settings),
-                        )
-                        .await;
-                    }
+                    let look = surveyor.look().await.redundancy(&self.cluster.settings);
+                    self.put_leads_back(look).await;
+                    // Another protocol may have left data that the earlier binary refuses.
+                    let back = if args.stop {
+                        ""
+                    } else {
+                        ", or to go back once the earlier binary is installed again"
+                    };
                     bail!(
-                        "the upgrade has halted, since {cause}\n`status` has each host's version. Give the same command to go on, or to go back once the earlier binary is installed again"
+                        "the upgrade has halted, since {cause}\n`status` has each host's version. Give the same command to go on{back}"
                     )
                 }
             };
             action = upgrade.step(event, began.elapsed());
         }
+    }
+
+    /// After a stop, no instance can be compared with another that has kept its drivers. A standby need not be wired.
+    async fn missing_drivers(&self, host: u32, look: &Look) -> Option<Trouble> {
+        /// So many are named.
+        const NAMED: usize = 20;
+        let name = self.layout.name(host);
+        let idle = BTreeSet::from_iter(self.layout.pairs.keys().map(|it| {
+            let idle = if look.away.contains(it) { Instance::Home } else { Instance::Standby };
+            &handover::node(self.cluster, *it, idle).name
+        }));
+        let limit = ANSWER.min(Duration::from_secs(self.args.timeout));
+        let text = match self.client.get_json(api::supervisor(host), UNSERVED, limit).await {
+            Err(error) => format!("host {name} does not say which drivers it has: {error}"),
+            Ok(all) => {
+                let is_missed = |it: &Unserved| {
+                    (it.is_lost || !idle.contains(&it.node))
+                        && !self.args.unwired.iter().any(|wish| trace::matches(wish, &it.signal))
+                };
+                let missed = Vec::from_iter(Vec::into_iter(all).filter(is_missed));
+                let past = match missed.iter().all(|it| it.is_lost) {
+                    true => "had",
+                    false => "may have had",
+                };
+                let mut names = missed.iter().map(|it| it.signal.as_str());
+                let first = Vec::from_iter(names.by_ref().take(NAMED)).join(", ");
+                let rest = match names.len() {
+                    _ if missed.is_empty() => return None,
+                    0 => String::new(),
+                    count => format!(" and {count} more"),
+                };
+                format!(
+                    "host {name} has no driver for {first}{rest}, which it {past} before its restart; start the drivers, or name each dead sensor and each unused lamp with `--unwired`"
+                )
+            }
+        };
+        Some(Trouble { hosts: [host].into(), nodes: BTreeSet::new(), loss: Loss::Drivers, text })
     }
 
     async fn builds(&self) -> Result<BTreeMap<u32, Builds>> {
@@ -209,8 +259,13 @@ impl Area<'_> {
                 "host {name} runs an earlier protocol, from before `upgrade`: end all hosts of its area, and start them on the new binary"
             ),
             Err(net::Error::Refused { status: 409, message }) => refuse!("host {name}: {message}"),
+            Err(net::Error::Refused { status: net::OTHER_PLAN, .. }) => {
+                refuse!(
+                    "host {name} runs another plan than this bundle has, so nothing was restarted\n{STALE}"
+                )
+            }
             Err(error) => bail!(
-                "host {name} does not answer, so nothing was restarted: {}",
+                "host {name} does not answer, so nothing was restarted: {}\nIf it has been replaced or removed: {STALE}",
                 self.client.explain(host, &error)
             ),
         };
@@ -249,8 +304,8 @@ impl Area<'_> {
         let lent = marked(Away::Switch).filter(|it| !away.contains(it));
         let goals = Goals::from_iter(lent.map(|it| (it, Instance::Standby)));
         let relieve = async |goals| {
-            let handover = Handover::check(self.cluster, goals).await?;
-            let unfit = handover.unfit.values().next().cloned();
+            let mut handover = Handover::check(self.cluster, goals).await?;
+            let unfit = handover.give_up_unfit().into_values().next();
             handover.make(Away::Upgrade).await?;
             unfit.map_or(Ok(()), |it| Err(anyhow!(it)))
         };

@@ -5,10 +5,13 @@ use crate::{CLEAR, DECLARED, Field, is_live, is_safe, sandbox};
 use deploy::api::{self, Away, HostStatus};
 use deploy::upgrade::{Build, Builds, ROUTE, Restart};
 use rustix::process::Signal;
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value;
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::symlink;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 const HOSTS: [&str; 3] = ["main", "spare", "third"];
 /// On a busy machine a deployment is seldom fully redundant, so the tests wait for as long as the command does.
@@ -220,20 +223,41 @@ fn what_would_drop_a_lamp_is_refused_by_name_and_a_stop_restarts_all_hosts() {
     site.ok("verify --dir b/client");
 }
 
-/// A stall for as long as the silence fails any trial. The gap also has a host's whole start in it, which a busy
-/// machine alone can stretch beyond a second.
+/// How much longer than a second this machine takes just now to give a thread one second, with a sync every 100 ms.
+fn slowness(site: &Sandbox) -> Duration {
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (began, before) = (Instant::now(), used());
+    for tenths in 1..=10 {
+        while used() < before + tenths * Duration::from_millis(100) {}
+        site.write("canary", "sung");
+        fs::File::open(site.path("canary")).unwrap().sync_all().unwrap();
+    }
+    began.elapsed() - Duration::from_secs(1)
+}
+
+/// The gap has a host's whole start in it. A trial is repeated only if the machine is seen to be slow enough to explain it.
 #[test]
 fn a_host_that_falls_silent_while_another_restarts_stalls_no_stream_for_a_second() {
     let railway = Railway::with_standbys();
     let (site, _drivers) = (&railway.site, ["main", "spare"].map(|it| railway.drive(it)));
+    // The new binary starts only once the other host is frozen.
+    let gate = r#"[ "$1" = host ] || exec ./next "$@"; read line < frozen; exec ./main.bin "$@""#;
+    site.write("gate.txt", &format!("#!/bin/sh\n{gate}\n"));
+    railway.shell("install -m 755 gate.txt gate && mkfifo frozen");
     let mut builds = ["new", "old"].into_iter().cycle();
-    crate::support::until_met("the host starts promptly", || {
+    crate::support::until_met("the machine is quick enough", || {
         railway.await_redundancy();
         let (first_tick, third) = (site.count("b/client"), &railway.hosts[2]);
         let processes = [vec![third.pid()], third.children()].concat();
-        let _upgrade = railway.catch_restart(builds.next().unwrap());
+        railway.shell(&format!("ln -sf {0} next && ln -sf {0} draft", builds.next().unwrap()));
+        let _upgrade = railway.catch_restart("gate");
         processes.iter().for_each(|&it| signal(it, Signal::STOP));
-        std::thread::sleep(std::time::Duration::from_secs(6));
+        let thaw = Instant::now() + Duration::from_secs(6);
+        let mut gate = fs::File::create(site.path("frozen")).unwrap();
+        fs::rename(site.path("draft"), site.path("main.bin")).unwrap();
+        gate.write_all(b"\n").unwrap();
+        let slowness_ms = slowness(site).as_millis() as u64;
+        std::thread::sleep(thaw.saturating_duration_since(Instant::now()));
         site.await_more("b/client", 25);
         processes.iter().for_each(|&it| signal(it, Signal::CONT));
         site.await_more("b/client", 25);
@@ -242,7 +266,8 @@ fn a_host_that_falls_silent_while_another_restarts_stalls_no_stream_for_a_second
         let gap_ms =
             Vec::from_iter(times).windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap();
         site.ok("verify --dir b/client");
-        eprintln!("{gap_ms} ms");
+        eprintln!("a gap of {gap_ms} ms, on a machine that lost {slowness_ms} ms in a second");
+        assert!(gap_ms < 1_000 + 2 * slowness_ms);
         gap_ms < 1_000
     });
 }
@@ -289,30 +314,100 @@ fn a_stop_that_is_given_again_restarts_the_drivers_and_succeeds_only_if_they_hav
     stop("echo $LOCKSTEP_HOST >> restarted", 300).expect(0, "its installed binary, but ");
     assert_eq!(railway.restarted().len(), 3);
 
-    // The driver ends with its host, as one of another protocol does, and the command for it brings none back.
     drop(driver);
-    railway.install("old");
-    stop("exit 255", 300).expect(1, "the command for the drivers of host main");
-    crate::support::until_met("the driver is missed", || {
+    crate::support::until_met("nothing else is in trouble", || {
         let halted = stop("true", 2);
-        let is_named = halted.stderr().contains("has no driver for any of its sensors");
+        let is_named = halted.stderr().contains("host main has no driver for ");
         halted.expect(1, "");
         is_named
     });
 }
 
+/// A stop that lacks a driver of these `signals` fails however often it is given, and succeeds once they are named.
+fn assert_stop_misses(railway: &Railway, hook: &str, signals: &[&str], past: &str) {
+    for _ in 0..2 {
+        let mut upgrade = railway.site.command("upgrade --dir b/client --stop --timeout 3");
+        upgrade.args(["--restart-drivers", hook]);
+        let words = format!("host main has no driver for {}, which it {past}", signals.join(", "));
+        finish(Background::spawn(upgrade)).expect(1, "the upgrade has halted");
+        crate::support::until_met("nothing else is in trouble", || {
+            let output = railway.site.output("upgrade --dir b/client --stop --timeout 2");
+            assert_eq!(output.status.code(), Some(1));
+            String::from_utf8_lossy(&output.stderr).contains(&words)
+        });
+    }
+    let unwired = String::from_iter(signals.iter().map(|it| format!(" --unwired {it}")));
+    finish(railway.site.spawn(&format!("{UPGRADE} --stop{unwired}"))).expect(0, "its installed");
+}
+
 #[test]
-fn a_stop_with_no_earlier_survey_passes_over_dead_sensors_if_their_driver_has_joined() {
-    let railway = Railway::with_standbys();
-    // It has the lamp, and no reading.
-    let driver = Field::start_in(&railway.site, "b/hosts/main/data", "aspect --lamps west");
-    driver.until(is_live("Red"));
-    crate::support::until_met("nothing else is in trouble", || {
-        let output = railway.site.output("upgrade --dir b/client --stop --timeout 2");
-        let said = String::from_utf8_lossy(&output.stderr);
-        eprintln!("{said}");
-        output.status.success() && said.contains("every host runs its installed binary, but ")
+fn a_stop_fails_each_time_if_one_driver_of_several_has_not_come_back() {
+    std::thread::scope(|scope| {
+        for (lost, signal) in [(0, "track"), (2, "aspect")] {
+            scope.spawn(move || {
+                let railway = Railway::start("controllers = ['hut', 'post']");
+                let drivers = ["", "", "aspect"]
+                    .map(|it| Field::start_in(&railway.site, "b/hosts/main/data", it));
+                drivers[0].scan(r#"{"track": false}"#);
+                drivers[1].scan(r#"{"train.speed": 10, "train.place": 5}"#);
+                drivers[2].until(is_live("Green"));
+                railway.await_redundancy();
+                railway.install("new");
+                let hook = format!("mkdir done && kill {}; true", drivers[lost].process.pid());
+                assert_stop_misses(&railway, &hook, &[signal], "had");
+            });
+        }
     });
+}
+
+#[test]
+fn a_stop_passes_over_sensors_that_are_known_to_have_been_dead_and_over_no_others() {
+    let mut railway = Railway::start("controllers = ['hut', 'post']");
+    let driver = Field::start_in(&railway.site, "b/hosts/main/data", "aspect");
+    driver.scan(r#"{"track": false}"#);
+    driver.until(is_live("Green"));
+    // The host has just booted, and so cannot tell them from those of a driver that has not started.
+    assert_stop_misses(&railway, "true", &["train.speed", "train.place"], "may have had");
+
+    let stop = |railway: &Railway| {
+        let passed = finish(railway.site.spawn(&format!("{UPGRADE} --stop")));
+        passed.expect(0, "hut on host main has no reading of ");
+    };
+    // As after 0.5.0, no process has left word, but the driver has outlived the last.
+    signal(railway.hosts[0].pid(), Signal::TERM);
+    railway.hosts[0].exit_code();
+    railway.hosts[0] = railway.start_host("main");
+    stop(&railway);
+    railway.install("new");
+    (0..2).for_each(|_| stop(&railway));
+}
+
+#[test]
+fn a_halt_relieves_each_switched_home_whose_standby_is_fit_beside_one_whose_standby_is_not() {
+    let railway = Railway::with_standbys();
+    let (site, _driver) = (&railway.site, railway.drive("main"));
+    let _lamps = Field::start_in(site, "b/hosts/spare/data", "aspect --lamps west");
+    let sensors = Field::start_in(site, "b/hosts/spare/data", "");
+    sensors.scan(CLEAR);
+    railway.await_redundancy();
+    let switch = || site.output("switch --dir b/client --away --host main").status.success();
+    eventually("main is switched away", || switch().then_some(()));
+    railway.shell("ln -sf new spare.bin");
+    // The standby of hut loses its sensors while the homes lead.
+    let mut upgrade = site.command(UPGRADE);
+    let hook = format!("kill {}; sleep 1; false", sensors.process.pid());
+    upgrade.args(["--restart-drivers", &hook]);
+    finish(Background::spawn(upgrade)).expect(1, "the standby of hut ");
+    crate::support::until_met("the standby is fit", || {
+        let is_relieved = site.node("b/client", "post").is_some_and(|it| it["host"] == "spare");
+        if !is_relieved {
+            let mut upgrade = site.command("upgrade --dir b/client --timeout 2");
+            upgrade.args(["--restart-drivers", "false"]);
+            finish(Background::spawn(upgrade)).expect(1, "");
+        }
+        is_relieved
+    });
+    assert_eq!(railway.marks(), [Some(Away::Switch); 2]);
 }
 
 #[test]

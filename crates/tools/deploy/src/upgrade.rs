@@ -13,6 +13,19 @@ use std::{fmt, fs, io};
 /// Both are the same in every protocol.
 pub const ROUTE: &str = "/v1/upgrade";
 
+/// `GET`: each [`Unserved`] signal of a host.
+pub const UNSERVED: &str = "/v1/unserved";
+
+/// A sensor with no reading or a lamp with no driver, which is not known to have been so before its host last started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unserved {
+    pub signal: String,
+    /// The name of the instance that has it.
+    pub node: String,
+    /// Whether it is known to have had a driver then.
+    pub is_lost: bool,
+}
+
 /// One `lockstep` binary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
@@ -127,9 +140,9 @@ pub enum Loss {
     Part,
     /// All parts run, and could not bear the loss of another: as with an unwired standby, or a slow disk.
     Margin,
-    /// A leader has no reading of any sensor, or of one that its streams wait for. It takes no redundancy away.
+    /// A leader has no reading of some sensor, for whatever cause. It takes no redundancy away.
     Sensors,
-    /// A host leads controllers with sensors, and shows no sign of any driver. Nor does that.
+    /// A signal is [`Unserved`]. Nor does that.
     Drivers,
 }
 

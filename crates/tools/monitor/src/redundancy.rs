@@ -6,8 +6,8 @@ use crate::diagnosis::{Cause, Diagnosis, Faults, StreamState};
 use crate::survey::Survey;
 use deploy::Settings;
 use deploy::upgrade::{Look, Loss, Trouble, Vitals, laggard};
-use protocol::health::Summary;
 use std::collections::{BTreeMap, BTreeSet};
+use trace::counted;
 
 /// The alarms that cast doubt on the values themselves.
 const GRAVE: [&str; 3] = ["shadow_differs", "values_differ", "wrong_value"];
@@ -89,25 +89,11 @@ impl Survey {
                 format!("takes {ms} ms to commit, so its zone cannot do without another recorder"),
             )
         }));
-        let sensors = self.sensors(settings);
-        let reads_none = |node: usize, all: u16| self.lacks(node).inputs >= all;
-        let mut streams = vec![0; self.plan_info.controllers.len()];
-        self.manifest.streams.iter().for_each(|it| streams[it.controller as usize] += 1);
-        let driven = streams.iter().enumerate().flat_map(|(controller, &streams)| {
-            let all = sensors.get(&(controller as u32)).copied().unwrap_or(0);
-            let instances = [controller].into_iter().chain(self.standby_of(controller));
-            let reporting = instances.filter(|&it| self.health[it].is_some());
-            let has_lamp = move |it: Summary| it.is_paired && it.undriven < streams;
-            reporting.filter(move |&it| !reads_none(it, all) || has_lamp(self.summary_of(it)))
-        });
-        let driven = BTreeSet::from_iter(driven.map(host_of));
-        for (&leader, _) in sensors.iter().filter(|(it, all)| reads_none(**it as usize, **all)) {
-            troubles.push(match driven.contains(&host_of(leader as usize)) {
-                true => of_node(Loss::Sensors, leader, "reads none of its sensors".into()),
-                false => {
-                    of_node(Loss::Drivers, leader, "has no driver for any of its sensors".into())
-                }
-            });
+        for leader in 0..self.plan_info.controllers.len() {
+            if let count @ 1.. = self.lacks(leader).inputs {
+                let what = format!("has no reading of {}", counted(count.into(), "sensor"));
+                troubles.push(of_node(Loss::Sensors, leader as u32, what));
+            }
         }
         let alarms = diagnosis.alarms().into_iter().filter(|it| GRAVE.contains(&it.kind));
         troubles.extend(alarms.map(|it| Trouble {
@@ -146,17 +132,5 @@ impl Survey {
             let seat = laggard(times, settings)?;
             Some((self.node_named(&seats[seat].name), times[seat]?))
         })
-    }
-
-    /// How many each controller has, if any.
-    fn sensors(&self, Settings { field, .. }: &Settings) -> BTreeMap<u32, u16> {
-        let mut sensors = BTreeMap::<u32, u16>::new();
-        for input in &self.manifest.inputs {
-            if field.has_driver(&input.column.name) && !field.is_linked(&input.column.name) {
-                let count = sensors.entry(input.controller).or_default();
-                *count = count.saturating_add(1).min(quorum::Lacks::MOST_INPUTS);
-            }
-        }
-        sensors
     }
 }

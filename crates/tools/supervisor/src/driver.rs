@@ -219,7 +219,11 @@ impl Host {
             tracing::warn!("a change was given up");
         }
         if let Some(memory) = self.memory().as_ref() {
-            node::hold::write(memory.path(), hold.map(lease))?;
+            match node::hold::write(memory.path(), hold.map(lease)) {
+                // The ports have been deleted. The controllers start again on new ones, which get the hold first.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => self.due.notify_one(),
+                outcome => outcome?,
+            }
         }
         if is_new {
             self.processes().signal_controllers(node::hold::LOOK);

@@ -55,7 +55,7 @@ use std::time::{Duration, Instant};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use upgrade::Bequest;
+use upgrade::{Bequest, Wired};
 use witness::WitnessWriter;
 
 /// Long enough for what the controllers last showed to be committed.
@@ -106,6 +106,7 @@ pub struct Launch {
     origin: Origin,
     prestart: Prestart,
     bequest: Bequest,
+    wired: Wired,
 }
 
 impl Launch {
@@ -116,13 +117,19 @@ impl Launch {
             origin: Origin::Boot,
             prestart: Prestart::default(),
             bequest: Bequest::default(),
+            wired: Wired::Unknown,
         }
     }
 
     /// The same, at most once in a process, which an upgrade may just have replaced.
     pub fn first(bundle: HostBundle) -> Self {
         let bequest = Bequest::find(&bundle);
-        Self { origin: bequest.origin(), bequest, ..Self::new(bundle) }
+        Self {
+            origin: bequest.origin(),
+            wired: bequest.wired(&bundle),
+            bequest,
+            ..Self::new(bundle)
+        }
     }
 
     /// Ends the nodes that were started ahead, since the bundle has been altered.
@@ -198,6 +205,7 @@ struct Host {
     due: Notify,
     stop: Notify,
     upgrade: Notify,
+    wired: Wired,
     driver: Driver,
     /// Whether the next plan's supervisor is about to take over.
     is_succeeded: AtomicBool,
@@ -289,7 +297,7 @@ impl Host {
 
 impl Supervisor {
     fn new(
-        Launch { bundle, origin, mut prestart, bequest }: Launch,
+        Launch { bundle, origin, mut prestart, bequest, wired }: Launch,
         policy: Policy,
     ) -> anyhow::Result<Self> {
         let driver = Driver::start(&bundle, origin)?;
@@ -312,6 +320,7 @@ impl Supervisor {
             due: Notify::new(),
             stop: Notify::new(),
             upgrade: Notify::new(),
+            wired,
             driver,
             is_succeeded: AtomicBool::new(false),
             attempts: Default::default(),

@@ -3,8 +3,10 @@
 //! No request names a file or carries code. The binary is the one at the path by which this process was started.
 
 mod bequest;
+mod drivers;
 
 pub use bequest::Bequest;
+pub(crate) use drivers::Wired;
 
 use super::Host;
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +14,7 @@ use axum::extract::State;
 use axum::{Extension, Json, Router, http::StatusCode, routing::get};
 use deploy::events::Command as Order;
 use deploy::share::Job;
-use deploy::upgrade::{Build, Builds, ROUTE, Restart, laggard};
+use deploy::upgrade::{Build, Builds, ROUTE, Restart, UNSERVED, laggard};
 use futures_util::future::join_all;
 use recorder::api::{FOR_HOSTS, PACKED_STATUS, Phase, Status};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
@@ -47,7 +49,15 @@ pub(crate) fn routes(host: Arc<Host>) -> Router {
                 restart(&host, &operator, order).await.map_err(refusal)?,
             ))
         };
-    Router::new().route(ROUTE, get(builds).post(order)).with_state(host)
+    let unserved = async move |State(host): State<Arc<Host>>| {
+        let look = move || host.wired.unserved(&host.bundle.data);
+        let found = tokio::task::spawn_blocking(look).await.expect("a panic ends the process");
+        found.map(Json).map_err(|it| refusal(it.into()))
+    };
+    Router::new()
+        .route(ROUTE, get(builds).post(order))
+        .route(UNSERVED, get(unserved))
+        .with_state(host)
 }
 
 /// As it was given to the kernel, so a symbolic link that now leads elsewhere is followed.

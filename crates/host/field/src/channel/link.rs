@@ -101,6 +101,9 @@ impl Link {
         wiring: Option<Wiring>,
     ) -> Result<(), Error> {
         let port = host.port(number);
+        if is_lamp && !host.is_ahead(number) {
+            SIDE.attempt(|| host.hold_lamp(port.streams[place]))?;
+        }
         for seat in (0..MAX_DRIVERS).filter(|_| port.is_paired) {
             if self.pulse.is_none()
                 && SIDE.attempt(|| {

@@ -107,7 +107,6 @@ impl Injector<'_> {
     /// Those in shared memory that a controller reads at its start, which follows.
     pub(super) fn flip_files(&mut self, controller: &String) -> Result<()> {
         self.await_remedies()?;
-        self.wait(PROBATION.saturating_sub(self.subject.began.elapsed()))?;
         let (mut rng, port) = (StdRng::from_rng(&mut self.rng), self.await_port(controller)?);
         let node = port.with_file_name(format!("{controller}.node"));
         let files = [node.with_extension("opening"), port.with_file_name("hold"), node, port];

@@ -205,10 +205,10 @@ impl Upgrade {
         {
             return Ok(action);
         }
-        if self.last.is_none() && self.trouble(look, now).is_some() {
+        if self.last.is_none() && self.trouble(look).is_some() {
             self.choose_group(look);
         }
-        if let Some(trouble) = self.trouble(look, now) {
+        if let Some(trouble) = self.trouble(look) {
             self.calm_since = None;
             return if self.is_overdue(self.acted_at, now) {
                 Err(trouble)
@@ -237,11 +237,8 @@ impl Upgrade {
         }
     }
 
-    /// A dead sensor is as dead after a takeover.
     fn is_old(&self, Trouble { hosts, nodes, loss, .. }: &Trouble) -> bool {
-        self.old_troubles.iter().any(|it| {
-            (it.loss, &it.nodes) == (*loss, nodes) && (loss.is_of_field() || it.hosts == *hosts)
-        })
+        self.old_troubles.iter().any(|it| (it.loss, &it.nodes, &it.hosts) == (*loss, nodes, hosts))
     }
 
     /// Notes a host's vitals. Fails if they show a mishap since the upgrade's first step.
@@ -282,8 +279,8 @@ impl Upgrade {
     }
 
     /// What keeps the upgrade from its next step.
-    fn trouble(&self, look: &Look, now: Duration) -> Option<String> {
-        let found = look.troubles.iter().find(|it| self.holds_up(it, look, now));
+    fn trouble(&self, look: &Look) -> Option<String> {
+        let found = look.troubles.iter().find(|it| self.holds_up(it, look));
         let silent = self.layout.hosts.keys().find(|it| !look.hosts.contains_key(it));
         let late = self.ordered.first().filter(|_| self.progress.is_restarting);
         let say = |&host: &u32, what| format!("host {} {what}", self.layout.name(host));
@@ -297,10 +294,10 @@ impl Upgrade {
             })
     }
 
-    fn holds_up(&self, trouble: &Trouble, look: &Look, now: Duration) -> bool {
-        let (Trouble { hosts, loss, .. }, is_old) = (trouble, || self.is_old(trouble));
+    fn holds_up(&self, trouble: &Trouble, look: &Look) -> bool {
+        let Trouble { hosts, loss, .. } = trouble;
         match (self.options.is_stop, loss) {
-            (false, Loss::Sensors | Loss::Drivers) | (true, Loss::Margin) => false,
+            (_, Loss::Sensors) | (false, Loss::Drivers) | (true, Loss::Margin) => false,
             // A link that leads out of the group may be the way to its successors.
             (false, Loss::Part)
                 if !hosts.is_subset(&self.group) && self.layout.leads(&self.group, look) =>
@@ -308,22 +305,17 @@ impl Upgrade {
                 true
             }
             (false, _) => !hosts.iter().any(|&host| self.is_excused(host)),
-            (true, Loss::Service) => true,
-            (true, Loss::Part | Loss::Drivers) => !is_old(),
-            // Its driver may be slow to start. After that, it looks the same as a sensor that has long been dead.
-            (true, Loss::Sensors) => !is_old() && !self.is_overdue(self.acted_at, now),
+            (true, Loss::Service | Loss::Drivers) => true,
+            (true, Loss::Part) => !self.is_old(trouble),
         }
     }
 
-    /// After a stop. Otherwise each instance is compared with the other, which has kept its drivers.
+    /// After a stop, for a lamp that had several drivers. Otherwise each instance is compared with the other, which has kept its drivers.
     fn host_without_its_drivers(&self, look: &Look) -> Option<u32> {
         let has_lost = |(host, before): &(&u32, &Vitals)| {
             let mut lacks = look.hosts.get(host).into_iter().flat_map(|it| &it.lacks);
             lacks.any(|(controller, now)| {
-                before
-                    .lacks
-                    .get(controller)
-                    .is_some_and(|it| now.inputs > it.inputs || now.lamps > it.lamps)
+                before.lacks.get(controller).is_some_and(|it| now.lamps > it.lamps)
             })
         };
         self.before.iter().filter(|_| self.options.is_stop).find(has_lost).map(|it| *it.0)

@@ -404,7 +404,8 @@ fn a_stop_waits_only_for_what_it_may_have_broken() {
         (Loss::Margin, [true, true]),
         (Loss::Part, [true, false]),
         (Loss::Sensors, [true, true]),
-        (Loss::Drivers, [true, false]),
+        // The hosts report none that is old.
+        (Loss::Drivers, [false, false]),
         (Loss::Service, [false, false]),
     ];
     for (loss, outcomes) in cases {

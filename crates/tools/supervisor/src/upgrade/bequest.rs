@@ -3,6 +3,7 @@
 //! It goes by the environment, so no disk and no backup has it. It counts only in the same process, and only for the
 //! first start there.
 
+use super::drivers::{self, Wired};
 use crate::Host;
 use control::host::{Origin, PlanStatus};
 use deploy::HostBundle;
@@ -26,6 +27,8 @@ pub struct Bequest {
     footprints: BTreeMap<String, Digests>,
     /// The homes that `switch` keeps away, by their places in the share.
     switched: Vec<usize>,
+    /// Which signals had a driver.
+    wired: Option<String>,
 }
 
 impl Bequest {
@@ -51,6 +54,7 @@ impl Bequest {
             was_current,
             footprints,
             switched: (0..processes.len()).filter(is_switched).collect(),
+            wired: drivers::note(&bundle.data),
         }
     }
 
@@ -68,6 +72,10 @@ impl Bequest {
             true => found,
             false => Self { switched: found.switched, ..Self::default() },
         }
+    }
+
+    pub(crate) fn wired(&self, bundle: &HostBundle) -> Wired {
+        self.wired.clone().map_or_else(|| Wired::left_in(&bundle.data), Wired::Noted)
     }
 
     pub(crate) fn origin(&self) -> Origin {
