@@ -1,6 +1,7 @@
 //! Gives each centre its [satellites'](crate::satellites) answers. This takes no trial: a round trip with
 //! few delays is always too slow for some of a centre's satellites. Of two centres that answer each
-//! other, one copies the other's answers, which takes both hops out of their short cycles.
+//! other, one copies the other's answers, which takes both hops out of their short cycles. Of three, one copies the
+//! short cycles that pass both of the others.
 
 use super::layout::{Copies, Layout};
 use super::{Choice, halos};
@@ -14,28 +15,35 @@ use trace::TICK_MS;
 /// further delay for each (journal/country-on-real-machines.md).
 const COMPUTING_DELAYS: u32 = 2;
 
-/// The answers of one other controller that a centre is to copy.
+/// The answers of one or two other controllers that a centre is to copy.
 pub struct Claim {
     centre: u32,
     home: u32,
+    third: Option<u32>,
     stages: Vec<StageId>,
     is_of_satellite: bool,
 }
 
-/// The cheapest come first, in case a centre cannot afford all.
+/// The shortest trips and then the cheapest come first, in case a centre cannot afford all.
 pub fn claims(homes: &StageGraph, conditions: &Conditions) -> Vec<Claim> {
-    let ends = |it: &Answer| (it.centre, it.answerer);
+    let ends = |it: &Answer| (it.centre, it.answerer, it.third);
     let claim = |answers: &[Answer]| {
-        let (centre, home) = ends(&answers[0]);
-        let [a, b] = [centre, home].map(|it| homes.topology.segment_of[it as usize]);
-        let enough =
+        let (centre, home, third) = ends(&answers[0]);
+        let for_two = |ends: [u32; 2]| {
+            let [a, b] = ends.map(|it| homes.topology.segment_of[it as usize]);
             halos::delays_for_round_trip(homes.network_between(a, b, conditions), conditions)
-                + if answers[0].is_central { COMPUTING_DELAYS } else { 0 };
+                + if answers[0].is_central { COMPUTING_DELAYS } else { 0 }
+        };
+        // Each hop needs half of what a round trip over it does.
+        let for_three = |third| [[centre, home], [home, third], [third, centre]].map(for_two);
+        let enough =
+            third.map_or(for_two([centre, home]), |it| for_three(it).iter().sum::<u32>() / 2);
         let stages =
             Vec::from_iter(answers.iter().filter(|it| it.delays < enough).map(|it| it.stage));
         (!stages.is_empty()).then_some(Claim {
             centre,
             home,
+            third,
             stages,
             is_of_satellite: !answers[0].is_central,
         })
@@ -43,15 +51,17 @@ pub fn claims(homes: &StageGraph, conditions: &Conditions) -> Vec<Claim> {
     let answers = satellites::answers(homes);
     let mut claims = Vec::from_iter(answers.chunk_by(|a, b| ends(a) == ends(b)).filter_map(claim));
     let weight = |&stage: &StageId| homes.body(stage).copy.weight;
-    claims.sort_by_cached_key(|it| it.stages.iter().map(weight).sum::<u64>());
+    claims.sort_by_cached_key(|it| (it.third.is_some(), it.stages.iter().map(weight).sum::<u64>()));
     claims
 }
 
 pub fn hold(copies: &mut Copies, claims: &[Claim]) {
     let mut granted = FxHashSet::default();
-    for &Claim { centre, home, ref stages, is_of_satellite } in claims {
-        if !granted.contains(&(home, centre)) && copies.try_hold(centre, stages, u32::MAX) {
-            granted.insert((centre, home));
+    for &Claim { centre, home, third, ref stages, is_of_satellite } in claims {
+        let mut party = [Some(centre), Some(home), third];
+        party.sort_unstable();
+        if !granted.contains(&party) && copies.try_hold(centre, stages, u32::MAX) {
+            granted.insert(party);
             // A third controller gets a satellite's answer sooner from the centre.
             for &stage in stages.iter().filter(|_| is_of_satellite) {
                 copies.core_of[stage as usize] = centre;

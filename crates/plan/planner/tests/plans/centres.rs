@@ -124,7 +124,6 @@ fn a_cycle_between_two_interlockings_has_two_delays_for_each_hop() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/n-cycles-through-three-centres.md"]
 fn a_cycle_through_three_interlockings_has_two_delays_for_each_hop() {
     assert_two_delays_for_each_hop(3);
 }
