@@ -20,6 +20,10 @@ loosened, or that had failed and become known issues. This page says what was do
 
 ## Plans and changes
 
+- **P16**, cycles through three centres: restored. [The planner is fixed](bugs/n-cycles-through-three-centres.md), and the test runs again.
+- **Q5**: the 3,000 seeds are restored. The two counts are [replaced](replaced-tests/gatherers.md).
+- **Q12**: restored. The Modbus trial has sixteen more tracks with no train, on which every mark counts. The benchmark prints the count of all marks again, beside the count that excuses trains.
+
 ## Recovery
 
 ## History and events

@@ -41,8 +41,8 @@ pub fn finish(trial: &Trial) -> Result<()> {
     [export, inputs, reference].into_iter().try_for_each(Process::succeed)?;
 
     if let Some(tick) = select!(entries, Entry::Change { tick } => *tick).min() {
-        let count = count_substitutes(trial, tick.saturating_sub(BEFORE_A_CHANGE))?;
-        record.write([Entry::Substitutes(count)])?;
+        let [count, marks] = count_substitutes(trial, tick.saturating_sub(BEFORE_A_CHANGE))?;
+        record.write([Entry::Substitutes(count), Entry::Marks(marks)])?;
     }
 
     // After a host's death, `events` may exit 1 to say that its list may be incomplete.
@@ -55,13 +55,13 @@ pub fn finish(trial: &Trial) -> Result<()> {
     Ok(())
 }
 
-/// It leaves out a real train that the leader's own driver had not shown, since that is marked in the same way.
+/// The second count has every mark. The first leaves out a real train that the leader's own driver had not shown, since that is marked in the same way.
 /// Any input has trains if it sometimes reads its safe value.
-fn count_substitutes(trial: &Trial, from: u64) -> Result<u64> {
+fn count_substitutes(trial: &Trial, from: u64) -> Result<[u64; 2]> {
     let mut command = trial.client("export");
     command.args(["--inputs", "--times", "--substitutes", &format!("--from={from}")]);
     let (export, inputs) = Process::piped(&mut command)?;
-    let (mut inputs, mut row, mut count) = (Reader::from_reader(inputs), ByteRecord::new(), 0);
+    let (mut inputs, mut row, mut count) = (Reader::from_reader(inputs), ByteRecord::new(), [0; 2]);
     let names = inputs.headers()?.clone();
     let sensors = HashMap::<_, _>::from_iter(Sensors::all(trial)?.0);
     while inputs.read_byte_record(&mut row)? {
@@ -69,7 +69,7 @@ fn count_substitutes(trial: &Trial, from: u64) -> Result<u64> {
             let scan = str::from_utf8(&row[value + 1])?.parse::<u64>()? / SCAN_MS;
             let has_read_it = |it| sensors[&names[value]].at(it).as_bytes() == &row[value];
             let is_train = (scan - LATE_TRAIN_SCANS..=scan).any(has_read_it);
-            count += u64::from(!is_train);
+            count = [count[0] + u64::from(!is_train), count[1] + 1];
         }
     }
     export.succeed().map(|()| count)

@@ -39,6 +39,8 @@ pub enum Entry {
     },
     /// How many values of inputs were substitutes with no train behind them, from shortly before the first change on.
     Substitutes(u64),
+    /// How many were marked as substitutes in that time, whatever the cause.
+    Marks(u64),
     Client {
         verb: String,
         ms: u64,

@@ -184,6 +184,9 @@ impl Report<'_> {
         if let Some(count) = select!(self.entries, Entry::Substitutes(count) => count).next_back() {
             println!("substitutes from the first change on: {count}");
         }
+        if let Some(count) = select!(self.entries, Entry::Marks(count) => count).next_back() {
+            println!("the same, with those that a train may explain: {count}");
+        }
         if unknown > 0 {
             println!("{unknown} more lamps may have fallen: their old hosts' records break off");
         }

@@ -71,7 +71,8 @@ fn a_change_that_gives_one_controller_seventeen_units_is_refused_even_after_the_
     site.expect(2, ":18: controller `hut` takes inputs from at most 16 units", change);
 }
 
-/// Sixteen signals and tracks of a generated railway are on one device, and all other inputs are random.
+/// Sixteen signals and tracks of a generated railway are on one device, with sixteen more tracks that see no train.
+/// All other inputs are random.
 /// `CONTROLLERS` and `CHANGES` set the size.
 #[test]
 #[ignore = "needs an idle machine, since any pause of it drops a lamp"]
@@ -97,18 +98,18 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
         "placement.csv",
         &(placement.clone() + &each(&|n| format!("lamp_{n},{}\n", home(n).unwrap()))),
     );
+    let each_track = |text: &dyn Fn(usize) -> String| each(text) + &each(&|n| text(HEADS + n));
     site.write(
         "safe.csv",
-        &format!("signal,value\nlamp_*,0\n{}", each(&|n| format!("track_{n},true\n"))),
+        &format!("signal,value\nlamp_*,0\n{}", each_track(&|n| format!("track_{n},true\n"))),
     );
-    let fields = each(&|n| format!(" --field track_{n}"));
+    let fields = each_track(&|n| format!(" --field track_{n}"));
     let _run = site.spawn(&format!("{RUN} --standby --random-inputs --safe safe.csv{fields}"));
 
     let (device, address) = device(Limits::default());
     device.delay(Delays { read: ms(19), write: ms(19), ..Delays::default() });
-    let rows = each(&|n| {
-        format!("\ntrack_{n},discrete,{n},,20,60,300\nlamp_{n},holding,{n},u16,20,60,300")
-    });
+    let rows = each_track(&|n| format!("\ntrack_{n},discrete,{n},,20,60,300"))
+        + &each(&|n| format!("\nlamp_{n},holding,{n},u16,20,60,300"));
     let map = format!("signal,table,address,type,answer_ms,timeout_ms,watchdog_ms{rows}");
     let gateway = gateway(&site, address, &map);
     let is_lit = || !device.get(Table::Holding.at(0), HEADS).contains(&0);
@@ -136,7 +137,7 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
     }
     let inputs = site.ok(&format!(
         "export --dir run --inputs --substitutes --from {first}{}",
-        each(&|n| format!(" track_{n}"))
+        each_track(&|n| format!(" track_{n}"))
     ));
     let rows = Vec::from_iter(inputs.lines().skip(1).map(|it| Vec::from_iter(it.split(','))));
     let count = |head: usize| {
@@ -145,7 +146,9 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
         let spans = rows.windows(LEAVING_TICKS + 1);
         spans.filter(|it| it[LEAVING_TICKS][mark] == "true" && !it.iter().any(is_train)).count()
     };
-    let substitutes: usize = (0..HEADS).map(count).sum();
+    // Nothing excuses a mark on a track with no train.
+    let marks = |track: usize| rows.iter().filter(|it| it[2 + 2 * track] == "true").count();
+    let substitutes: usize = (0..HEADS).map(|it| count(it) + marks(HEADS + it)).sum();
     println!(
         "{changes} changes: {substitutes} substitutes; safe writes by change: {dark_writes:?}"
     );

@@ -1,14 +1,17 @@
 //! Plans for small hosts, in which cycles have their own copies of logic and large cores have gatherers.
 
-use crate::support::{railway, run_graph, run_programs, tangle};
+use crate::support::{load, railway, run_graph, run_programs, tangle};
 use crate::tangles::{TICKS, ticks_without};
 use clap::ValueEnum;
 use fixedbitset::FixedBitSet;
-use flatten::Graph;
+use flatten::{Def, Graph};
+use machine::{Op, Value};
 use planner::hosts::Host;
 use planner::stages::StageGraph;
 use planner::{Conditions, Hosts, Options, Placement, Plan, RECIPES, Recipe, plan_for};
 use railway::Kind;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rayon::prelude::*;
 use std::collections::BTreeSet;
 
 const WHOLE: Recipe =
@@ -97,30 +100,69 @@ fn a_core_for_forty_small_hosts_shares_its_gatherers_and_needs_no_relay() {
 
 #[test]
 fn no_lamp_at_a_junction_waits_for_the_stage_that_takes_a_hubs_sensor_straight_from_it() {
-    let stages = plan(&railway(Kind::Junctions, 60, 1), 10, None).stages;
-    let takes_sensors = |id| {
-        stages
-            .stage(id)
-            .inputs
-            .iter()
-            .any(|it| stages.is_sensor(it.from) && stages.is_hop(it.from, id))
-    };
-    assert!(stages.ids().filter(|&id| takes_sensors(id)).count() > 10);
-    assert!(stages.pairs().all(|(from, _)| !takes_sensors(from)));
+    for (controllers, fewest) in [(60, 20), (80, 21)] {
+        let stages = plan(&railway(Kind::Junctions, controllers, 1), 10, None).stages;
+        let takes_sensors = |id| {
+            let mut inputs = stages.stage(id).inputs.iter();
+            inputs.any(|it| stages.is_sensor(it.from) && stages.is_hop(it.from, id))
+        };
+        assert!(stages.ids().filter(|&id| takes_sensors(id)).count() >= fewest);
+        assert!(stages.pairs().all(|(from, _)| !takes_sensors(from)));
+    }
+}
+
+/// Gives how many operations the plan has copied.
+fn assert_computes_the_graph_and_waits_no_sooner(model: &(Graph, Placement), seed: u64) -> usize {
+    let ((graph, placement), plan) = (model, plan(model, 1, None));
+    assert_eq!(run_programs(&plan.programs, TICKS, None), run_graph(graph, TICKS), "{seed}");
+    for down in 0..placement.controllers.len() {
+        let streams = run_programs(&plan.programs, TICKS, Some(down));
+        let owed = ticks_without(graph, placement, down as u32);
+        assert!(streams.iter().zip(owed).all(|(saved, owed)| saved.len() >= owed), "{seed}");
+    }
+    let operations = plan.netlist.nodes.iter().filter(|it| it.wires.len() > 1);
+    operations.clone().count() - BTreeSet::from_iter(operations.map(|it| it.signal)).len()
 }
 
 #[test]
 fn tangles_on_several_hosts_compute_the_graph_and_wait_no_sooner_than_it_does() {
-    for seed in 0..500 {
-        let model @ (graph, placement) = &tangle(seed);
-        let plan = plan(model, 1, None);
-        assert_eq!(run_programs(&plan.programs, TICKS, None), run_graph(graph, TICKS), "{seed}");
-        for down in 0..placement.controllers.len() {
-            let streams = run_programs(&plan.programs, TICKS, Some(down));
-            let owed = ticks_without(graph, placement, down as u32);
-            assert!(streams.iter().zip(owed).all(|(saved, owed)| saved.len() >= owed), "{seed}");
+    let check = |seed| _ = assert_computes_the_graph_and_waits_no_sooner(&tangle(seed), seed);
+    (0..3_000).into_par_iter().for_each(check);
+}
+
+/// A ring whose every section has a lamp on its own sensor and another's, and a state that reads that lamp.
+fn ring_with_lamps(seed: u64) -> (Graph, Placement) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let count = random.random_range(2..6);
+    let (mut body, mut rows) = (String::new(), String::from("signal,controller\n"));
+    for n in 0..count {
+        let [near, far, next] = [0; 3].map(|_| (n + random.random_range(1..count)) % count);
+        let [a, b, c] = [0..3, 0..2, 1..3].map(|it| "pre ".repeat(random.random_range(it)));
+        body += &format!(
+            "lamp{n} = s{n} xor {a}s{near}; state{n} = {b}lamp{n} xor s{n} xor {c}state{far} xor pre state{next};\n"
+        );
+        rows += &format!("s{n},c{n}\nlamp{n},c{n}\nstate{n},c{n}\n");
+    }
+    let all = |name| Vec::from_iter((0..count).map(|n| format!("{name}{n}"))).join(", ");
+    let [sensors, lamps, states] = ["s", "lamp", "state"].map(all);
+    let head = format!("node main({sensors}: bool) returns ({lamps}, {states}: bool);");
+    let (mut graph, placement) = load(&format!("{head} let {body} tel"), &rows);
+    // As in a tangle, every bit of every sensor counts.
+    for signal in &mut graph.signals {
+        match &mut signal.def {
+            Def::Apply { op, .. } => *op = Op::Xor,
+            Def::Pre { initial, .. } => *initial = Value::defined(random.random_range(0..100)),
+            _ => {}
         }
     }
+    (graph, placement)
+}
+
+#[test]
+fn cycles_with_copied_logic_compute_the_graph_and_wait_no_sooner_than_it_does() {
+    let check = |seed| assert_computes_the_graph_and_waits_no_sooner(&ring_with_lamps(seed), seed);
+    let with_copies = (0..500).into_par_iter().filter(|&seed| check(seed) > 0).count();
+    assert!(with_copies > 100, "{with_copies}");
 }
 
 /// Round a ring whose delays are bunched, each core needs its sensors later than the one before.
