@@ -11,6 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// For how many ticks a start is followed. At a change's tick, the streams wait for that.
 pub const LOOK_AHEAD: u64 = 10;
+/// The same while no stream waits. A minute is longer than most timers of a railway.
+const FAR_AHEAD: u64 = 3_000;
+/// Between two looks at whether the state has come to rest.
+const RESTING: u64 = 50;
 
 /// Making it reads the model again, and using it is quick after the first time.
 pub struct StartJudge {
@@ -137,6 +141,35 @@ impl StartJudge {
         let list = if judged.is_for_kind2() { &mut objections } else { &mut warnings };
         list.extend(outside.into_values());
         Judgement { objections, warnings }
+    }
+
+    /// Follows the start that was last [judged](Self::judge) much further, and gives the first properties that break.
+    ///
+    /// Inputs seldom stand still for that long. So it passes over a property which those inputs break from the initial
+    /// state too, since no prover has proved that one, and it ends where they break an assumption.
+    pub fn late_breaches(&mut self, tick: u64, held: &[Option<u64>]) -> Vec<Verdict> {
+        let (judged, mut unproved) = (&self.judged, None);
+        let mut broken = Tally::default();
+        self.interpreter.restore(&self.start);
+        self.interpreter.stand_still((judged, held), FAR_AHEAD, |ticks, breaches| {
+            let unproved = unproved.get_or_insert_with(|| {
+                let mut initial = Interpreter::new(judged).expect("it has had an interpreter");
+                let mut spans = BTreeSet::new();
+                initial.stand_still((judged, held), 2 * FAR_AHEAD, |_, breaches| {
+                    spans.extend(breaches.iter().map(|it| it.span));
+                    true
+                });
+                spans
+            });
+            let breaches =
+                Vec::from_iter(breaches.into_iter().filter(|it| !unproved.contains(&it.span)));
+            let goes_on = breaches.is_empty();
+            note(&mut broken, tick + ticks, breaches);
+            goes_on
+        });
+        let mut verdicts = broken.verdicts(judged, &self.interpreter);
+        verdicts.retain(Verdict::is_broken);
+        verdicts
     }
 
     fn begin(&mut self, state: &Checkpoint, before: Option<&Before>) {
@@ -289,6 +322,28 @@ impl Interpreter {
         let outcome = work(self);
         (self.results, self.last_inputs, self.tick) = saved;
         outcome
+    }
+
+    /// Runs on these inputs until its state rests, an assumption breaks, or it has run so many `ticks`. At each tick
+    /// with broken properties, it asks whether to go on.
+    fn stand_still(
+        &mut self,
+        (model, inputs): (&Model, &[Option<u64>]),
+        ticks: u64,
+        mut goes_on: impl FnMut(u64, Vec<Unmet>) -> bool,
+    ) {
+        for tick in 0..ticks {
+            let before = (tick % RESTING == RESTING - 1).then(|| self.present(model).memories);
+            self.step(inputs);
+            let broken = Vec::from_iter(self.broken().map(|it| it.1));
+            if broken.iter().any(|it| it.is_assumption(model))
+                || !broken.is_empty()
+                    && !goes_on(tick, broken.iter().map(|it| it.unmet(None)).collect())
+                || before.is_some_and(|it| it == self.present(model).memories)
+            {
+                return;
+            }
+        }
     }
 
     /// Each assertion of each instance that was false at the last tick, with its number.

@@ -19,6 +19,8 @@ pub struct Checked {
 pub struct Changed {
     pub objections: Vec<String>,
     pub warnings: Vec<String>,
+    /// The breaches that a look far ahead finds.
+    pub late: Vec<String>,
     /// The properties for which the draft has a row.
     pub asked: Vec<String>,
     /// The new model, from the state that is stored.
@@ -81,11 +83,12 @@ impl Checked {
         };
         let judgement = judge.judge(&state, self.tick, &inputs, Some(before));
         let stored = judge.state_with_properties().unwrap_or_else(|| state.to_bytes(&new));
+        let late = lines(judge.late_breaches(self.tick, &inputs));
         let mut next = Self { inputs, tick: self.tick, ..Self::new(new) };
         next.interpreter.restore(&Checkpoint::from_bytes(&stored, &next.model).unwrap());
         assert!(!next.interpreter.lacks_history(), "no reader may go by another pairing");
         let [objections, warnings] = [judgement.objections, judgement.warnings].map(lines);
-        Changed { objections, warnings, asked: asked.collect(), next }
+        Changed { objections, warnings, late, asked: asked.collect(), next }
     }
 }
 
@@ -331,4 +334,74 @@ fn a_property_follows_its_variable_to_a_name_that_another_variable_had() {
         let changed = renumbered("true -> (pre @ and not rel => @)", lock, "", freed);
         assert_eq!(changed.objections, ["property `p1` is broken at tick 3"], "{lock}");
     }
+}
+
+/// Both routes are set. The new model lets only one be set, and clears each signal so many ticks after its route.
+fn with_timers(ticks: u32, more: &str) -> Changed {
+    let model = |other: [&str; 2], body: &str| {
+        format!(
+            "node wait(on: bool) returns (q: bool); var n: int; let
+             n = if on then (0 -> pre (if n > {ticks} then n else n + 1)) else 0; q = n >= {ticks}; tel
+             node m(a, b: bool) returns (up, down: bool); let
+             up = a and {} or (false -> pre up); down = b and {} or (false -> pre down); {body} tel",
+            other[0], other[1]
+        )
+    };
+    let property = format!("check \"apart\" not (up_clear and down_clear); {more}");
+    let body = format!("up_clear = wait(up); down_clear = wait(down); {property}");
+    let new = model(["not (false -> pre down)", "not up"], &body);
+    let new = new.replace("(up, down: bool)", "(up, down, up_clear, down_clear: bool)");
+    change(&model(["true"; 2], ""), "a=true b=true", &new, "")
+}
+
+#[test]
+fn a_breach_that_timers_put_off_for_most_of_a_minute_is_found() {
+    let changed = with_timers(2_500, "");
+    assert!(changed.objections.is_empty());
+    assert!(
+        changed.late[0].starts_with("property `apart` is broken at tick 250"),
+        "{:?}",
+        changed.late
+    );
+}
+
+#[test]
+fn a_late_breach_is_not_the_changes_fault_if_standing_still_breaks_an_assumption_or_any_start() {
+    assert_eq!(with_timers(100, "assert not (up_clear and a);").late, [""; 0]);
+    let late = with_timers(100, "check \"soon released\" not up_clear;").late;
+    assert!(late.len() == 1 && late[0].contains("`apart`"), "{late:?}");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k24-what-a-change-cannot-know.md"]
+fn a_breach_that_timers_put_off_for_over_a_minute_is_found() {
+    assert!(!with_timers(4_000, "").late.is_empty());
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k24-what-a-change-cannot-know.md"]
+fn an_edited_property_that_remembers_all_its_past_is_evaluated() {
+    assert_eq!(edit_a_counting_property("a=true; a=false; a=false").warnings, [""; 0]);
+}
+
+/// The property counted `rel`, and is edited to count `a`.
+fn edit_a_counting_property(script: &str) -> Changed {
+    let model = |input| {
+        format!(
+            "node count(on: bool) returns (n: int); let n = (0 -> pre n) + if on then 1 else 0; tel
+             node m(a, rel: bool) returns (x: bool); let x = a; check \"few\" count({input}) < 2; tel"
+        )
+    };
+    change(&model("rel"), script, &model("a"), "")
+}
+
+/// The edited property holds after one of these histories and not after the other, so no guess is sound.
+#[test]
+fn two_histories_that_an_edited_property_tells_apart_leave_the_same_state_and_no_verdict() {
+    let [few, many] = ["a=true; a=false; a=false", "a=true; a=true; a=false"].map(|script| {
+        let Changed { asked, objections, warnings, next, .. } = edit_a_counting_property(script);
+        assert!(asked == ["few"] && objections.is_empty() && warnings[0].contains("not evaluated"));
+        next.state().to_bytes(&next.running)
+    });
+    assert_eq!(few, many);
 }

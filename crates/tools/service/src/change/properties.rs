@@ -6,6 +6,7 @@ use crate::rehearsal::are_set;
 use carry::Carry;
 use client::replay::Replay;
 use client::timeline::Timeline;
+use deploy::Cluster;
 use reference::{Before, Checkpoint, StartJudge, Verdict};
 
 pub(super) struct Judge {
@@ -93,6 +94,19 @@ impl Judge {
             true => Ok(judgement.warnings),
             false => Err(Error::BreaksProperties(judgement.objections)),
         }
+    }
+
+    /// After a [check](Self::check) of the same states, refuses a breach that comes much later. That takes too long for
+    /// the gap.
+    pub fn check_far_ahead(
+        &mut self,
+        cluster: &Cluster,
+        (carry, last): (&Carry, &Checkpoint),
+        carried: &Checkpoint,
+    ) -> Result<(), Error> {
+        let inputs = carry.last_inputs(last, carried, &are_set(cluster));
+        let breaches = self.start.late_breaches(self.tick, &inputs);
+        if breaches.is_empty() { Ok(()) } else { Err(Error::BreaksProperties(breaches)) }
     }
 
     /// The state that was last judged, as it is stored, if the properties have memories to add to it.

@@ -275,3 +275,12 @@ fn locks_that_move_keep_their_state_or_are_refused() {
     assert!(share_refused(outcomes.iter().map(|it| (it.edit, it.needs_file))) < 0.9);
     assert!(share_refused(outcomes.iter().map(|it| (it.edit, it.needs_correction))) < 0.22);
 }
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k24-what-a-change-cannot-know.md"]
+fn the_draft_suggests_the_right_source_for_every_lock_that_moves() {
+    seeds(300).for_each(|seed| {
+        let outcome = change(seed, &MOVES, &IN_PLACE, seed as usize % 4);
+        assert!(outcome.is_none_or(|it| !it.needs_correction), "seed {seed}");
+    });
+}
