@@ -98,6 +98,7 @@ fn narrow(args: &mut Args) -> Result<Option<Deployment>> {
     if let Some(earlier) = &earlier {
         let links = [&earlier.settings.field.links, &area.field.surroundings.links];
         crate::links::sources::check_new_trunks((&args.launch, &deployment), &railway, links)?;
+        crate::links::readers::check_level(&railway, links)?;
     }
     args.launch = args.launch.of_area(&area);
     Ok(Some(area.deployment))

@@ -3,6 +3,7 @@
 pub mod closed;
 pub mod echoes;
 mod interim;
+pub mod readers;
 pub mod report;
 pub mod repurposed;
 pub mod sources;

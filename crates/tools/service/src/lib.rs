@@ -27,7 +27,9 @@ pub use checker::{Checker, Seconder};
 pub use ends::WrongValue;
 pub use rehearsal::{Tried, rehearse};
 pub use resume::Resumption;
-pub use ties::{check_hosts_scans_of_0_4, check_scans_of_0_4, check_ties, check_ties_to_resume};
+pub use ties::{
+    check_hosts_scans_of_0_4, check_level, check_scans_of_0_4, check_ties, check_ties_to_resume,
+};
 
 /// Hears what is being done, how far that is, and where it will end.
 pub type Tell<'a> = &'a (dyn Fn(&str, u64, u64) + Sync);

@@ -27,10 +27,15 @@ pub fn check_ties(ended: &Cluster, planned: &Planned, field: &FieldSettings) -> 
 pub fn check_ties_to_resume(stopped: &Cluster, field: &FieldSettings) -> Result<(), Error> {
     let added = of(&stopped.manifest, field)
         .since(&of(&stopped.manifest, &stopped.settings.field), |name| name);
-    if added.is_empty() {
+    check_level(stopped, added)
+}
+
+/// Fails if the columns of any of these sets are far apart now.
+pub fn check_level(cluster: &Cluster, sets: Vec<Vec<String>>) -> Result<(), Error> {
+    if sets.is_empty() {
         return Ok(());
     }
-    check_ends(added, &Ends::ask(&mut Timeline::new(stopped))?)
+    check_ends(sets, &Ends::ask(&mut Timeline::new(cluster))?)
 }
 
 /// Refuses a stopped cluster in which 0.4.0 has let one controller's field inputs drift far apart. That release can

@@ -1,6 +1,7 @@
 //! Which links wait for each other, and what `plan --down` says of that.
 
 use crate::support::{Sandbox, eventually};
+use deploy::api::Action;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -149,4 +150,33 @@ fn so_may_an_output_whose_trunk_has_a_copy_of_a_sensor_that_is_latched_late() {
     let links = deploy::Cluster::open(&site.path("run")).unwrap().settings.field.links;
     assert!(links.trunks()[&["c1", "c2"]]["w0"][1] >= 24);
     assert!(links.by_input["in_1"].latched_age_ms() >= 24 * 20);
+}
+
+#[test]
+fn links_join_one_trunk_only_once_their_readers_area_has_brought_their_inputs_together() {
+    use super::areas::{EAST, change, start_host};
+    let site = two_readers(&[("c1", "s out_s"), ("c3", "t out_t")]);
+    let hosts = super::host(&site, "west", 1, "c1 c3") + &super::host(&site, "east", 2, "c2 c4");
+    site.write("hosts.toml", &hosts);
+    site.ok(&format!("bundle {FILES} --max-age-ms 1500 --hosts hosts.toml --out bundles"));
+    let _hosts = [start_host(&site, "west", 1), start_host(&site, "east", 2)];
+    site.ok("begin --bundles bundles");
+    let lead = || {
+        let status = site.status_of(EAST)?;
+        let saved = |name: &str| {
+            status["streams"].as_array()?.iter().find(|it| it["name"] == name)?["saved"].as_i64()
+        };
+        Some(saved("main_line")? - saved("branch")?)
+    };
+    site.await_more(EAST, 10);
+    site.order(EAST, Action::Pause, "c4");
+    eventually("they are far apart", || lead().filter(|&it| it > 180));
+    site.order(EAST, Action::Resume, "c4");
+
+    let placement = std::fs::read_to_string(site.path("placement.csv")).unwrap();
+    site.write("placement.csv", &placement.replace("out_t,c3", "out_t,c1"));
+    let change = |area| format!("{} {}", change(area), super::DECLARED);
+    site.expect(2, "s ahead of `in_t` in area east", &change("west"));
+    ["east", "west"].into_iter().for_each(|area| _ = site.ok(&change(area)));
+    eventually("they are level", || lead().filter(|it| it.abs() < 25));
 }
