@@ -43,6 +43,5 @@ Both are only forecasts, for the checks before the change. The state at the chan
 
 ## Not done
 
-- Regions are brought together at half the rate, and not at 80% of it, which would take five times the lead.
 - One driver's inputs that a mix of safe values has parted [still wait](bugs/k14-wait-after-an-outage.md). Those that an earlier release has parted [are refused at the upgrade](bugs/k84-upgrade-stalls-the-input-ahead.md).
 - The refusal of unjoined links does not read `Ties`. It still takes all links of a controller to be joined, since a stricter check would refuse railways that run, and the hold on a trunk's outputs keeps those together anyway.

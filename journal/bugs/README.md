@@ -427,6 +427,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A property that 0.5.0 had skipped was called broken after a change at several ticks](p-old-change-breaks-a-property.md)
 - [Regression: no change went through once two inputs of a controller were apart](p-inputs-apart-crash-the-crosscheck.md)
 - [A rehearsal tried the old inputs of the region that is ahead](p-rehearsal-tries-old-inputs.md)
+- [A change brought regions together at half their rate](r-regions-come-together-at-half-rate.md)
+- [A change of another area stalled the link that was ahead](r-merged-trunk-stalls-a-reader.md)
 - [The recorders did not vouch after a reboot and a change](p-no-count-after-a-reboot-and-an-edit.md)
 
 ### Changes and properties
@@ -447,7 +449,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K109: the prover's file dropped a subrange](k109-prover-file-drops-a-subrange.md)
 - [Regression: a renumbering gave a property the past of another variable](p-renumbered-locks.md)
 - [Regression: a rename was refused while a sensor broke an `assert`](p-failed-sensor-blocks-a-rename.md)
-- [K24 to K26, open: what a change cannot know](k24-what-a-change-cannot-know.md)
+- [K24 to K26: what a change cannot know](k24-what-a-change-cannot-know.md)
 - [A change that ended a live stream only warned](p-change-ends-a-stream.md)
 - [A scenario passed although its stream had ended](p-scenario-passes-on-an-ended-stream.md)
 

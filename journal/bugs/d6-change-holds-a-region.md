@@ -27,4 +27,4 @@ The change takes twice the lead, and the regions that are ahead run at half rate
 
 `ask_eras` left out a zone with no era, so later zones got the wrong one. No failure was known. That is now an error, after which `change` tries again.
 
-Tests: `crates/lockstep/tests/service/pacing.rs`, and `a_zone_with_no_era_does_not_take_the_next_zones_era` in `service`.
+Tests: `crates/lockstep/tests/service/ahead.rs`, and `a_zone_with_no_era_does_not_take_the_next_zones_era` in `service`.

@@ -6,4 +6,4 @@ Found by model-run outside testing of 0.5.0.
 - **Cause.** A controller latches all its links together, and `change` did not know that.
 - **Fix.** Those inputs are a [tie](../what-shares-a-tick.md), and so are the outputs of a trunk.
 - **Test.** `a_new_link_is_tied_at_both_its_ends_but_not_to_a_drivers_inputs`, in `crates/tools/deploy/src/plan/ties.rs`.
-- **Cost, and what is left.** The region that is ahead runs at half its rate for twice its lead. That is less than the 80% that was asked for.
+- **Cost.** The region that is ahead [runs a little slower](r-regions-come-together-at-half-rate.md) until it is level.

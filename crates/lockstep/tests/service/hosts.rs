@@ -11,6 +11,9 @@ use std::process::Command;
 pub const CHANGE: &str =
     "change --bundles bundles new.lus --placement new.csv --hosts hosts.toml --yes";
 
+/// The binary that hosts start on, if a test has put one there.
+pub const INSTALLED: &str = "installed";
+
 pub struct Deployment {
     site: Sandbox,
     /// From h1 on.
@@ -95,7 +98,11 @@ impl Deployment {
     }
 
     pub fn start(&mut self, host: usize) {
-        self.hosts[host - 1] = Some(self.spawn(&format!("host h{host} --data data-h{host}")));
+        let usual = self.command(&format!("host h{host} --data data-h{host}"));
+        let installed = Some(self.path(INSTALLED)).filter(|it| it.exists());
+        let mut command = Command::new(installed.unwrap_or(usual.get_program().into()));
+        command.current_dir(self.path(".")).args(usual.get_args());
+        self.hosts[host - 1] = Some(Background::spawn(command));
     }
 
     pub fn kill(&mut self, host: usize) {

@@ -1,6 +1,7 @@
 //! Years in service: replays, backups and changes.
 
 mod additions;
+mod ahead;
 mod away;
 mod backup;
 mod carry;
@@ -21,7 +22,6 @@ mod odd_requests;
 mod operators;
 mod outages;
 mod outposts;
-mod pacing;
 mod properties;
 mod pruning;
 mod readers;

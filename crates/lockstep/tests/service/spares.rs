@@ -72,7 +72,7 @@ fn neither_a_rehearsal_nor_a_backup_ends_where_a_spare_input_does() {
 }
 
 /// The change comes once `b` has lost its driver, and `a`, which is far behind, has got one.
-fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
+pub fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
     let site = Sandbox::new();
     let write =
         |body| site.write("m.lus", &format!("node m(x, a, b: bool) returns (y: bool); {body} tel"));
@@ -104,11 +104,6 @@ fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
     });
     change.unwrap().expect(code, why);
     site.ok("verify --dir run");
-}
-
-#[test]
-fn a_spare_input_holds_up_no_change_although_another_input_is_further_behind() {
-    change_with_an_input_behind("let y = x;", "let y = not x;", 0, "");
 }
 
 #[test]

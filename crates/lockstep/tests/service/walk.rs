@@ -1,20 +1,26 @@
 //! Outages and operations in a seeded order, on stations in two zones that drift ever further apart.
 
-use crate::hosts::Deployment;
-use crate::support::{Sandbox, slow_way};
+use crate::ahead::{longest_gap, times_in};
+use crate::files::gathered::gather;
+use crate::hosts::{Deployment, INSTALLED};
+use crate::support::{Sandbox, eventually, slow_way};
 use crate::{await_more, column};
 use deploy::Cluster;
 use deploy::api::Action;
 use provision::{NextPlan, Planned, RunOptions};
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpListener;
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 const STATIONS: [&str; 3] = ["x", "y", "z"];
 const LEAD: u64 = 250;
 const FILES: &str = "model.lus --placement placement.csv --hosts hosts.toml";
+/// They link `x` to the controller of `z`. A busy machine is not to drop that link.
+const LINKED: &str = "--safe safe.csv --links links.csv --max-age-ms 5000";
 const HOSTS: usize = 6;
 
 /// Each station sums its input with a weight, and the parity of a counter that is no stream.
@@ -24,24 +30,29 @@ fn model(weight: i64) -> String {
          # = (0 -> pre #) + {weight} * (if #_in then 3 else 1) + #_count mod 2;\n"
     );
     format!(
-        "node main(x_in, y_in, z_in: bool) returns (x, y, z: int); var x_count, y_count, z_count: int; let\n{}tel",
+        "node main(x_in, y_in, z_in, sound: bool; beyond: int) returns (x, y, z, seen: int);
+         var x_count, y_count, z_count: int; let seen = if sound then beyond else -1;\n{}tel",
         STATIONS.map(|it| station.replace('#', it)).concat()
     )
 }
 
 /// The station `y` has its input in the first zone, and its stream in the second.
-fn deploy() -> Deployment {
+fn deploy(options: &str) -> Deployment {
     let site = Sandbox::new();
     site.write("model.lus", &model(1));
     let rows = STATIONS.map(|it| "#,#\n#_count,#\n#_in,#\n".replace('#', it)).concat();
-    let rows = rows.replace("y_in,y", "y_in,sensor");
+    let rows = rows.replace("y_in,y", "y_in,sensor") + "seen,z\nsound,z\nbeyond,z\n";
+    site.write("safe.csv", "signal,value,valid\nbeyond,-1,sound\n");
+    site.write("links.csv", "output,input\nx,beyond\n");
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_lockstep"), site.path(INSTALLED)).unwrap();
     site.write("placement.csv", &format!("signal,controller\n{rows}"));
     let hosts = (1..).zip(["'x'", "'sensor'", "", "'y'", "'z'", ""]).map(|(n, homes)| {
         let subnet = site.subnet();
         format!("[[host]]\nname = 'h{n}'\naddress = '{subnet}.{n}'\ncontrollers = [{homes}]\n")
     });
     site.write("hosts.toml", &String::from_iter(hosts));
-    let it = Deployment::launch(site, HOSTS, "model.lus --placement placement.csv --random-inputs");
+    let model = format!("model.lus --placement placement.csv --random-inputs {options}");
+    let it = Deployment::launch(site, HOSTS, &model);
     STATIONS.iter().for_each(|station| _ = await_more(&it, "client", station, 20));
     let Cluster { manifest, .. } = Cluster::open(&it.path("client")).unwrap();
     assert_ne!(manifest.inputs[1].zone, manifest.streams[1].zone);
@@ -59,29 +70,40 @@ enum Step {
     Outage,
     Edit,
     Rehearse,
+    Keep,
     Reboot,
+    Upgrade,
     Restore,
+    Salvage,
 }
 
 struct Walk {
     it: Deployment,
     /// Each station's first tick under each later model, whose weight is one more.
     changes: Vec<[u64; 3]>,
-    /// What each station had saved at the last check.
-    saved: [Vec<i64>; 3],
+    /// By tick, all that each station has been seen to have saved.
+    saved: [BTreeMap<u64, i64>; 3],
+}
+
+/// By tick, as far as it goes. It must have no hole.
+fn cells<T: std::str::FromStr>(trace: &str, name: &str) -> BTreeMap<u64, T> {
+    let mut cells = Vec::from_iter(column(trace, "tick").into_iter().zip(column(trace, name)));
+    while cells.pop_if(|it| it.1.is_empty()).is_some() {}
+    let parse = |(tick, cell): (&str, &str)| Some((tick.parse().ok()?, cell.parse().ok()?));
+    cells.into_iter().map(|it| parse(it).unwrap_or_else(|| panic!("{name}: {it:?}"))).collect()
 }
 
 impl Walk {
-    fn take(&mut self, step: Step, random: &mut SmallRng) {
+    /// Gives the station that it has stopped, if it has stopped only one.
+    fn take(&mut self, step: Step, random: &mut SmallRng) -> Option<&'static str> {
         let (it, weight) = (&mut self.it, self.changes.len() as i64 + 1);
         match step {
-            Step::Outage => outage(it, STATIONS.choose(random).unwrap()),
+            Step::Outage => return STATIONS.choose(random).copied().inspect(|own| outage(it, own)),
             Step::Edit => {
                 it.write("model.lus", &model(weight + 1));
-                it.migrate(&format!("change --bundles bundles {FILES} --yes"));
-                let past = Cluster::open(&it.path("bundles/client")).unwrap().past;
+                self.change("");
+                let past = Cluster::open(&self.it.path("client")).unwrap().past;
                 self.changes.push(STATIONS.map(|it| past.first_tick_of(it)));
-                it.copy("bundles/client", "client");
             }
             Step::Rehearse => {
                 it.write("other.lus", &model(weight + 1));
@@ -90,76 +112,155 @@ impl Walk {
                     let start = format!("{station} differs at 50 of 50 ticks, first at ");
                     let first =
                         said.lines().find_map(|it| it.strip_prefix(&start)?.split_once(':'));
-                    let first: usize = first.expect(&said).0.parse().unwrap();
-                    assert!(first + 60 >= saved.len(), "{said}");
+                    let first: u64 = first.expect(&said).0.parse().unwrap();
+                    assert!(first + 60 > *saved.keys().last().unwrap(), "{said}");
                 }
+            }
+            Step::Keep => {
+                self.change("--keep 8s");
+                self.it.await_floor("client", 0);
             }
             Step::Reboot => {
                 (1..=HOSTS).for_each(|host| it.kill(host));
                 (1..=HOSTS).for_each(|host| it.start(host));
             }
+            Step::Upgrade => {
+                // A child of this process could inherit a file that is open for writing.
+                let script = format!("cp -L {INSTALLED} new && echo >> new && mv new {INSTALLED}");
+                let mut shell = Command::new("sh");
+                shell.current_dir(it.path(".")).args(["-c", &script]);
+                assert!(shell.status().unwrap().success());
+                it.ok("upgrade --dir client --stop --timeout 300");
+            }
             Step::Restore => {
                 it.ok("backup --dir client --out copy");
-                (1..=HOSTS).for_each(|host| it.wipe(host));
-                std::fs::remove_dir_all(it.path("bundles")).unwrap();
-                it.ok(&format!("bundle {FILES} --random-inputs --from copy --out bundles"));
-                std::fs::remove_dir_all(it.path("copy")).unwrap();
-                it.copy("bundles/client", "client");
-                (1..=HOSTS).for_each(|host| it.install(host));
-                it.ok("begin --bundles bundles");
+                self.restore();
+            }
+            Step::Salvage => {
+                (1..=HOSTS).for_each(|host| it.kill(host));
+                // Each saved tick is on at least one of any two disks of its zone.
+                gather(it, &[1, 2, 5, 6], "data");
+                it.ok("backup --salvage --dir bundles --out copy");
+                self.restore();
             }
         }
+        None
+    }
+
+    fn change(&self, options: &str) {
+        let change = format!("change --bundles bundles {FILES} {LINKED} {options} --yes");
+        // It names any host that it has gone on without.
+        eprint!("{}", self.it.stderr(0, &self.it.confirmed(&change)));
+        self.it.copy("bundles/client", "client");
+    }
+
+    fn restore(&mut self) {
+        let it = &mut self.it;
+        (1..=HOSTS).for_each(|host| it.wipe(host));
+        std::fs::remove_dir_all(it.path("bundles")).unwrap();
+        it.ok(&format!("bundle {FILES} {LINKED} --random-inputs --from copy --out bundles"));
+        std::fs::remove_dir_all(it.path("copy")).unwrap();
+        it.copy("bundles/client", "client");
+        (1..=HOSTS).for_each(|host| it.install(host));
+        it.ok("begin --bundles bundles");
     }
 
     /// No station waits for as long as it is ahead of another: all move before any has gained such a lead.
     fn assert_all_move(&self) {
         let ticks = || STATIONS.map(|station| await_more(&self.it, "client", station, 0));
         let before = ticks();
-        let gains = crate::support::eventually("all stations move", || {
+        let gains = eventually("all stations move", || {
             let gains = Vec::from_iter(ticks().into_iter().zip(before).map(|it| it.0 - it.1));
             gains.iter().all(|&it| it >= 60).then_some(gains)
         });
         assert!(gains.iter().all(|&it| it < 60 + LEAD), "{gains:?}");
     }
 
+    /// Nor has any stood for nearly as long since that time, unless it was `stopped`. The others' ticks are the clock.
+    fn assert_gaps(&self, since_ms: u64, stopped: Option<&str>) {
+        let times = STATIONS.map(|station| times_in(&self.it, "client", station));
+        for (station, own) in STATIONS.iter().zip(&times).filter(|it| Some(*it.0) != stopped) {
+            let own = &own[own.partition_point(|&it| it < since_ms).saturating_sub(1)..];
+            let most = times.iter().map(|clock| longest_gap(own, clock)).fold(0, usize::max);
+            assert!(
+                most < LEAD as usize * 4 / 5,
+                "{station} stood while another saved {most} ticks"
+            );
+        }
+    }
+
     /// Works out each value from the inputs. No tick is missing, and none that was saved has changed.
     fn assert_values(&mut self) {
         let [streams, inputs] =
             ["", "--inputs"].map(|it| self.it.ok(&format!("export --dir client {it}")));
+        let floor = eventually("the floor is known", || self.it.floor("client"));
         for (station, name) in STATIONS.into_iter().enumerate() {
-            let mut cells = column(&streams, name);
-            while cells.pop_if(|it| it.is_empty()).is_some() {}
-            let saved = Vec::from_iter(cells.iter().map(|it| it.parse::<i64>().unwrap()));
-            let (inputs, mut sum) = (column(&inputs, &format!("{name}_in")), 0);
-            let read = inputs.iter().take_while(|it| !it.is_empty());
-            assert!(read.clone().count() + 25 >= saved.len());
-            for ((tick, &value), input) in (0..).zip(&saved).zip(read) {
+            let (now, saved) = (cells::<i64>(&streams, name), &mut self.saved[station]);
+            let inputs = cells::<bool>(&inputs, &format!("{name}_in"));
+            let [last, last_read] = [now.keys().last(), inputs.keys().last()].map(Option::unwrap);
+            assert!(now.contains_key(&floor) && last_read + 25 >= *last);
+            assert!(saved.keys().last() < Some(last));
+            for (&tick, &value) in &now {
+                assert_eq!(*saved.entry(tick).or_insert(value), value, "{name} at {tick}");
+                let before = tick.checked_sub(1).map_or(Some(&0), |it| saved.get(&it));
+                let Some((before, &input)) = before.zip(inputs.get(&tick)) else {
+                    assert!(
+                        tick <= floor || tick > *last_read,
+                        "{name} lacks a tick before {tick}"
+                    );
+                    continue;
+                };
                 let weight =
                     1 + self.changes.iter().filter(|it| it[station] <= tick).count() as i64;
-                sum += weight * if input.parse().unwrap() { 3 } else { 1 } + tick as i64 % 2;
+                let sum = before + weight * if input { 3 } else { 1 } + tick as i64 % 2;
                 assert_eq!(value, sum, "{name} at {tick}, with changes at {:?}", self.changes);
             }
-            assert!(saved.starts_with(&self.saved[station]));
-            self.saved[station] = saved;
+        }
+    }
+
+    /// The link is up, and has shown only values that `x` has saved, in their order.
+    fn assert_link(&self) {
+        let export = |name| cells::<i64>(&self.it.ok(&format!("export --dir client {name}")), name);
+        let is_up = |it: &BTreeMap<u64, i64>| it.values().last() > Some(&0);
+        let seen = eventually("the link is up", || Some(export("seen")).filter(is_up));
+        let seen = Vec::from_iter(seen.into_values().filter(|&it| it != -1));
+        let now = export("x");
+        let sums = BTreeSet::from_iter(now.values().chain(self.saved[0].values()));
+        // The walk may never have seen the ticks of `x` below the floor.
+        let first = now.first_key_value().filter(|it| *it.0 > 0).map(|it| it.1);
+        assert!(seen.is_sorted() && seen.iter().all(|it| sums.contains(it) || Some(it) < first));
+    }
+}
+
+impl Drop for Walk {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", String::from_utf8_lossy(&self.it.output("status --dir client").stdout));
         }
     }
 }
 
 /// `WALK_SEED` gives it another seed.
 #[test]
-#[ignore = "expected to fail: journal/bugs/p-no-count-after-a-reboot-and-an-edit.md"]
 fn stations_that_drift_apart_keep_every_value_and_wait_for_nothing_through_any_operations() {
     use Step::*;
     let seed = std::env::var("WALK_SEED").map_or(1, |it| it.parse().unwrap());
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut steps = [Outage, Outage, Edit, Edit, Rehearse, Reboot, Restore];
-    steps[1..].shuffle(&mut random);
-    let mut walk = Walk { it: deploy(), changes: Vec::new(), saved: Default::default() };
+    let mut first = [Outage, Outage, Edit, Edit, Rehearse, Reboot, Restore];
+    first[1..].shuffle(&mut random);
+    let mut steps = Vec::from(first);
+    for step in [Keep, Upgrade, Salvage] {
+        steps.insert(random.random_range(1..=steps.len()), step);
+    }
+    let mut walk = Walk { it: deploy(LINKED), changes: Vec::new(), saved: Default::default() };
     for step in steps {
         eprintln!("{step:?}");
-        walk.take(step, &mut random);
+        let began_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let stopped = walk.take(step, &mut random);
         walk.assert_all_move();
         walk.assert_values();
+        walk.assert_gaps(began_ms, stopped);
+        walk.assert_link();
     }
     walk.it.ok("verify --dir client");
 }
@@ -167,7 +268,7 @@ fn stations_that_drift_apart_keep_every_value_and_wait_for_nothing_through_any_o
 /// The far zone then tells of ticks of `y` whose inputs the near zone did not have when it was asked.
 #[test]
 fn a_change_at_several_ticks_is_made_although_one_zone_answers_later_than_the_other() {
-    let it = deploy();
+    let it = deploy("");
     outage(&it, "y");
     let (root, tell) = (it.path("bundles"), |doing: &str, _, _| eprintln!("{doing}"));
     let [cluster, mut far] = [(); 2].map(|()| provision::bundles::cluster(&root).unwrap());

@@ -208,12 +208,7 @@ impl Attempts<'_, '_> {
         sources.meet(hosts)?;
         change.keep_up(*tell)?;
         let (tick, needed, limit) = if let Course::Even(_) = change.course {
-            let groups = change.divide(planned);
-            change.check_ticks_in(planned, groups.as_ref())?;
-            let pace = match &groups {
-                Some(groups) => change.measure(groups)?,
-                None => change.converge(hosts, *tell)?,
-            };
+            let (groups, pace) = change.bring_together(planned, hosts, *tell)?;
             crosscheck.keep_up_during(hosts, groups.clone(), || {
                 change.form_groups(planned, groups.as_ref())?;
                 let Change { judge, timeline, old, .. } = change;

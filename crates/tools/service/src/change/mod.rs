@@ -204,6 +204,7 @@ impl<'a> Change<'a> {
                     }
                     verdicts =
                         judge.check(&mut timeline, (&carry, &now.state), &state, old.tick())?;
+                    judge.check_far_ahead(cluster, (&carry, &now.state), &state)?;
                     now.is_apart().then(|| judge.forget());
                 }
                 let states = [&now.state, &state];
@@ -272,11 +273,6 @@ impl<'a> Change<'a> {
     /// How many ticks the furthest column is ahead of the last.
     fn spread(&self) -> u64 {
         self.ends.most() - self.ends.least()
-    }
-
-    /// The part of that which lies between regions.
-    fn lead(&self) -> u64 {
-        pacing::lead(&self.ends, &self.regions)
     }
 
     /// Returns the new plan's first tick. The old plan goes on after an error, unless that says otherwise.

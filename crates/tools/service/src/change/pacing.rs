@@ -1,12 +1,11 @@
 //! Brings each group of regions to its last tick at the same moment, and lets none stand still for that.
 //!
-//! Within a group, the regions that are ahead run more slowly until the last has caught up.
+//! Within a group, the regions that are ahead first skip one tick in seven until the last has caught up.
 
 use super::groups::{Division, spans};
 use super::hosts::Hosts;
 use super::standstill::await_movement;
-use super::{Change, NOTICE_TICKS, PATIENCE};
-use crate::ends::Ends;
+use super::{Change, Course, NOTICE_TICKS, PATIENCE};
 use crate::{Error, Tell};
 use deploy::change::{Limit, MAX_GROUPS, Ramp};
 use provision::Planned;
@@ -15,8 +14,16 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use trace::{TICK_HZ, TICK_MS};
 
-/// A region that is no further ahead simply waits.
+/// The last limit makes up for a lead of no more than this.
 const SHORT_LEAD: u64 = 25;
+/// While the last region takes so many ticks, one that is slowed takes one tick less. That leaves it a little more than
+/// the four fifths of its rate that are promised, since the last region's rate is only measured.
+const TICKS_PER_SKIP: u64 = 7;
+/// No pace keeps that promise beside a region that never comes to this rate. Those ahead then take only every other of
+/// its ticks, so that they soon have their own rate again.
+const SLOW_HZ: f64 = 0.8 * TICK_HZ;
+/// A limit that holds nothing back.
+const OPEN: Ramp = Ramp { from: u64::MAX, to: u64::MAX, ms_per_tick: 0 };
 /// Between two looks at how the last region is getting on.
 const WINDOW: Duration = Duration::from_secs(1);
 /// How far beyond what is saved a controller may have fired.
@@ -27,17 +34,53 @@ const CLOSING_MS_PER_TICK: u64 = 30;
 /// With so many ticks, the first streams meet that limit about 20 ticks before its end.
 const HEAD_START: u64 = 22;
 
-/// How many ticks the furthest region is ahead of the last column. A region is as far as its last stream,
-/// since a long path's first stream is ahead at any rate.
-pub(super) fn lead(ends: &Ends, region_of: &[u32]) -> u64 {
-    let mut regions = BTreeMap::new();
-    for (track, region) in ends.streams.iter().zip(region_of) {
-        if track.stop().is_none() {
-            let end = regions.entry(region).or_insert(u64::MAX);
-            *end = track.end().min(*end);
+/// How far the columns of one group have come.
+struct Progress {
+    least: u64,
+    most: u64,
+    /// How many ticks the furthest region is ahead of the last column. A region is as far as its last stream,
+    /// since a long path's first stream is ahead at any rate.
+    lead: u64,
+}
+
+/// How fast the last column of each group moves.
+struct Rates {
+    last_look: (Instant, BTreeMap<u8, Progress>),
+    samples: BTreeMap<u8, Vec<f64>>,
+}
+
+impl Rates {
+    fn new(now: BTreeMap<u8, Progress>) -> Self {
+        Self { last_look: (Instant::now(), now), samples: BTreeMap::new() }
+    }
+
+    fn note(&mut self, now: BTreeMap<u8, Progress>) {
+        let (then, before) = std::mem::replace(&mut self.last_look, (Instant::now(), now));
+        for (&group, own) in &self.last_look.1 {
+            let ticks = before.get(&group).map_or(0, |it| own.least.saturating_sub(it.least));
+            let hz = ticks as f64 / then.elapsed().as_secs_f64();
+            self.samples.entry(group).or_default().push(hz);
         }
     }
-    regions.into_values().max().map_or(0, |furthest| furthest - ends.least())
+
+    /// It goes by the median of the last few looks, so that a short stall slows
+    /// nothing afterwards.
+    fn slowing(&self, group: u8, ticks: Range<u64>) -> Slowing {
+        let samples = &self.samples[&group];
+        let mut last = Vec::from_iter(samples.iter().rev().take(5).copied());
+        last.sort_by(f64::total_cmp);
+        let period = TICK_MS * TICK_HZ / last[last.len() / 2].clamp(2.0, TICK_HZ);
+        let per_skip = if samples.iter().all(|&it| it < SLOW_HZ) { 2 } else { TICKS_PER_SKIP };
+        let ms_per_tick = (period * per_skip as f64) as u64 / (per_skip - 1);
+        Slowing { ramp: Ramp { from: ticks.start, to: ticks.end, ms_per_tick }, per_skip }
+    }
+}
+
+/// A limit on which the last region gains one tick in so many of its own.
+#[derive(Clone, Copy)]
+pub(super) struct Slowing {
+    ramp: Ramp,
+    per_skip: u64,
 }
 
 /// How long a hold may take to reach the controllers of several groups, without any of them waiting for it.
@@ -47,7 +90,7 @@ const DELIVERY_MS: u64 = 250;
 pub(super) enum Pace {
     Free,
     /// By a limit with no end, which has been rising since then.
-    Slowed(Ramp, Instant),
+    Slowed(Slowing, Instant),
     /// Each of several groups takes so many ms for a tick.
     InGroups(Vec<f64>),
 }
@@ -107,24 +150,67 @@ impl Change<'_> {
         self.timeline.cluster.settings.tick_limit.unwrap_or(u64::MAX)
     }
 
-    pub fn outlook(&self, planned: &Planned) -> Outlook {
-        let time = |ticks: u64| Duration::from_millis(ticks * TICK_MS as u64);
-        let Some(division) = self.divide(planned) else {
-            let is_even = matches!(self.course, super::Course::Even(_));
-            let [lead, spread] = [self.lead(), self.spread()].map(|it| time(it) * is_even.into());
-            return Outlook { ticks: 1, lead, slowed_for: 2 * lead, wait: spread - lead };
+    /// By group. With no division, all columns are of one group.
+    fn progress(&self, division: Option<&Division>) -> BTreeMap<u8, Progress> {
+        let group_of = |column: usize| division.map_or(0, |it| it.old[column]);
+        let inputs = self.ends.inputs.len();
+        // Inputs are of no region here.
+        let region_of = |column: usize| column.checked_sub(inputs).map(|it| self.regions[it]);
+        let regions = spans(&self.ends, (0..).map(|it| (group_of(it), region_of(it))));
+        let groups = match division {
+            Some(division) => spans(&self.ends, division.old.iter().copied()),
+            None => [(0, self.ends.least()..self.ends.most())].into(),
         };
-        let spans = spans(&self.ends, division.old.iter());
-        let widest = spans.values().max_by_key(|it| it.end - it.start).expect("one group moves");
-        Outlook {
-            ticks: spans.len() + division.resting.iter().len(),
-            lead: time(widest.end - widest.start),
-            slowed_for: Duration::from_millis(closing_ms(widest)),
-            wait: Duration::ZERO,
-        }
+        let progress = |(group, Range { start: least, end: most })| {
+            let own = regions.range((group, Some(0))..=(group, Some(u32::MAX)));
+            let lead = own.map(|it| it.1.start - least).fold(0, u64::max);
+            (group, Progress { least, most, lead })
+        };
+        groups.into_iter().map(progress).collect()
     }
 
-    pub(super) fn measure(&mut self, division: &Division) -> Result<Pace, Error> {
+    /// The greatest of any group.
+    fn lead(&self, division: Option<&Division>) -> u64 {
+        self.progress(division).values().map(|it| it.lead).fold(0, u64::max)
+    }
+
+    pub fn outlook(&self, planned: &Planned) -> Outlook {
+        let time = |ticks: u64| Duration::from_millis(ticks * TICK_MS as u64);
+        let (division, is_even) = (self.divide(planned), matches!(self.course, Course::Even(_)));
+        let lead = time(self.lead(division.as_ref())) * is_even.into();
+        let (ticks, wait) = match division {
+            Some(it) => (it.starts.len() + it.resting.iter().len(), Duration::ZERO),
+            None => (1, time(self.spread()) * is_even.into() - lead),
+        };
+        Outlook { ticks, lead, slowed_for: lead * TICKS_PER_SKIP as u32, wait }
+    }
+
+    /// Returns once no region is far ahead of another of its group, with the groups that there then are.
+    pub(super) fn bring_together(
+        &mut self,
+        planned: &Planned,
+        hosts: &Hosts,
+        tell: Tell,
+    ) -> Result<(Option<Division>, Pace), Error> {
+        let mut division = self.divide(planned);
+        self.check_ticks_in(planned, division.as_ref())?;
+        if division.is_some() && !self.converge(division.as_ref(), hosts, tell)?.0.is_empty() {
+            // Each such limit ends short of the next group, so it could not last.
+            hosts.pace(OPEN.into())?;
+            division = self.divide(planned);
+            self.check_ticks_in(planned, division.as_ref())?;
+        }
+        let pace = match &division {
+            Some(division) => self.measure(division)?,
+            None => {
+                let (mut ramps, since) = self.converge(None, hosts, tell)?;
+                ramps.remove(&0).map_or(Pace::Free, |it| Pace::Slowed(it, since))
+            }
+        };
+        Ok((division, pace))
+    }
+
+    fn measure(&mut self, division: &Division) -> Result<Pace, Error> {
         let groups = &division.old;
         self.ends.refresh(&mut self.timeline)?;
         let (began, before) = (Instant::now(), spans(&self.ends, groups.iter()));
@@ -139,35 +225,51 @@ impl Change<'_> {
         Ok(Pace::InGroups(ticks.map(|it| (ms / it.max(2) as f64).max(TICK_MS)).collect()))
     }
 
-    /// For one group. Returns once no region is far ahead.
-    pub(super) fn converge(&mut self, hosts: &Hosts, tell: Tell) -> Result<Pace, Error> {
-        if self.lead() <= SHORT_LEAD || self.ends.most() >= self.last_tick() {
-            return Ok(Pace::Free);
+    /// Slows the regions that are far ahead of their groups, until none is. Gives the limit of each group that is
+    /// still slowed, and since when those have been rising.
+    fn converge(
+        &mut self,
+        division: Option<&Division>,
+        hosts: &Hosts,
+        tell: Tell,
+    ) -> Result<(BTreeMap<u8, Slowing>, Instant), Error> {
+        let (began, mut rates) = (Instant::now(), Rates::new(self.progress(division)));
+        let (mut ramps, mut since) = (BTreeMap::<u8, Slowing>::new(), began);
+        let mut gained = (self.lead(division), began);
+        if gained.0 <= SHORT_LEAD || self.ends.most() >= self.last_tick() {
+            return Ok((ramps, since));
         }
-        let (began, first) = (Instant::now(), self.ends.least());
-        let (mut pace, mut gained) = (Pace::Free, (self.lead(), began));
         loop {
             std::thread::sleep(WINDOW);
             await_movement(&mut self.timeline, &mut self.ends, PATIENCE)?;
+            rates.note(self.progress(division));
             self.keep_up(tell)?;
-            let (lead, least, most) = (self.lead(), self.ends.least(), self.ends.most());
-            if lead + SHORT_LEAD < gained.0 {
+            let (now, lead) = (self.progress(division), self.lead(division));
+            if lead + TICKS_PER_SKIP < gained.0 {
                 gained = (lead, Instant::now());
             }
             // What is left of the lead may be the length of a path, which no pace shortens.
             if lead <= SHORT_LEAD || gained.1.elapsed() > PATIENCE {
-                return Ok(pace);
+                return Ok((ramps, since));
             }
-            let hz = least.saturating_sub(first) as f64 / began.elapsed().as_secs_f64();
-            let ms_per_tick = (2.0 * TICK_MS * TICK_HZ / hz.clamp(2.0, TICK_HZ)) as u64;
-            let from = match pace {
-                Pace::Slowed(ramp, since) => ramp.after(since.elapsed()).max(most),
-                _ => most + UNSAVED_TICKS,
+            let ramp = |(&group, own): (&u8, &Progress)| {
+                let reached = ramps.get(&group).map(|it| it.ramp.after(since.elapsed()));
+                // The limit has gone on rising through any stall of all streams.
+                let near = |tick: u64| tick.clamp(own.most, own.most + SHORT_LEAD);
+                let from = reached.map_or(own.most + UNSAVED_TICKS, near);
+                let next = now.range(group + 1..).next();
+                let to = next.map_or(u64::MAX, |it| it.1.least.saturating_sub(1));
+                // A group that is about to overtake the next is better brought together with that.
+                let has_room = from + NOTICE_TICKS < to;
+                (own.lead > SHORT_LEAD && has_room).then(|| (group, rates.slowing(group, from..to)))
             };
-            let ramp = Ramp { from, to: u64::MAX, ms_per_tick };
-            tell("slowing some streams, since the last is at", least, from);
-            hosts.pace(ramp.into())?;
-            pace = Pace::Slowed(ramp, Instant::now());
+            let next = BTreeMap::from_iter(now.iter().filter_map(ramp));
+            let Some((group, first)) = next.first_key_value() else { return Ok((ramps, since)) };
+            tell("slowing some streams, since the last is at", now[group].least, first.ramp.from);
+            let mut all = Vec::from_iter(next.values().map(|it| it.ramp));
+            all.extend(all.iter().all(|it| it.to < u64::MAX).then_some(OPEN));
+            hosts.pace(Limit::of_groups(&all))?;
+            (ramps, since) = (next, Instant::now());
         }
     }
 
@@ -191,14 +293,15 @@ impl Change<'_> {
             // No column would come to a later tick.
             _ if self.ends.last().is_none() => Limit::at(most),
             Pace::Free => {
-                let to = end(most + NOTICE_TICKS);
+                let to = end(most + NOTICE_TICKS + 2 * self.lead(None).min(SHORT_LEAD));
                 Ramp { from: to.min(most + HEAD_START), to, ms_per_tick: CLOSING_MS_PER_TICK }
                     .into()
             }
-            Pace::Slowed(ramp @ Ramp { ms_per_tick, .. }, since) => {
+            Pace::Slowed(Slowing { ramp: ramp @ Ramp { ms_per_tick, .. }, per_skip }, since) => {
                 let from = ramp.after(since.elapsed()).max(most);
                 let notice = (NOTICE_TICKS * TICK_MS as u64).div_ceil(ms_per_tick);
-                Ramp { from, to: end(from + self.lead() + notice), ms_per_tick }.into()
+                let to = end(from + (per_skip - 1) * self.lead(None) + notice);
+                Ramp { from, to, ms_per_tick }.into()
             }
         })
     }
@@ -224,6 +327,17 @@ mod tests {
             assert!(ramps.iter().zip(&groups).all(|(ramp, own)| ramp.from > own.end));
             assert!(ramps.iter().zip(&groups[1..]).all(|(ramp, next)| ramp.to < next.start));
         }
+    }
+
+    #[test]
+    fn the_pace_follows_the_last_region_but_not_through_a_short_stall() {
+        let ms_per_tick = |hz: &[f64]| {
+            let rates = Rates { samples: [(0, hz.into())].into(), ..Rates::new(BTreeMap::new()) };
+            rates.slowing(0, 0..1).ramp.ms_per_tick
+        };
+        assert_eq!(ms_per_tick(&[50.0, 52.0, 49.0, 0.0, 10.0]), 23);
+        assert_eq!(ms_per_tick(&[50.0, 25.0, 25.0]), 46);
+        assert_eq!(ms_per_tick(&[25.0, 25.0]), 80);
     }
 
     #[test]
