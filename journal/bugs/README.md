@@ -502,6 +502,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A constant blocked a rename](r-constant-blocks-a-rename.md)
 - [A link's planned age left out its trunk](r-trunk-hides-a-lamps-age.md)
 - [A trunk throttled a late sensor](r-trunk-throttles-a-late-sensor.md)
+- [The root barred the way back](r-root-bars-the-way-back.md)
+- [A replaced host lost its link at the upgrade](r-replaced-host-loses-its-link.md)
 
 ### Access
 

@@ -111,7 +111,7 @@ fn join(railway: &Path, drafts: &mut [Draft]) -> Result<()> {
             tracing::warn!(
                 "this area's last plan knew another key than {} has, so its neighbours will not believe it. Bundle it \
                  again into the copy of `bundles` from which they were last changed, or change each of them from this copy",
-                railway.join(deploy::names::LINK_SECRET).display()
+                railway.join(deploy::names::ROOT).display()
             );
         }
         links.railway.replace(&new);

@@ -16,14 +16,6 @@ struct Root {
     last_incarnation: u64,
 }
 
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Stored {
-    Root(Root),
-    /// As release 0.5.0 wrote it.
-    Secret(Key),
-}
-
 impl Root {
     fn create(path: &Path, link_secret: Key) -> Result<Self, Error> {
         let mut root = Self { authority: Authority::new()?, last_incarnation: 0 };
@@ -33,14 +25,16 @@ impl Root {
 
     /// No other command uses it until the file is dropped.
     fn open(railway: &Path) -> Result<Option<(Self, File)>, Error> {
-        let (path, lock) = (railway.join(names::LINK_SECRET), File::open(railway).at(railway)?);
+        let [path, secret] = [names::ROOT, names::LINK_SECRET].map(|it| railway.join(it));
+        let lock = File::open(railway).at(railway)?;
         lock.lock().at(railway)?;
-        if !path.try_exists().at(&path)? {
+        let root = if path.try_exists().at(&path)? {
+            stored::read_json(&path)?
+        } else if secret.try_exists().at(&secret)? {
+            // That file stays, for an area that still runs its release or goes back to that.
+            Self::create(&path, stored::read_json(&secret)?)?
+        } else {
             return Ok(None);
-        }
-        let root = match stored::read_json(&path)? {
-            Stored::Root(root) => root,
-            Stored::Secret(secret) => Self::create(&path, secret)?,
         };
         Ok(Some((root, lock)))
     }
@@ -48,12 +42,12 @@ impl Root {
 
 /// Gives a new railway's directory its keys.
 pub fn found(railway: &Path) -> Result<(), Error> {
-    Root::create(&railway.join(names::LINK_SECRET), Key::random()).map(drop)
+    Root::create(&railway.join(names::ROOT), Key::random()).map(drop)
 }
 
 /// Makes `deployment` the latest incarnation of an area, and returns what shows that.
 pub fn join(railway: &Path, area: &str, deployment: &mut Deployment) -> Result<Railway, Error> {
-    let path = railway.join(names::LINK_SECRET);
+    let path = railway.join(names::ROOT);
     let opened = railway.is_dir().then(|| Root::open(railway)).transpose()?.flatten();
     let Some((mut root, _lock)) = opened else {
         return Err(Error::Refused(format!(

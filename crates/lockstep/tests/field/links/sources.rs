@@ -118,13 +118,16 @@ fn the_railways_secret_of_the_last_release_gains_a_root_and_still_links_its_area
     let _hosts = start(&site, 1_500);
     let read = || {
         serde_json::from_slice::<serde_json::Value>(
-            &std::fs::read(site.path("bundles/links.json")).unwrap(),
+            &std::fs::read(site.path("bundles/root.json")).unwrap(),
         )
         .unwrap()
     };
     let secret = read()["authority"]["link_secret"].clone();
     site.write("bundles/links.json", &secret.to_string());
+    std::fs::remove_file(site.path("bundles/root.json")).unwrap();
     site.ok(&change("east"));
+    let kept = std::fs::read_to_string(site.path("bundles/links.json")).unwrap();
+    assert_eq!(kept, secret.to_string(), "the last release can still read it");
     assert_eq!(read()["authority"]["link_secret"], secret);
     site.await_more(EAST, 100);
     await_value(&site, EAST, "aspect_e", "Green");
@@ -231,11 +234,32 @@ fn a_restore_from_a_copy_of_bundles_that_lacks_the_root_names_the_remedy() {
     let site = sandbox();
     let _hosts = start(&site, 1_500);
     site.ok(&format!("backup --dir {WEST} --out copy"));
-    let root = std::fs::read(site.path("bundles/links.json")).unwrap();
+    let root = std::fs::read(site.path("bundles/root.json")).unwrap();
     let root: serde_json::Value = serde_json::from_slice(&root).unwrap();
     std::fs::create_dir(site.path("old")).unwrap();
     site.write("old/links.json", &root["authority"]["link_secret"].to_string());
     let restore =
         format!("bundle {FILES} {DECLARED} --hosts hosts.toml --area west --from copy --out old");
     site.expect(0, "its neighbours will not believe it", &restore);
+}
+
+#[test]
+fn a_host_with_no_end_of_a_link_listens_for_its_area_too() {
+    let site = sandbox();
+    let idle = host(&site, "west", 3, "") + "recorders = false\n";
+    site.write(
+        "hosts.toml",
+        &(host(&site, "west", 1, "west") + &host(&site, "east", 2, "east") + &idle),
+    );
+    site.ok(&format!("bundle {FILES} {DECLARED} --hosts hosts.toml --out bundles"));
+    let _hosts =
+        [("west", 1), ("east", 2), ("west", 3)].map(|(area, at)| start_host(&site, area, at));
+    site.ok("begin --bundles bundles");
+    await_value(&site, EAST, "aspect_e", "Green");
+    // To bind the port would keep the linker from it.
+    let address: std::net::Ipv4Addr = format!("{}.3", site.subnet()).parse().unwrap();
+    let socket = format!("{:08X}:{:04X} ", u32::from_ne_bytes(address.octets()), 7400);
+    eventually("its linker has the base port", || {
+        std::fs::read_to_string("/proc/net/udp").unwrap().contains(&socket).then_some(())
+    });
 }

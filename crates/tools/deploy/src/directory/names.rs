@@ -78,8 +78,10 @@ pub const DIRECTORY: &str = "hosts.json";
 /// On a host with a recorder of the first zone: the hosts that the last change has retired, or left with no neighbour.
 pub const OUTLIERS: &str = "outliers.json";
 pub const HOSTS: &str = "hosts";
-/// These two are of a railway in [several areas](crate::areas).
+/// These three are of a railway in [several areas](crate::areas).
 pub const AREAS: &str = "areas";
+pub const ROOT: &str = "root.json";
+/// Release 0.5.0 has this in place of the root.
 pub const LINK_SECRET: &str = "links.json";
 
 pub fn client_dir(bundles: &Path) -> PathBuf {

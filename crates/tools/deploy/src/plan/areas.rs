@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `areas/NAME` | that area's bundles |
 //! | `client/areas/NAME`, `reader/areas/NAME` | a symbolic link to that area's bundle for clients, or for readers |
-//! | `links.json` | the secret that all areas' linkers share, and the key that signs each area's incarnation |
+//! | `root.json` | the secret that all areas' linkers share, and the key that signs each area's incarnation |
 
 use crate::links::Links;
 use crate::{At, Cluster, Error, names};

@@ -283,7 +283,9 @@ impl HostBundle {
         let outputs = Vec::from_iter(links.outgoing().filter_map(|it| {
             Some((Column::clone(streams.get(&it.output.signal)?), it.input.signal.clone()))
         }));
-        if sources.is_empty() && outputs.is_empty() {
+        // A neighbour on a plan of release 0.5.0 believes only a host that its plan has, which may be one with no link.
+        let must_vouch = links.area.is_some() && !links.by_input.is_empty();
+        if sources.is_empty() && outputs.is_empty() && !must_vouch {
             return None;
         }
         let area = links.area.clone().unwrap_or_default();
