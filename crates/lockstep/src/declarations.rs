@@ -359,11 +359,9 @@ pub fn ages<'a>(
 ) -> Result<Vec<Age<'a>>> {
     timing::settle(&mut [timing::Part { field: settings, graph, plan, conditions }])?;
     let &Conditions { medium_ms, jitter_ms, .. } = conditions;
-    let reading_ms =
-        |input: u32| reading_ms(settings, &graph.inputs[input as usize].column.name, conditions);
     let outputs = || graph.outputs.iter().map(|it| &it.column);
-    let ages = outputs().zip(plan.ages_ms(conditions, reading_ms));
-    let ages = Vec::from_iter(ages.map(|(it, ms)| Age { stream: &it.name, age_ms: ms as u64 }));
+    let ages = outputs().zip(planned_ms(settings, graph, plan, conditions));
+    let ages = Vec::from_iter(ages.map(|(it, age_ms)| Age { stream: &it.name, age_ms }));
     let limit = settings.max_age_ms;
     let lamps = ages.iter().zip(outputs()).filter(|it| settings.safe_value(it.1).is_some());
     let lamps = Vec::from_iter(lamps.map(|(age, _)| age));
@@ -399,4 +397,26 @@ pub fn ages_ms(
     conditions: &Conditions,
 ) -> Result<Vec<u64>> {
     Ok(ages(settings, graph, plan, conditions)?.iter().map(|it| it.age_ms).collect())
+}
+
+/// The same for a repair. It refuses nothing, since the railway runs with these links and limits already.
+pub fn ages_ms_to_repair(
+    settings: &mut FieldSettings,
+    graph: &Graph,
+    plan: &Plan,
+    conditions: &Conditions,
+) -> Vec<u64> {
+    timing::work_out(&mut [timing::Part { field: settings, graph, plan, conditions }]);
+    planned_ms(settings, graph, plan, conditions)
+}
+
+fn planned_ms(
+    settings: &FieldSettings,
+    graph: &Graph,
+    plan: &Plan,
+    conditions: &Conditions,
+) -> Vec<u64> {
+    let reading_ms =
+        |input: u32| reading_ms(settings, &graph.inputs[input as usize].column.name, conditions);
+    plan.ages_ms(conditions, reading_ms).into_iter().map(|it| it as u64).collect()
 }

@@ -1,5 +1,5 @@
 use crate::arguments::duration;
-use crate::launch::plan_ages;
+use crate::declarations::ages_ms_to_repair;
 use crate::takeover::{blame, tell};
 use anyhow::{Context, Result, bail, ensure};
 use deploy::{Cluster, InputMode};
@@ -205,7 +205,11 @@ fn change(
     let placement = Placement::from_rows(&graph, &rows)?;
     let planned = arrangement.plan((text, graph), placement)?;
     let mut run_options = RunOptions::of(settings, planned.options.conditions);
-    plan_ages(&mut run_options, &planned)?;
+    if !settings.ages_ms.is_empty() {
+        let (graph, conditions) = (&planned.graph, &planned.options.conditions);
+        run_options.ages_ms =
+            ages_ms_to_repair(&mut run_options.field, graph, &planned.plan, conditions);
+    }
     let mut next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
     next.required.clone_from(spares);
     crate::operator::OperatorArgs::default().announce_change(cluster, next.manifest.run)?;

@@ -26,11 +26,21 @@ pub struct Part<'a> {
     pub conditions: &'a Conditions,
 }
 
-/// Gives each part its age limit, and each link between them its planned age. Refuses a link that would fall
-/// with no fault.
+/// The same as [`work_out`], and refuses a link that would fall with no fault.
 pub fn settle(parts: &mut [Part]) -> Result<()> {
+    work_out(parts);
+    let mut linked = parts.iter().filter(|it| !it.field.links.by_input.is_empty());
+    linked.try_for_each(|part| {
+        super::traffic::check(part)?;
+        part.check_trunks(|_| true)?;
+        part.check_ages()
+    })
+}
+
+/// Gives each part its age limit, and each link between them its planned age.
+pub fn work_out(parts: &mut [Part]) {
     let links = parts.iter().flat_map(|it| it.field.links.by_input.values());
-    let Some(depth) = links.map(|it| it.depth).max() else { return Ok(()) };
+    let Some(depth) = links.map(|it| it.depth).max() else { return };
     let lateness = HashMap::from_iter(parts.iter().flat_map(Part::lateness));
     parts.iter_mut().for_each(|it| it.set_waits(&lateness));
     // An age reaches back through any links of one tick, and through one more behind a `pre`.
@@ -47,10 +57,7 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
             }
         }
     }
-    parts.iter().try_for_each(super::traffic::check)?;
-    parts
-        .iter_mut()
-        .try_for_each(|part| part.check_trunks(|_| true).and_then(|()| part.set_limit()))
+    parts.iter_mut().for_each(Part::set_limit);
 }
 
 impl<'a> Part<'a> {
@@ -98,15 +105,20 @@ impl<'a> Part<'a> {
     }
 
     /// Each time of a value may be as old as leaves the lamps that take it over their time.
-    fn set_limit(&mut self) -> Result<()> {
+    fn set_limit(&mut self) {
         let onward_ms = self.onward_ms(ANCIENT_MS.into());
         let of_oldest_ms = self.onward_ms(Reading { age_ms: 0.0, lag_ms: ANCIENT_MS });
         let FieldSettings { links, max_age_ms, .. } = &mut *self.field;
         links.limit.same_tick_ms = max_age_ms.saturating_sub(onward_ms);
         links.limit.oldest_ms = max_age_ms.saturating_sub(of_oldest_ms);
+    }
+
+    fn check_ages(&self) -> Result<()> {
+        let FieldSettings { links, max_age_ms, .. } = &*self.field;
         let oldest = links.incoming().max_by_key(|it| it.latched_age_ms());
         if let Some(link) = oldest.filter(|it| it.latched_age_ms() >= links.limit.same_tick_ms) {
             let (Link { place, input, wait, .. }, age_ms) = (link, link.latched_age_ms());
+            let onward_ms = self.onward_ms(ANCIENT_MS.into());
             let parting = match wait {
                 0 => String::new(),
                 _ => format!(

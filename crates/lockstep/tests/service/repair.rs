@@ -49,6 +49,19 @@ fn await_lost_redundancy(it: &Deployment, words: Option<&str>) {
     });
 }
 
+/// The stored limit stands for any that an earlier release has accepted, and that this one would refuse.
+#[test]
+fn a_repair_refuses_no_age_limit_that_the_railway_runs_with_already() {
+    let mut it = deployment(&format!("{NEW} --safe safe.csv"));
+    let dir = it.path("bundles/client");
+    let deploy::Cluster { mut settings, network, .. } = deploy::Cluster::read(&dir).unwrap();
+    settings.field.max_age_ms = 10;
+    deploy::inventory::draft(&dir, &settings, &network).unwrap();
+    deploy::inventory::tie(&dir).unwrap();
+    it.wipe(1);
+    await_line(&it.spawn(REPAIR), "repaired at tick");
+}
+
 #[test]
 fn after_a_repair_a_second_host_of_the_zone_dies_and_no_stream_stalls_or_loses_a_tick() {
     let mut it = deployment(NEW);
