@@ -1,5 +1,22 @@
 # The recorders did not vouch after a reboot and a change
 
-Found by the seeded walk in `crates/lockstep/tests/service/walk.rs`, in one of two whole runs of CI. It is open, and no fix has been tried.
+Found by the seeded walk in `crates/lockstep/tests/service/walk.rs`, in one of two whole runs of CI. The cause has not been found, and it has not been seen again.
 
-After the steps `Outage`, `Reboot` and `Edit`, the test gave up waiting until the recorders vouch. The cause is unknown, and may be in the product or in the test. The walk is unchanged, and is marked as expected to fail.
+After the steps `Outage`, `Reboot` and `Edit`, the test gave up waiting until the recorders vouch.
+
+## What the log shows
+
+`change` had exited 0. Only the first host, whose recorder is asked to decide, had logged the start of the new plan. The other five had logged nothing since their boot, and their old recorders were still running a minute later. So `status` was right to have no count, and this is no fault of the test.
+
+A host that does not know of a decision logs that its hold has lapsed. One that hears of it from a neighbour logs that, and one that finds it beside its recorder ends that recorder. So the five seem to have had the coordinator's order to switch, and then not to have got
+through priming or the first steps of the switch. Those only write files. A stalled file system would explain that, but other tests passed in the same minute.
+
+## What was tried
+
+| Trial | Outcome |
+|---|---|
+| About 400 rounds of a reboot and a change of the same deployment, after an outage, with up to six deployments on four busy cores | Every host switched. In a few rounds some heard of the change from a neighbour first. |
+| The same with a dozen other tests on those cores | No era opened within 40 s of a reboot, since the recorders' priority starved the supervisors. No change was involved, so that is another failure. |
+| Reading the coordinator, the host's state machine and the supervisor's jobs | No path leaves a host silent, but for a job that does not return. |
+
+The walk runs in CI again. On a failure it now prints what `change` said of each host, the status, and what each supervisor's threads wait for, which would tell a blocked job from a lost order.

@@ -232,10 +232,19 @@ impl Walk {
     }
 }
 
+/// Shows a failure as it is before the hosts lose their files, with what each supervisor's threads wait for.
 impl Drop for Walk {
     fn drop(&mut self) {
-        if std::thread::panicking() {
-            eprintln!("{}", String::from_utf8_lossy(&self.it.output("status --dir client").stdout));
+        if !std::thread::panicking() {
+            return;
+        }
+        eprintln!("{}", String::from_utf8_lossy(&self.it.output("status --dir client").stdout));
+        for host in self.it.hosts.iter().flatten() {
+            let threads = std::fs::read_dir(format!("/proc/{}/task", host.pid()));
+            let waits = threads.into_iter().flatten().flatten().map(|thread| {
+                ["comm", "wchan"].map(|it| std::fs::read_to_string(thread.path().join(it)).ok())
+            });
+            eprintln!("{}{:?}", host.stderr(), Vec::from_iter(waits));
         }
     }
 }
