@@ -16,7 +16,7 @@ through priming or the first steps of the switch. Those only write files. A stal
 | Trial | Outcome |
 |---|---|
 | About 400 rounds of a reboot and a change of the same deployment, after an outage, with up to six deployments on four busy cores | Every host switched. In a few rounds some heard of the change from a neighbour first. |
-| The same with a dozen other tests on those cores | No era opened within 40 s of a reboot, since the recorders' priority starved the supervisors. No change was involved, so that is another failure. |
+| The same with a dozen other tests on those cores | No era opened within 40 s of a reboot, on cores that had far too much work. No change was involved, so that is another failure. |
 | Reading the coordinator, the host's state machine and the supervisor's jobs | No path leaves a host silent, but for a job that does not return. |
 
 The walk runs in CI again. On a failure it now prints what `change` said of each host, the status, and what each supervisor's threads wait for, which would tell a blocked job from a lost order.
