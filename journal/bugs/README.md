@@ -400,6 +400,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K9: Two trains that slow drivers each saw one of were one pulse](k9-slow-scans.md)
 - [K17: One of two programs with lamps of one stream died unnoticed](k17-two-programs-of-one-stream.md)
 - [K23: A change retired a driver whose pipe still held a train](k23-train-in-a-retiring-drivers-pipe.md)
+- [Trains that an area latched just after a stall were lost on its link](r-link-merges-trains-after-a-stall.md)
+- [Open: two inputs of one driver slow a model that has no cycle](r-one-driver-halves-the-rate.md)
 - [A move repeated a train that one old driver had missed](q-move-repeats-a-train-beside-a-slow-driver.md)
 - [An outage of the recorders spent the wait for a takeover](p-outage-spends-the-wait-for-a-takeover.md)
 

@@ -10,6 +10,9 @@ Found by model-run outside testing. [The first account](n-crossed-drivers-and-lo
 
 Test: `a_leader_that_cannot_hand_over_substitutes_nothing_while_the_standbys_driver_keeps_watch`, which was expected to fail.
 
+In the simulator, readings that are 70 ms old when they are written are still borrowed, and those of 85 ms are not. The way to the leader takes the rest of their 100 ms, and no reading may be latched after that.
+So only a longer lease would help, and that is a promise. `nor_does_it_while_the_standbys_readings_have_little_of_their_lease_left` is expected to fail.
+
 ## Two faults of that fix
 
 Model-run outside testing found both. Their tests are in `crates/testing/sim/tests/simulation/watches/loans.rs`.

@@ -15,7 +15,7 @@ Found by model-run outside testing of 0.5.0.
 An input that had never been level with its scan went on ahead at 86% of its rate, until it was level. One bit in its ledger said which inputs those were. That ended the stall, and tore scans for six times the lead.
 
 The engine could not tell a lead that `18f93c1f` had left from one that a late driver or a restore had. Model-run outside testing started a driver 3 s after an upgrade from 0.5.0, and all 369 ticks then mixed scans up to 2.5 s apart.
-A second rule, which compared the inputs' ticks at each start, still tore them after a restore, or after one more restart. So a stall had been traded for a wrong value, and both rules and the bit are deleted.
+A second rule, which compared the inputs' ticks at each start, still tore them after a restore, after a resume with another safe value, or after one more restart. So a stall had been traded for a wrong value, and both rules and the bit are deleted.
 
 We also weighed levelling the inputs once, by giving the one behind its missing ticks at once as substitutes. Its region's timers would then run out early, which can release a route.
 

@@ -29,7 +29,7 @@ With a chance of 1%, the stale columns went from 7 and 1,170 to 8 and 2. With no
 - **Fix.** `count_shown_train` takes the place of two rules: the pulse that an alignment owed, and `count_own_train` for links. `catch_up` stays, since it rests on another fact, that a source has *not* shown a train. `await_later_scans` is new.
 - **Cost.** Not trusting a first scan gives back what the earlier count had won in losses: 30 trains, against 3,831 repeats. A returning driver's mark may come one scan later.
 - **A wrong guess.** The earlier count first seemed to repeat 1,000 trains more. The harness had let a silent source show a train.
-- **The model check** now lets the skew pass since a train's end alone too. It excused each such pulse as a repeat, which made a true one look like a lost train, so it now tells the two apart.
+- **The model check** now lets the skew pass since a train's end alone too, in two searches and in its random histories. Doing so everywhere took over 40 GB. It excused each such pulse as a repeat, which made a true one look like a lost train, so it now tells the two apart.
 
 Tests: `a_train_that_one_driver_takes_for_the_last_and_the_other_counts_late_is_one_pulse`, `a_reading_that_a_pause_of_its_program_has_held_up_repeats_no_train`, and
 `a_short_train_is_not_taken_for_one_that_its_driver_has_slept_through_while_the_other_sleeps_then`. The first fix has `a_driver_that_has_slept_through_a_train_counts_the_next_although_the_other_sleeps_then`.

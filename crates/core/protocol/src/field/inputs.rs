@@ -328,7 +328,6 @@ impl Inputs {
                 lead.passage.is_after(&ledger, ledger.tally(own, it.watch), (it.taken, now))
             };
             verdict.await_own(point.is_some_and(is_after));
-            ledger.drop_broken_marks();
         } else {
             verdict.differs |= sources.catch_up(&mut ledger);
         }

@@ -121,13 +121,6 @@ impl Ledger {
         owed <= MOST_OWED.into()
     }
 
-    /// For a link, whose substitutes stand for whatever its output showed in a break.
-    #[inline]
-    pub fn drop_broken_marks(&mut self) {
-        self.marks.iter_mut().for_each(|mark| _ = mark.take_if(|it| *it == it.broken()));
-        self.is_spare = false;
-    }
-
     /// Notes a tick. A replay calls it too, so a row and what it pays are one record.
     #[inline]
     pub fn latch(&mut self, bits: u64) {

@@ -58,6 +58,9 @@ struct World {
     edges_at_stir: u8,
     edges_at_rise: u8,
     edges_at_clear: u8,
+    /// Whether the skew may pass since a train's end, and not since the next one's beginning. That takes several
+    /// times the states.
+    times_ends: bool,
     now: Duration,
     /// This plan's, and then the new ones of the next.
     drivers: [Driver; 2 * SOURCES],
@@ -340,6 +343,7 @@ impl World {
     /// Keeps of each time only how the rules will find it to compare with others.
     fn rewrite_times(&mut self) {
         let (Sources { stirred, raised, cleared, .. }, now) = (self.sources, self.now);
+        let cleared = if self.times_ends { cleared } else { stirred };
         let settled = |time: Duration| match time > stirred + SKEW {
             true => STIR + SKEW + INSTANT,
             false => (STIR + SKEW / 2 + INSTANT) * u32::from(time > raised.min(cleared) + SKEW),
@@ -551,6 +555,14 @@ fn each_train_is_one_pulse_through_takeovers_and_late_reports() {
 }
 
 #[test]
+fn a_train_that_a_source_shows_soon_after_the_last_is_one_pulse() {
+    for (trains, misreadings) in [(2, 1), (3, 0)] {
+        let left = Budget { trains, misreadings, ..Budget::default() };
+        explore(World { times_ends: true, ..World::new(left, [2, 0]) });
+    }
+}
+
+#[test]
 fn an_outage_of_one_source_changes_no_pulse() {
     check([2, 0], [1, 1, 0, 0, 0]);
 }
@@ -629,6 +641,7 @@ fn the_promises_hold_on_long_random_histories_with_every_fault() {
             [0, 1, 2, 3].map(|it| (run / 3u32.pow(it) % 3) as u8);
         let left = Budget { trains: 4, outages, misreadings, impatience, delays, changes: 0 };
         let (mut world, mut history) = (World::new(left, [2, 2 * (run as usize % 2)]), Vec::new());
+        world.times_ends = true;
         for _ in 0..150 {
             let events = world.events();
             random = xxhash_rust::xxh3::xxh3_64(&random.to_le_bytes());

@@ -13,9 +13,12 @@ fn cluster(seed: u64) -> Cluster {
 }
 
 fn cluster_of(model: &str, seed: u64) -> Cluster {
+    placed(model, seed, |blocks| Placement::numbered(1, vec![0; blocks]))
+}
+
+fn placed(model: &str, seed: u64, place: impl Fn(usize) -> Placement) -> Cluster {
     let graph = flatten::flatten(&lustre::load_text("m.lus", model, None).unwrap()).unwrap();
-    let placement = Placement::numbered(1, vec![0; graph.blocks.len()]);
-    let plan = planner::plan(&graph, &placement, &Options::default()).unwrap();
+    let plan = planner::plan(&graph, &place(graph.blocks.len()), &Options::default()).unwrap();
     let inputs = Inputs::Live(vec![vec![0; graph.inputs.len()]]);
     let setup = Setup { inputs, tick_limit: None, ..Setup::standard(seed, vec![]) };
     Cluster::with_standbys(plan.programs, setup, false)
@@ -155,4 +158,27 @@ fn inputs_that_were_level_at_an_upgrade_stay_whole_although_their_driver_is_late
         let mut ticks = a.values.iter().zip(&b.values);
         assert!(ticks.len() > 300 && ticks.all(|(a, b)| a == b || *a == 0), "{model}, {restarts}");
     }
+}
+
+/// The ticks of four seconds, where `a` passes three other controllers before it meets `b`.
+fn ticks_with_a_detour(inputs_of_drivers: &[&[u32]]) -> usize {
+    const DETOUR: &str = "node main(a, b: int) returns (x, y: int); var u, v: int;
+        let u = a + 1; v = u + 1; y = v + 1; x = y + b; tel";
+    let mut cluster = placed(DETOUR, 1, |_| Placement::numbered(4, vec![0, 0, 1, 2, 3, 0]));
+    cluster.declare(|_| field(None));
+    let drivers = inputs_of_drivers.iter().enumerate();
+    let mut drivers = Vec::from_iter(drivers.map(|(seat, &it)| (cluster.driver(HOME, seat), it)));
+    drive(&mut cluster, &mut drivers, 2_000);
+    drive(&mut cluster, &mut drivers, 4_000)[0]
+}
+
+#[test]
+fn inputs_that_are_needed_at_different_times_keep_the_rate_with_a_driver_each() {
+    assert!(ticks_with_a_detour(&[&[0], &[1]]) > 190);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/r-one-driver-halves-the-rate.md"]
+fn so_do_they_with_one_driver() {
+    assert!(ticks_with_a_detour(&[&[0, 1]]) > 160);
 }

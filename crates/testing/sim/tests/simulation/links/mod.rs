@@ -150,6 +150,25 @@ fn a_link_counts_the_trains_that_pass_while_its_reader_stands_still() {
 }
 
 #[test]
+fn a_link_latches_the_trains_of_ticks_that_were_too_old_and_its_fall_stands_for_the_first() {
+    for seed in 0..12 {
+        let mut boundary = Boundary::new(seed);
+        let from_ms = run_to_a_lull(&mut boundary);
+        boundary.hosts[2 * READER + seed as usize % 2].delay_ms =
+            10 * (seed / 2)..10 * (seed / 2) + 5;
+        boundary.lag_ms = 500;
+        boundary.run(3_000);
+        boundary.lag_ms = 0;
+        boundary.run(2_000);
+        run_to_a_lull(&mut boundary);
+        let rows = boundary.rows(from_ms);
+        assert!(rows.iter().filter(|it| it.count.is_none()).count() > 100, "seed {seed}");
+        let passed = rows.last().unwrap().count.unwrap() / 50 - rows[0].count.unwrap() / 50;
+        assert_eq!(trains(&rows), passed, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_reader_keeps_its_rate_while_its_link_is_down_and_the_link_returns_within_a_second() {
     let faults: [fn(&mut Boundary, bool); 3] = [
         |it, is_on| it.hosts.iter_mut().for_each(|host| host.loss = f64::from(is_on)),

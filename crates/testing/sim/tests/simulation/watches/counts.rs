@@ -182,6 +182,13 @@ fn trains_that_only_the_standby_can_see_are_latched_once_the_leader_has_a_readin
 #[test]
 fn a_leader_that_cannot_hand_over_substitutes_nothing_while_the_standbys_driver_keeps_watch() {
     assert_eq!(pulses_with_crossed_drivers(0), [3, 0]);
+    assert_eq!(pulses_with_crossed_drivers(70), [3, 0]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k13-crossed-drivers.md"]
+fn nor_does_it_while_the_standbys_readings_have_little_of_their_lease_left() {
+    assert_eq!(pulses_with_crossed_drivers(85), [3, 0]);
 }
 
 /// Each of the two drivers scans at those tens of milliseconds for which `scans` says so.
