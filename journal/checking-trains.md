@@ -89,6 +89,17 @@ Three later trials each had 4 cores of a machine whose load was 80 to 130. None 
 | `--delay-ms 8` | 51, 7 | 23,211 | 1, [a repeat in a move](bugs/q-move-repeats-a-train-beside-a-slow-driver.md) |
 | the same, with that mended | 50, 9 | 20,056 | 0 |
 
+### After the fix of the repeats
+
+Each trial had 4 cores, on a machine whose load was 30 to 130.
+
+| Trial | Faults, with moves | Trains watched | Violations |
+|---|---|---|---|
+| 120 s, seed 1, with nothing else on its cores | 39, 8 | 15,000 | 0 |
+| 120 s, seed 2, with twelve busy loops on them | 21, 3 | 14,765 | 0 |
+| 120 s, seed 3, `--delay-ms 8` | 37, 5 | 14,952 | 0 |
+| 60 s, seed 4, `--delay-ms 8` | 19, 2 | 6,785 | 0 |
+
 ## Speed, against the release
 
 Optimised builds ran alternately, three times each, before the two bugs were mended.

@@ -9,6 +9,8 @@ loosened, or that had failed and become known issues. This page says what was do
 
 | Row | Outcome |
 |---|---|
+| P2 | Restored, for trains. [Two short pauses](bugs/k8-short-pauses-break-a-watch.md) were a real bug, and the row is gone. [Four more trials](checking-trains.md#after-the-fix-of-the-repeats), one on overloaded cores, had no violation. The lamps that fell in an upgrade are [K41](bugs/k41-upgrades-under-overload.md). |
+| Q15, drivers | Replaced, and read by a second model. Every flip of every sweep is judged, so a further sweep can hide no wrong value. The cause is now confirmed: 14 drivers had from 24 to 29 copies of one reading, so the n-th copy is another in each. |
 | P4 | Restored in part. [The repeat is fixed](bugs/k9-slow-scans.md), and the guide's exception for it is gone. A substitute for two gaps was tried: it saved 53 trains and invented 169,000. Two short trains that slow drivers each see one of can still be one pulse, which no rule can avoid. |
 | P6 | Not restored. The first design had a flag true for a safe value that only the standby reads. That tick is a substitute, as it is not of its scan, and a flag that is true for a substitute [has released a route](bugs/k68-substitute-with-a-true-flag.md). The later rule stands. |
 | Q1 | Restored with a bound, as `a_flag_is_true_throughout_a_train_under_which_the_standby_dies_and_false_for_under_450_ms_after`. The two substitutes of the other test are the ticks at a train's ends at which only the standby's driver reads it, and follow from P6. |

@@ -18,4 +18,4 @@ Model-labelled. Each old scenario is kept, and the first row's old claim is inde
 parting line itself, and 1 of 8 runs then hung on a loaded machine, probably because the lamp had fallen already. So it still asks only that the last value before the parting is the safe one.
 
 `a_bad_bit_in_a_kept_reading_is_never_latched_and_leaves_the_lamp_safe` failed 3 of 12 runs because only one flip was noticed, never for a wrong value. It flips the n-th copy of a word in the n-th driver, and we take it that dead copies
-shift that order. It now sweeps up to six times, until one sweep has hit two live copies, and judges every flip of every sweep. Nobody else has checked that change.
+shift that order. It now sweeps up to six times, until one sweep has hit two live copies, and judges every flip of every sweep. A second model has since [checked that change](../restored-tests.md#trains-and-commands).
