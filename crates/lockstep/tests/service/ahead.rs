@@ -41,7 +41,7 @@ fn a_region_that_is_ahead_keeps_moving_while_the_other_catches_up() {
     assert_kept_moving(&site, tick);
 }
 
-/// Three stations at the full rate, of which the new model joins `a` and `b`. `b` is 150 ticks ahead of `a`, and `c` is
+/// Three stations at the full rate, of which the new model joins `a` and `b`. `b` is 200 ticks ahead of `a`, and `c` is
 /// so many ahead of `b`. Gives the tick at which each has changed, and the times of its ticks until then.
 fn join_two_of_three(lead: u64) -> [(u64, Vec<u64>); 3] {
     let site = Sandbox::new();
@@ -55,7 +55,7 @@ fn join_two_of_three(lead: u64) -> [(u64, Vec<u64>); 3] {
     ["a", "b"].iter().for_each(|it| site.order("run", Action::Pause, it));
     await_more(&site, "run", "c", lead);
     site.order("run", Action::Resume, "b");
-    await_more(&site, "run", "b", 150);
+    await_more(&site, "run", "b", 200);
     site.order("run", Action::Resume, "a");
     site.stderr(0, &site.confirmed("change --dir run new.lus --placement placement.csv --yes"));
     site.ok("verify --dir run");

@@ -66,7 +66,9 @@ impl Rates {
     /// It goes by the median of the last few looks, so that a short stall slows
     /// nothing afterwards.
     fn slowing(&self, group: u8, ticks: Range<u64>) -> Slowing {
-        let samples = &self.samples[&group];
+        // Fewer looks have no median, and most regions have the full rate.
+        let samples = Some(&self.samples[&group][..]).filter(|it| it.len() >= 3);
+        let samples = samples.unwrap_or(&[TICK_HZ]);
         let mut last = Vec::from_iter(samples.iter().rev().take(5).copied());
         last.sort_by(f64::total_cmp);
         let period = TICK_MS * TICK_HZ / last[last.len() / 2].clamp(2.0, TICK_HZ);
@@ -337,7 +339,8 @@ mod tests {
         };
         assert_eq!(ms_per_tick(&[50.0, 52.0, 49.0, 0.0, 10.0]), 23);
         assert_eq!(ms_per_tick(&[50.0, 25.0, 25.0]), 46);
-        assert_eq!(ms_per_tick(&[25.0, 25.0]), 80);
+        assert_eq!(ms_per_tick(&[25.0, 25.0]), 23);
+        assert_eq!(ms_per_tick(&[25.0; 3]), 80);
     }
 
     #[test]
