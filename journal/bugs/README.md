@@ -614,5 +614,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A change moved a wired standby to a host with no drivers](r-change-unwires-a-standby.md)
 - [Ports that were deleted during a change ended the host](r-deleted-ports-in-a-change-end-the-host.md)
 - [A multiplier whose errors follow no pattern could fool both channels](r-bad-multiplier.md)
+- [A host that rebooted early on the new protocol could bar the upgrade](r-early-reboot-bars-the-upgrade.md)
+- [Four commands took another protocol for silence](r-other-protocol-passes-for-silence.md)
 - [The detour let a stolen host speak as another](r-detour-lets-a-thief-pose-as-a-peer.md)
 

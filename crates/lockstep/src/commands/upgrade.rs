@@ -6,7 +6,9 @@ use crate::handover::{self, Goals, Handover};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::upgrade::{Action, Event, Group, Layout, Member, Options, Upgrade};
 use deploy::api::Away;
-use deploy::upgrade::{Build, Builds, Look, Loss, ROUTE, Restart, Trouble, UNSERVED, Unserved};
+use deploy::upgrade::{
+    Build, Builds, IN_ANY_PLAN, Look, Loss, ROUTE, Restart, Trouble, UNSERVED, Unserved,
+};
 use deploy::{Cluster, Instance, Role, api};
 use futures_util::future::join_all;
 use monitor::Surveyor;
@@ -249,6 +251,14 @@ impl Area<'_> {
                     if began.elapsed() < RESTART.min(limit) =>
                 {
                     tokio::time::sleep(PAUSE).await
+                }
+                // A host that has come up early on this protocol can follow a change only once the others speak it too.
+                Err(error @ net::Error::Refused { status: net::OTHER_PLAN, .. })
+                    if self.args.stop =>
+                {
+                    let builds =
+                        self.client.get_json(api::supervisor(host), IN_ANY_PLAN, limit).await;
+                    return builds.map_err(|_| error);
                 }
                 answer => return answer,
             }

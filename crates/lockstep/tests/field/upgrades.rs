@@ -455,6 +455,26 @@ fn a_sigterm_ends_a_host_that_is_ending_its_nodes_for_an_upgrade() {
 }
 
 #[test]
+fn a_host_that_has_missed_a_change_and_cannot_follow_it_still_says_its_builds() {
+    let mut railway = Railway::start("controllers = ['hut', 'post']");
+    let _driver = railway.drive("main");
+    railway.await_redundancy();
+    drop(railway.hosts.pop());
+    railway.site.write("model.lus", &crate::MODEL.replace("train.speed;", "train.speed + 1;"));
+    railway.site.ok("change --bundles b model.lus --placement placement.csv --yes");
+    // It hears no other host, as if it spoke another protocol.
+    railway.hosts.clear();
+    let _third = railway.start_host("third");
+    let client = deploy::Cluster::read(&railway.site.path("b/client")).unwrap().client().unwrap();
+    let runtime = net::runtime().unwrap();
+    let ask =
+        |route| runtime.block_on(client.get_json::<Builds>(api::supervisor(2), route, PATIENCE));
+    let builds = eventually("it answers", || ask(deploy::upgrade::IN_ANY_PLAN).ok());
+    assert_eq!(builds.running, railway.build("old"));
+    assert!(matches!(ask(ROUTE), Err(net::Error::Refused { status: net::OTHER_PLAN, .. })));
+}
+
+#[test]
 fn drivers_join_a_host_that_starts_on_a_full_disk() {
     let site = sandbox("track,true\ntrain,0\n");
     let entry =

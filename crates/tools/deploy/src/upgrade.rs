@@ -13,6 +13,9 @@ use std::{fmt, fs, io};
 /// Both are the same in every protocol.
 pub const ROUTE: &str = "/v1/upgrade";
 
+/// `GET`: the same [`Builds`], for a caller of any plan, and only of the host's own protocol.
+pub const IN_ANY_PLAN: &str = "/v1/plan/builds";
+
 /// `GET`: each [`Unserved`] signal of a host.
 pub const UNSERVED: &str = "/v1/unserved";
 

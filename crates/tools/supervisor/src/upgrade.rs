@@ -14,7 +14,7 @@ use axum::extract::State;
 use axum::{Extension, Json, Router, http::StatusCode, routing::get};
 use deploy::events::Command as Order;
 use deploy::share::Job;
-use deploy::upgrade::{Build, Builds, ROUTE, Restart, UNSERVED, laggard};
+use deploy::upgrade::{Build, Builds, IN_ANY_PLAN, ROUTE, Restart, UNSERVED, laggard};
 use futures_util::future::join_all;
 use recorder::api::{FOR_HOSTS, PACKED_STATUS, Phase, Status};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
@@ -56,6 +56,7 @@ pub(crate) fn routes(host: Arc<Host>) -> Router {
     };
     Router::new()
         .route(ROUTE, get(builds).post(order))
+        .route(IN_ANY_PLAN, get(builds))
         .route(UNSERVED, get(unserved))
         .with_state(host)
 }

@@ -32,6 +32,8 @@ const HOSTS_AT_A_TIME: usize = 4;
 pub struct Refresh {
     is_due: Notify,
     failure: OnceLock<String>,
+    /// For the note that no host speaks this protocol, which most commands take for silence.
+    other_protocol: OnceLock<()>,
 }
 
 impl Refresh {
@@ -188,6 +190,7 @@ async fn ask(
     };
     let mut asked: JoinSet<_> = hosts.iter().map(ask).collect();
     let (began, mut answers, mut moves) = (Instant::now(), 0, Moves::new());
+    let mut foreign = None;
     while let Ok(Some(answer)) =
         timeout(limit.saturating_sub(began.elapsed()), asked.join_next()).await
     {
@@ -211,6 +214,9 @@ async fn ask(
         {
             revocation.get_or_init(|| message.clone());
         }
+        if let Ok((host, Err(error @ net::Error::OtherProtocol(_)))) = &answer {
+            foreign = directory.find(*host).map(|it| format!("note: host {}: {error}", it.name));
+        }
         let Ok((_, Ok(answer))) = answer else { continue };
         for (number, host) in answer {
             let known = moves.get(&number).or(directory.hosts.get(&number));
@@ -223,6 +229,9 @@ async fn ask(
         if answers > hosts.len() / 2 {
             limit = limit.min(2 * began.elapsed() + stragglers);
         }
+    }
+    if let Some(note) = foreign.filter(|_| answers == 0) {
+        shared.other_protocol.get_or_init(|| node::stderr::say(note, Duration::from_secs(1)));
     }
     for (number, host) in &moves {
         let _ = directory.learn(*number, host);
