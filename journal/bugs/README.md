@@ -567,6 +567,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K155: a denied command to another area was no event](k155-denial-in-another-area.md)
 - [K156: the page listed a change at the first tick of each page of a signal's past](k156-page-invents-a-change.md)
 - [K157: the page showed false faults (partly open)](k157-page-shows-false-faults.md)
+- [K6, open: a site's return once paused the streams for 3 s](k6-return-of-a-site.md)
 - [K36: `status` called a silent recorder "starting", and blamed a busy host for a slow link or disk](k36-status-names-a-wrong-cause.md)
 
 ### Recovery

@@ -461,7 +461,9 @@ fn a_host_that_has_missed_a_change_and_cannot_follow_it_still_says_its_builds() 
     railway.await_redundancy();
     drop(railway.hosts.pop());
     railway.site.write("model.lus", &crate::MODEL.replace("train.speed;", "train.speed + 1;"));
-    railway.site.ok("change --bundles b model.lus --placement placement.csv --yes");
+    railway
+        .site
+        .ok("change --bundles b model.lus --placement placement.csv --hosts hosts.toml --yes");
     // It hears no other host, as if it spoke another protocol.
     railway.hosts.clear();
     let _third = railway.start_host("third");
