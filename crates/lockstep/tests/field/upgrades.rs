@@ -455,19 +455,11 @@ fn a_sigterm_ends_a_host_that_is_ending_its_nodes_for_an_upgrade() {
 }
 
 #[test]
-fn a_host_that_has_missed_a_change_and_cannot_follow_it_still_says_its_builds() {
-    let mut railway = Railway::start("controllers = ['hut', 'post']");
-    let _driver = railway.drive("main");
-    railway.await_redundancy();
-    drop(railway.hosts.pop());
-    railway.site.write("model.lus", &crate::MODEL.replace("train.speed;", "train.speed + 1;"));
-    railway
-        .site
-        .ok("change --bundles b model.lus --placement placement.csv --hosts hosts.toml --yes");
-    // It hears no other host, as if it spoke another protocol.
-    railway.hosts.clear();
-    let _third = railway.start_host("third");
-    let client = deploy::Cluster::read(&railway.site.path("b/client")).unwrap().client().unwrap();
+fn a_host_says_its_builds_to_a_caller_of_another_plan_on_a_route_that_takes_no_order() {
+    let railway = Railway::start("controllers = ['hut', 'post']");
+    let mut cluster = deploy::Cluster::read(&railway.site.path("b/client")).unwrap();
+    cluster.network.directory.plan ^= 1;
+    let client = cluster.client().unwrap();
     let runtime = net::runtime().unwrap();
     let ask =
         |route| runtime.block_on(client.get_json::<Builds>(api::supervisor(2), route, PATIENCE));

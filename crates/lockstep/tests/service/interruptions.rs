@@ -230,8 +230,10 @@ fn a_change_that_has_read_the_last_starts_options_says_so() {
 fn a_host_whose_ports_are_deleted_while_it_holds_for_a_change_starts_its_nodes_again() {
     let it = Deployment::new(3, true);
     let change = it.spawn(CHANGE);
-    pause_in_hold(&it, &change, 1);
     let host = it.hosts[0].as_ref().unwrap();
+    // The hold is renewed from the staging on.
+    let has_ended = || !crate::support::is_alive(change.pid());
+    eventually("it stages", || (!waiting(host).is_empty() || has_ended()).then_some(()));
     let node_file = |pid| {
         let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
         line.split('\0').find(|it| it.ends_with(".node")).map(std::path::PathBuf::from)
@@ -239,8 +241,7 @@ fn a_host_whose_ports_are_deleted_while_it_holds_for_a_change_starts_its_nodes_a
     for file in host.children().into_iter().filter_map(node_file) {
         let _ = fs::remove_dir_all(file.parent().unwrap());
     }
-    signal(change.pid(), Signal::CONT);
-    eventually("the change ends", || (!crate::support::is_alive(change.pid())).then_some(()));
+    eventually("the change ends", || has_ended().then_some(()));
     assert_goes_on(&it);
     assert!(crate::support::is_alive(host.pid()));
 }
