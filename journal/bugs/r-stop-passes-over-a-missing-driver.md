@@ -17,6 +17,8 @@ The command's guesses, and its time-out for dead sensors, are gone.
 | Go on to the later areas, and exit 1 at the end | A wrong command for the drivers would put out the lamps of every area. |
 | Pulses for lamps without standbys too | Each would cost a write every 25 ms, and would still outlive its driver. |
 
+At first an unused lamp halted the command between two areas, whose links then stayed down. Model-run outside testing found that. Lamps of which a host knows nothing are now checked after the last area, and a lost sensor still halts it at once.
+
 **Cost.** After 0.5.0, a stream with a safe value and no lamp needs `--unwired`, and so does a sensor that died while its driver ran. A standby's missing lamps are only listed then, since standbys need not be wired.
 A host with over 100,000 signals leaves no digits.
 

@@ -65,7 +65,7 @@ pub fn run(args: Args) -> Result<()> {
     let domains = deployment.as_ref().map(Deployment::domains_by_host);
     let areas = deploy::areas::list(&args.run.dir)?;
     if areas.is_empty() {
-        return upgrade_area(&args, &args.run.dir, domains.as_ref());
+        return in_area(&args, &args.run.dir, domains.as_ref(), Task::Both);
     }
     areas.iter().enumerate().try_for_each(|(at, (name, dir))| {
         eprintln!("area {name}:");
@@ -77,14 +77,31 @@ pub fn run(args: Args) -> Result<()> {
                 );
             }
         };
-        upgrade_area(&args, dir, domains.as_ref())
+        in_area(&args, dir, domains.as_ref(), Task::Upgrade)
             .inspect_err(tell_of_next)
             .with_context(|| format!("in area `{name}`"))
     })?;
+    for (name, dir) in areas.iter().filter(|_| args.stop && !args.dry_run) {
+        in_area(&args, dir, domains.as_ref(), Task::CheckLamps)
+            .with_context(|| format!("every area has restarted, but in area `{name}`"))?;
+    }
     crate::areas::ensure_none_is_missed(&args.run.dir)
 }
 
-fn upgrade_area(args: &Args, dir: &Path, domains: Option<&BTreeMap<&str, &str>>) -> Result<()> {
+/// Links are down while areas run two protocols, so lamps that may never have had a driver are left until last.
+#[derive(Clone, Copy, PartialEq)]
+enum Task {
+    Upgrade,
+    CheckLamps,
+    Both,
+}
+
+fn in_area(
+    args: &Args,
+    dir: &Path,
+    domains: Option<&BTreeMap<&str, &str>>,
+    task: Task,
+) -> Result<()> {
     let cluster = Cluster::open(dir)?;
     if cluster.manifest.local {
         refuse!(
@@ -93,7 +110,11 @@ fn upgrade_area(args: &Args, dir: &Path, domains: Option<&BTreeMap<&str, &str>>)
     }
     let (layout, client) = (layout(&cluster, domains)?, cluster.client()?);
     let runtime = net::runtime_for(layout.hosts.len())?;
-    let outcome = runtime.block_on(Area { args, cluster: &cluster, client, layout }.upgrade());
+    let area = Area { args, cluster: &cluster, client, layout, task };
+    let outcome = match task {
+        Task::CheckLamps => runtime.block_on(area.await_drivers()),
+        Task::Upgrade | Task::Both => runtime.block_on(area.upgrade()),
+    };
     // A name look-up that hangs must not hold up the end.
     runtime.shutdown_background();
     outcome
@@ -130,6 +151,7 @@ struct Area<'a> {
     cluster: &'a Cluster,
     client: net::Client,
     layout: Layout,
+    task: Task,
 }
 
 impl Area<'_> {
@@ -149,6 +171,11 @@ impl Area<'_> {
             upgrade.groups().iter().for_each(|it| eprintln!("would restart {}", self.names(it)));
             if options.is_stop && options.has_drivers {
                 eprintln!("would restart the drivers of {}", self.names(builds.keys()));
+            }
+            if builds.values().any(|it| it.running.protocol != it.installed.protocol) {
+                eprintln!(
+                    "would fail in the end if a stream with a safe value and no link has no lamp driver, unless `--unwired` names it"
+                );
             }
             return Ok(());
         }
@@ -205,6 +232,19 @@ impl Area<'_> {
         }
     }
 
+    async fn await_drivers(&self) -> Result<()> {
+        let (mut surveyor, began) = (Surveyor::new(self.cluster)?.patient(), Instant::now());
+        loop {
+            let look = surveyor.look().await.redundancy(&self.cluster.settings);
+            let asked = self.layout.hosts.keys().map(|&it| self.missing_drivers(it, &look));
+            let Some(trouble) = join_all(asked).await.into_iter().flatten().next() else {
+                return Ok(());
+            };
+            ensure!(began.elapsed() < Duration::from_secs(self.args.timeout), trouble.text);
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+
     /// After a stop, no instance can be compared with another that has kept its drivers. A standby need not be wired.
     async fn missing_drivers(&self, host: u32, look: &Look) -> Option<Trouble> {
         /// So many are named.
@@ -218,8 +258,10 @@ impl Area<'_> {
         let text = match self.client.get_json(api::supervisor(host), UNSERVED, limit).await {
             Err(error) => format!("host {name} does not say which drivers it has: {error}"),
             Ok(all) => {
+                let streams = self.cluster.manifest.streams.iter().map(|it| &it.column.name);
+                let put_off = BTreeSet::from_iter(streams.filter(|_| self.task == Task::Upgrade));
                 let is_missed = |it: &Unserved| {
-                    (it.is_lost || !idle.contains(&it.node))
+                    (it.is_lost || !idle.contains(&it.node) && !put_off.contains(&it.signal))
                         && !self.args.unwired.iter().any(|wish| trace::matches(wish, &it.signal))
                 };
                 let missed = Vec::from_iter(Vec::into_iter(all).filter(is_missed));

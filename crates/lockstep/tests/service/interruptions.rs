@@ -227,20 +227,19 @@ fn a_change_that_has_read_the_last_starts_options_says_so() {
 }
 
 #[test]
-fn a_host_whose_ports_are_deleted_while_it_holds_for_a_change_starts_its_nodes_again() {
+fn a_host_whose_ports_are_deleted_just_before_a_change_holds_it_starts_its_nodes_again() {
     let it = Deployment::new(3, true);
-    let change = it.spawn(CHANGE);
     let host = it.hosts[0].as_ref().unwrap();
-    // The hold is renewed from the staging on.
+    let ports = |pid| {
+        let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+        let file = line.split('\0').nth(3).filter(|_| line.contains("\0controller\0"))?;
+        Some(std::path::Path::new(file).parent()?.to_owned())
+    };
+    let ports = eventually("a controller runs", || host.children().into_iter().find_map(ports));
+    let change = it.spawn(CHANGE);
     let has_ended = || !crate::support::is_alive(change.pid());
     eventually("it stages", || (!waiting(host).is_empty() || has_ended()).then_some(()));
-    let node_file = |pid| {
-        let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
-        line.split('\0').find(|it| it.ends_with(".node")).map(std::path::PathBuf::from)
-    };
-    for file in host.children().into_iter().filter_map(node_file) {
-        let _ = fs::remove_dir_all(file.parent().unwrap());
-    }
+    let _ = fs::remove_dir_all(ports);
     eventually("the change ends", || has_ended().then_some(()));
     assert_goes_on(&it);
     assert!(crate::support::is_alive(host.pid()));
