@@ -3,6 +3,7 @@
 use super::*;
 use crate::Field;
 use field::{Driver, Output};
+use std::collections::BTreeSet;
 
 /// Four reads, of inputs on which the lamp does not depend.
 const BUSY: &str = "signal,table,address,on,answer_ms,timeout_ms,watchdog_ms
@@ -78,13 +79,17 @@ fn a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a
         });
         await_words(&device, RED, &[0]);
         let record = device.take_record();
-        // Any request could have been the slow one. Each was decided on after the one before it was
-        // served, so no stall of this machine makes that look later.
-        let lit = record.iter().rposition(|it| it.is_write && it.words == [1]).unwrap_or(0);
-        let fall =
-            lit + record[lit..].iter().take_while(|it| !it.is_write || it.words == [1]).count();
-        for [before, request] in record[..fall].array_windows() {
-            assert!(before.at + longest < limit.unwrap(), "{request:?} before {limit:?}");
+        // Any request could have been the slow one. So each Green must leave time for that and a cycle, and only one read
+        // may follow it. A Green was decided on after its connection's last request was served, so no stall of this
+        // machine makes that look later.
+        for connection in BTreeSet::from_iter(record.iter().map(|it| it.connection)) {
+            let own = Vec::from_iter(record.iter().filter(|it| it.connection == connection));
+            for (at, green) in own.iter().enumerate().filter(|it| it.1.word(RED) == Some(1)) {
+                let is_in_time = |it: &&Access| it.at + longest + ms(10) < limit.unwrap();
+                assert!(own[..at].last().is_none_or(is_in_time), "{green:?} before {limit:?}");
+                let reads = own[at + 1..].iter().take_while(|it| !it.is_write);
+                assert!(reads.count() <= 1, "after {green:?}: {own:?}");
+            }
         }
         site.signal("hut", Signal::CONT);
     }
