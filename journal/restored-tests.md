@@ -5,6 +5,16 @@ loosened, or that had failed and become known issues. This page says what was do
 
 ## Modbus
 
+- P9: partly restored. [One more cause](bugs/n-two-gateways-write-in-turn.md#the-repeat-after-6-ms) is traced and fixed. The repeat after a failed write is required, and the ignored test stays.
+- P10: not done. Refusing shared units, or budgeting more for the heartbeat, [refuses ordinary maps](modbus-second-death.md#the-bound). A gateway now names the limit that covers a heartbeat's whole lease.
+- P14: restored for [going home](bugs/q-going-home-drops-a-lamp.md). The gaps at a takeover and at a change are speed.
+- Q4: replaced. Only a write that follows one which a stall can have left unanswered is excused. [The old check was wrong](replaced-tests/modbus.md#the-check-for-fights).
+- Q8, Modbus: `changes_under_traffic_…` could not start, since its map was refused. It now passes 20 changes of 32 controllers. It was not run at 640.
+- Q9, Modbus: restored. Only the kernel's word or a slow probe of the disk excuses a fall.
+- Q11: writes are held back for 60 and 240 ms again, in a test of their own. The refusal is not restored, since it [takes the ordinary devices off the generated railways](bugs/k20-too-little-time-gets-a-warning.md#two-more-attempts).
+- Q15, gateway: not restored, and the cause is not confirmed. With no flip mended, today's gateway gave no wrong write in 48,098 flips of 1,015 gateways. The channels have been rebuilt since the dark head. Piled-up flips are no single fault, so CI still mends most.
+- Q16, `a_green_never_outlives_its_time…`: traced to the test, and [replaced](replaced-tests/modbus.md#later-changes).
+
 ## Trains and commands
 
 | Row | Outcome |

@@ -48,3 +48,14 @@ With the fixes and the same random stops, 1 of 18 finished trials had a fight. A
 
 We later weighed leaving out that last repeat, for a gateway that has lost the lead before it relieved the other. If it then reports the lamp as written, the other gateway stops answering for a late Green of its own, and goes on vouching.
 If it never reports, a late Green of a gateway that has since died is left to a watchdog that this one may feed. Either trades a blink for a Green that is too old, so neither was built.
+
+## The repeat after 6 ms
+
+We traced it at last, with random stops of all processes and each write logged with its head's state. In four trials, each fight that we read followed a failed write, but for one. There a gateway that did not lead had a live value that was the safe one.
+It took that write for the start of its own tenure, so it counted the other gateway as relieved, and repeated the value in every cycle while the lamp was contested.
+
+Only a leader's write now relieves the other gateway, and a gateway that does not lead rests between its safe values, live or not. Seven more trials, four of them with stops, had no fight, though an overloaded `change` ended three of them early.
+The test is `a_gateway_that_does_not_lead_rests_between_its_safe_values_even_if_its_stream_has_that_value`.
+
+We also built the fix that leaves out the last repeat. `a_lead_that_comes_straight_back_blinks_the_lamp_once_at_most` then passes, and two tests of that repeat fail. A gateway that hears no relief cannot tell the new leader's Green from a dead gateway's late one, so we took it out again.
+That second blink comes 150 ms after the first. A quicker one is still possible after a failed write, or if a leader shows a live safe value and loses the lead within a lease and a time-out.

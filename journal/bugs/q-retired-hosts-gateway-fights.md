@@ -19,3 +19,7 @@ We also weighed letting any gateway fall silent while its host is down. But then
 ## What is left
 
 A host whose `lockstep host` is not running learns nothing, so its drivers must be ended by hand, as the guide now says.
+
+## Cost
+
+Once the old gateway is silent, the watchdog trips. So a head whose watchdog turns all coils off is dark until the new host's gateway writes it, where it showed Red. Model-run outside testing saw that at `replace --now`.

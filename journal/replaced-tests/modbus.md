@@ -122,3 +122,15 @@ while the device keeps its declared times. It is weaker for 3 s after the device
 | `a_gateway_that_ends_just_after_the_other_has_died_first_puts_that_ones_lamps_out` | Quick watchdogs now matter. | It has more cases. |
 | `a_gateway_that_is_started_ahead_of_a_move_waits_for_its_input_and_then_reads_it` | It could make its change before the zone had started. | It first waits for a lamp, and demands a read. |
 | `Pair` in the simulation | A gateway's end now matters. | One that has ended writes no more. |
+
+## Later changes
+
+| Test | Why it changed | Its scenario now |
+|---|---|---|
+| `two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long`, an expected failure | Its watchdog leaves [no time for any design](../modbus-second-death.md). | It is still an expected failure, as `…_whatever_the_watchdog`, and the second gateway's own lamp now changes too. Two new tests have the same deaths with time to spare and with none. |
+| `several_of_over_thirteen_units_are_doubted_and_no_other`, an expected failure | Such a map is refused. | A process test of the refusal, and a unit test that 14 units are indeed too many. |
+| `a_gateway_can_be_started_ahead_of_a_rename_on_one_machine`, an expected failure | Without an option, it would have had a misspelt name wait too. | It gives `--ahead`, makes the rename, and follows a train. It also demands the refusal without the option. |
+| `a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a_serial_line` | It judged the read after a Green by when that Green was served. So it failed whenever the test's own device stood still for 12 ms at the last Green. With random stops of the test's process it failed 11 of 18 runs, each time at such a read. | Each Green must leave the slow request and a cycle after the request before it, which is 10 ms stricter, and only one read may follow it. With the same stops, 18 of 18 passed. |
+| `ordinary.rs` | A late stream, or the gateway's own word, excused a fall. | Only the kernel's does: a thread of the run, a gateway or the server waited 15 ms for a processor within 50, or a probe's sleep and fsync took 15 ms too long. A third case has four controllers and split leads. It lets its two new gateways settle for 50 ticks, since they blink each other's lamps until they have heard of each other. |
+| `no-flicker` in `chaos` | It excused two writes on any new connection for 3 s after any stall. | The lamp's write before must have been on another connection, or the first on this one. And the stall must be later than the last write that cannot have timed out. |
+| `changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms` | Its map was refused: the lamps of `junctions` are planned at up to 213 ms, and it declared a watchdog of 300. | It declares 250. Its device has no watchdog, so nothing else changes. |

@@ -108,8 +108,8 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
 
     let (device, address) = device(Limits::default());
     device.delay(Delays { read: ms(19), write: ms(19), ..Delays::default() });
-    let rows = each_track(&|n| format!("\ntrack_{n},discrete,{n},,20,60,300"))
-        + &each(&|n| format!("\nlamp_{n},holding,{n},u16,20,60,300"));
+    let rows = each_track(&|n| format!("\ntrack_{n},discrete,{n},,20,60,250"))
+        + &each(&|n| format!("\nlamp_{n},holding,{n},u16,20,60,250"));
     let map = format!("signal,table,address,type,answer_ms,timeout_ms,watchdog_ms{rows}");
     let gateway = gateway(&site, address, &map);
     let is_lit = || !device.get(Table::Holding.at(0), HEADS).contains(&0);
