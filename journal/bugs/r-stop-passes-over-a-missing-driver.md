@@ -22,5 +22,5 @@ At first an unused lamp halted the command between two areas, whose links then s
 **Cost.** After 0.5.0, a stream with a safe value and no lamp needs `--unwired`, and so does a sensor that died while its driver ran. A standby's missing lamps are only listed then, since standbys need not be wired.
 A host with over 100,000 signals leaves no digits.
 
-**Tests.** `a_stop_fails_each_time_if_one_driver_of_several_has_not_come_back`, `a_stop_passes_over_sensors_that_are_known_to_have_been_dead_and_over_no_others`, and the first form of
+**Tests.** `a_stop_fails_each_time_if_one_driver_of_several_has_not_come_back`, `a_lamp_that_may_never_have_had_a_driver_fails_a_stop_only_after_the_last_area`, `a_stop_passes_over_sensors_that_are_known_to_have_been_dead_and_over_no_others`, and the first form of
 `a_stop_that_is_given_again_restarts_the_drivers_and_succeeds_only_if_they_have_joined`.

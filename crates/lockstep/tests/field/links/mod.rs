@@ -3,6 +3,7 @@
 mod areas;
 mod refusals;
 mod sources;
+mod stops;
 mod ties;
 mod veterans;
 
