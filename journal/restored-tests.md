@@ -47,7 +47,7 @@ loosened, or that had failed and become known issues. This page says what was do
 | Q2 | Restored. `chaos` no longer spares a run's first seconds. A run gives up on a young node only after seven ends in a row that are alike, which is what a node that cannot start has. |
 | Q3 | Restored. A `switch` that moves the lead to the faulty host fails the test. It is given again only if it did not. |
 | Q6 | Restored, with 20 pauses of 22 ms beside the 60 of 13. [Each is now aimed at one trigger](replaced-tests/recovery.md), and a new test shows the cause that had been assumed. |
-| Q7 | Restored to 1,000 seeds. [The other harm of `PeersFirst` is the right one](replaced-tests/recovery.md). |
+| Q7 | Restored to 1,000 seeds, and 8,000 passed once. [The other harm of `PeersFirst` is the right one](replaced-tests/recovery.md). |
 | Q13 | Not restored. Rival histories need the refusal, since a date chose wrongly. Without the wait for a hold to end, `no_column_shows_a_change_of_plan_under_any_faults` still fails. The third tick with no age is speed: seed 1 still has it, and it is a round trip of the roll call. |
 | Q14 | Restored. The routines' first 5,000 cases are back, with every result compared. A second full disk comes 64 writes after the first, so one of the two strikes a record. |
 

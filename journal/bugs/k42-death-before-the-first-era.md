@@ -14,4 +14,6 @@ Open. Found by model-run testing of the repair guide, before 0.5.0.
 In the second, a new first era would give saved ticks second values. It is the evidence of [a host that dies in a power cut](../../docs/internals/two-recorders.md), and only the third machine or a person can tell. No tick has been saved in the first,
 so no train runs on it yet, and the person who gave `begin` is there.
 
+`status` says of both waiting recorders to start the host that is down, on an empty disk if need be, or to `replace` it.
+
 - **Test, expected to fail.** `a_host_that_dies_before_its_zones_first_era_is_repaired`.
