@@ -8,6 +8,8 @@ Found by model-run outside testing of 0.5.0.
   which runs the part ahead at half its rate until all are level. That release does not keep such a scan whole in any case. With a lead of 7 s, that took it 17 s, and this version then resumed the run.
 - **Cost.** A store does not say which driver had which input, so two drivers that are apart are refused too, although they would not wait for each other. Going on at once with whole scans is [not possible](k14-wait-after-an-outage.md).
 - **Left.** A backup is restored without that check, since it may be all that there is, and the old release can still read it. The input ahead then waits, and `status` names the remedy of a second driver.
+- **A fault of that fix.** Model-run outside testing found that hosts of a second zone could not start at all, since they have no manifest to check against. And where one zone refused, the others had gone on, so neither release could run.
+  A host now checks only if the deployment has one zone.
 - **Test.** `inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_back`, on files that `18f93c1f` wrote.
 
 ## A fix that was taken back

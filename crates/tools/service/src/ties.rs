@@ -44,14 +44,20 @@ pub fn check_scans_of_0_4(cluster: &Cluster) -> Result<(), Error> {
     check_scans((&cluster.manifest, &cluster.settings.field), cluster.ends_left_by_0_4()?)
 }
 
-/// The same for the zones of a host's recorders.
+/// The same for a host of a deployment with one zone. With several, the other zones' hosts would go on, and the
+/// earlier release could then not start again.
 pub fn check_hosts_scans_of_0_4(bundle: &HostBundle) -> Result<(), Error> {
-    let ends = recorder::Stopped::ends_left_by_0_4(bundle.recorders().map(|it| it.1));
+    // Only the first zone's hosts have the manifest.
+    let recorders = bundle.recorders().filter(|it| it.0.zone == Some(0));
+    let ends = recorder::Stopped::ends_left_by_0_4(recorders.map(|it| it.1));
     if ends.is_empty() {
         return Ok(());
     }
-    let manifest = deploy::read(&bundle.client_dir().join(deploy::names::MANIFEST))?;
-    check_scans((&manifest, &bundle.settings.field), ends)
+    let manifest: Manifest = deploy::read(&bundle.client_dir().join(deploy::names::MANIFEST))?;
+    match manifest.zones.len() {
+        1 => check_scans((&manifest, &bundle.settings.field), ends),
+        _ => Ok(()),
+    }
 }
 
 fn check_scans(
