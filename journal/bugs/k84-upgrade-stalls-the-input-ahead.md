@@ -9,7 +9,8 @@ Found by model-run outside testing of 0.5.0.
 - **Cost.** A store does not say which driver had which input, so two drivers that are apart are refused too, although they would not wait for each other. Going on at once with whole scans is [not possible](k14-wait-after-an-outage.md).
 - **Left.** A backup is restored without that check, since it may be all that there is, and the old release can still read it. The input ahead then waits, and `status` names the remedy of a second driver.
 - **A fault of that fix.** Model-run outside testing found that hosts of a second zone could not start at all, since they have no manifest to check against. And where one zone refused, the others had gone on, so neither release could run.
-  A host now checks only if the deployment has one zone.
+  A host now checks only if the deployment has one zone. An input that was not wired barred the upgrade too, since no `change` can move it.
+  So one with no tick is left out, and the refusal names a backup as the way past a dead sensor.
 - **Test.** `inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_back`, on files that `18f93c1f` wrote.
 
 ## A fix that was taken back

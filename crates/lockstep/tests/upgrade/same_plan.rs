@@ -272,3 +272,15 @@ fn inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_ba
     assert_eq!(label(), before);
     assert!(site.ok("export --dir run a").lines().count() > 300);
 }
+
+#[test]
+fn an_unwired_input_and_a_second_zone_bar_no_upgrade_and_a_backup_gets_past_a_dead_sensor() {
+    let site = unpack("inputs-apart");
+    site.ok("backup --dir run --out backup");
+    for dir in ["unwired", "backup"] {
+        let _run = site.spawn(&format!("run model.lus --controllers 1 --dir {dir}"));
+        eventually("it runs", || site.status_of(dir)?["nodes"][0]["pid"].as_u64());
+    }
+    let _hosts = Vec::from_iter((0..6).map(|it| site.spawn(&format!("host zones/hosts/h{it}"))));
+    site.await_more("zones/client", 20);
+}

@@ -99,7 +99,7 @@ pub enum Error {
     )]
     TiedApart { ahead: String, behind: String, lead: u64 },
     #[error(
-        "an earlier release has let `{ahead}` run {} s ahead of `{behind}`. This version latches a driver's inputs together, so `{ahead}` could stand still for that long. Start the earlier release again, give its `change` the same model, which brings them together, and then upgrade",
+        "an earlier release has let `{ahead}` run {} s ahead of `{behind}`. This version latches a driver's inputs together, so `{ahead}` could stand still for that long. Start the earlier release again, give its `change` the same model, which brings them together, and then upgrade. If `{behind}` has no driver, make a `backup` and go on from that",
         lead / trace::TICK_HZ as u64
     )]
     LeftApart { ahead: String, behind: String, lead: u64 },

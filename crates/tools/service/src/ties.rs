@@ -68,7 +68,8 @@ fn check_scans(
     let ends =
         inputs.filter_map(|(at, it)| Some((&it.column.name, *ends.get(&Column::Input(at))?)));
     let scans = of(manifest, field).since(&Ties::new(field, [].into_iter()), |name| name);
-    check(scans, ends.collect()).map_err(|error| match error {
+    // One with no tick has had no driver, and no input waits for it.
+    check(scans, ends.filter(|it| it.1 > 0).collect()).map_err(|error| match error {
         Error::TiedApart { ahead, behind, lead } => Error::LeftApart { ahead, behind, lead },
         error => error,
     })
