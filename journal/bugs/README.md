@@ -557,6 +557,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [Regression: an outage of two recorders was listed 1.1 s short, or not at all](r-unsaved-values-shorten-an-outage.md)
 - [A stall that lasted through a change was listed twice](r-stall-through-a-change-is-listed-twice.md)
 - [`upgrade --stop` left confirmed commands with no operator](r-upgrade-loses-a-commands-operator.md)
+- [After a change beside a cut link, a stall of 3 s was listed as 25 s](r-change-beside-a-cut-backdates-a-stall.md)
 - [A host that was late for a change listed a stall that never was](p-late-host-lists-a-false-stall.md)
 - [A stall counted more streams than the model has](p-restart-counts-streams-twice.md)
 - [`status` gave too short a length for an outage in which a host restarted](p-status-shortens-an-outage.md)

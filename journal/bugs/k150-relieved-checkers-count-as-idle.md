@@ -16,4 +16,4 @@ The report also had an alarm that sound hosts lack a volume. We did not see that
 
 ## Test
 
-`a_relieved_checker_is_only_as_idle_as_the_one_that_relieves_it`
+`a_relieved_checker_is_only_as_idle_as_the_one_that_relieves_it`. `web/test/checks.test.js` pauses that supervisor after 62 s, and reads the page in a browser. It fails on 0.5.0.

@@ -6,7 +6,7 @@
 
 use super::groups::{End, LOOK_MS, Likeness, Span};
 use super::places::Places;
-use super::timeline::{Life, Timeline};
+use super::timeline::{Life, Seen, Timeline};
 use super::vacancies::{Leads, Vacancy};
 use super::{Context, Event, controller_of, first_and_more, other_than, sorted};
 use deploy::events::{Awaited, Fact, STALL_MS, Term};
@@ -123,6 +123,7 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
     // By node. Those of other hosts' nodes are under no name.
     let (mut all, mut open) =
         (Vec::<Spell>::new(), HashMap::<&str, HashMap<Subject, usize>>::new());
+    let mut followed = None::<Seen>;
     for &seen in &life.seen {
         let new = |subject, node: Cow<'a, str>, term| Spell {
             subject,
@@ -168,7 +169,10 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
                 node += if term.instance() == Instance::Standby { STANDBY_SUFFIX } else { "" };
                 let spell = new(Subject::Unsaved(controller), node.into(), term);
                 open.entry("").or_default().insert(spell.subject, all.len());
+                // It is dated from the start of a silence, which may be older than its plan.
+                let first = followed.filter(|it| it.at > seen.at).unwrap_or(seen);
                 all.push(Spell {
+                    span: Span::open(first, life, STALL_MS),
                     host,
                     streams,
                     awaited: Some(&Awaited::Itself),
@@ -193,6 +197,7 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spel
                 ended.extend(open.remove(&**node).unwrap_or_default().into_values());
                 ended.iter().for_each(|&at| all[at].is_deposed = true);
             }
+            Fact::Followed { .. } => followed = Some(seen),
             Fact::Replanned => ended.extend(open.drain().flat_map(|it| it.1.into_values())),
             Fact::Stopped => {
                 for (subject, at) in open.drain().flat_map(|it| it.1) {

@@ -276,3 +276,16 @@ fn the_notes_alone_have_a_gap_while_the_instances_keep_deposing_each_other() {
     let east = [turns("c0", 3), vec![(15_500, leading("c0", 9))]].concat();
     assert_eq!(after_standing_down(&east, &turns("c0+standby", 2)), [vec![], vec![5_600]]);
 }
+
+#[test]
+fn a_stall_under_a_new_plan_does_not_begin_with_a_silence_that_is_older() {
+    let unsaved =
+        Fact::Unsaved { controller: 0, term: term(1), host: "east".into(), streams: 2, is_sure: true };
+    let facts =
+        [(30_000, Fact::Followed { turn: 1 }), (31_000, unsaved), (33_000, Fact::Saved { controller: 0 })];
+    let mut west = written_by("west", &facts);
+    (west[2].time_ms, west[2].stamp.as_mut().unwrap().steady_ms) = (TODAY + 8_000, 8_000);
+    let all = events(&ALL, &[written_by("east", &[]), west].concat(), Grouping::Together);
+    let stalls = all.iter().filter(|it| it.kind == "stall").map(|it| (it.time_ms, it.duration_ms));
+    assert_eq!(Vec::from_iter(stalls), [(TODAY + 30_000, Some(3_000))]);
+}
