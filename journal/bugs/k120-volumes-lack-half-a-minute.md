@@ -6,6 +6,8 @@ Model-run outside testing of 0.5.0 found it, with the script `salvage_from_volum
 
 **Fix.** A serving recorder also seals once a value has been in no volume for 10, 12 or 14 s, by its seat.
 
-**Cost.** A small zone has three times as many volumes.
+**What failed.** On a busy machine all three then sealed at once, and journals grew to 54 MiB. So a later seat that has no idle time waits ten times as long for its turn. Model-run outside testing showed that volumes then came 30 s apart beside a dead first seat, so it waits only while both peers answer.
+
+**Cost.** A small zone has three times as many volumes. On a machine that is too busy to make a volume in a few seconds, a salvage still lacks more.
 
 **Test:** `a_volume_is_sealed_within_15_seconds_however_short_the_journal`.

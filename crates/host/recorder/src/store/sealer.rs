@@ -129,7 +129,10 @@ impl Work {
             self.since.elapsed() >= PERIOD + turn * self.reader.identity.seat.into()
         };
         // On a busy machine an earlier seat may still be at work, and a second volume would only hold it up.
-        has_waited(TURN) && (has_waited(10 * TURN) || node::idle::has_time())
+        has_waited(TURN)
+            && (has_waited(10 * TURN)
+                || node::idle::has_time()
+                || !self.reader.do_both_peers_answer())
     }
 
     fn report(&self, report: Report) {

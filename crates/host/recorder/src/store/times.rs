@@ -128,6 +128,10 @@ impl Reader {
         let _ = self.witnesses.ask.set(Box::new(ask));
     }
 
+    pub(super) fn do_both_peers_answer(&self) -> bool {
+        self.witnesses.ask.get().is_some_and(|ask| ask(&[]).len() == quorum::SEATS - 1)
+    }
+
     pub fn times(&self, questions: &[Question]) -> Answers {
         let mirror = self.mirror();
         let answer = |&Question { log, from, end }: &Question| {

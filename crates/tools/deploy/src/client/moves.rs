@@ -25,13 +25,16 @@ const LATER_LIMIT: Duration = Duration::from_secs(2);
 const STRAGGLERS: Duration = Duration::from_millis(20);
 const INTERVAL: Duration = Duration::from_secs(1);
 const HURRIED: Duration = Duration::from_millis(100);
+/// How long `change` or another client gets to bring a bundle up to date that this client may only read.
+const OTHER_WRITERS: Duration = Duration::from_secs(8);
 const HOSTS_AT_A_TIME: usize = 4;
 
 /// Ties a client's other connections to the thread that takes a later plan into its bundle.
 #[derive(Debug, Default)]
 pub struct Refresh {
     is_due: Notify,
-    failure: OnceLock<String>,
+    /// Why the bundle cannot be written, and since when.
+    failure: OnceLock<(String, Instant)>,
     /// For the note that no host speaks this protocol, which most commands take for silence.
     other_protocol: OnceLock<()>,
 }
@@ -40,7 +43,7 @@ impl Refresh {
     /// For a client that a host has refused since it runs another plan. Gives the cause if the bundle cannot follow.
     pub fn hurry(&self) -> Option<&String> {
         self.is_due.notify_one();
-        self.failure.get()
+        self.failure.get().filter(|it| it.1.elapsed() >= OTHER_WRITERS).map(|it| &it.0)
     }
 
     /// Returns once it has been hurried.
@@ -201,7 +204,9 @@ async fn ask(
                     if matches!(cause.kind(), PermissionDenied | ReadOnlyFilesystem) =>
                 {
                     let what = "the plan has been changed, and this bundle cannot take the new one";
-                    shared.failure.get_or_init(|| format!("{what}: {}: {cause}", path.display()));
+                    shared.failure.get_or_init(|| {
+                        (format!("{what}: {}: {cause}", path.display()), Instant::now())
+                    });
                 }
                 _ => {}
             }
@@ -261,4 +266,17 @@ async fn refresh(
     let (dir, network) = (dir.to_owned(), client.network().clone());
     let install = move || install_client(&dir, Vec::new(), &network, &succession);
     tokio::task::spawn_blocking(install).await.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bundle_that_cannot_be_written_is_given_up_only_once_others_have_had_time_to_write_it() {
+        for (ago, is_given_up) in [(Duration::ZERO, false), (OTHER_WRITERS, true)] {
+            let failure = (String::new(), Instant::now() - ago).into();
+            assert_eq!(Refresh { failure, ..Refresh::default() }.hurry().is_some(), is_given_up);
+        }
+    }
 }

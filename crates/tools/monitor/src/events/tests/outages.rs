@@ -279,10 +279,18 @@ fn the_notes_alone_have_a_gap_while_the_instances_keep_deposing_each_other() {
 
 #[test]
 fn a_stall_under_a_new_plan_does_not_begin_with_a_silence_that_is_older() {
-    let unsaved =
-        Fact::Unsaved { controller: 0, term: term(1), host: "east".into(), streams: 2, is_sure: true };
-    let facts =
-        [(30_000, Fact::Followed { turn: 1 }), (31_000, unsaved), (33_000, Fact::Saved { controller: 0 })];
+    let unsaved = Fact::Unsaved {
+        controller: 0,
+        term: term(1),
+        host: "east".into(),
+        streams: 2,
+        is_sure: true,
+    };
+    let facts = [
+        (30_000, Fact::Followed { turn: 1 }),
+        (31_000, unsaved),
+        (33_000, Fact::Saved { controller: 0 }),
+    ];
     let mut west = written_by("west", &facts);
     (west[2].time_ms, west[2].stamp.as_mut().unwrap().steady_ms) = (TODAY + 8_000, 8_000);
     let all = events(&ALL, &[written_by("east", &[]), west].concat(), Grouping::Together);
