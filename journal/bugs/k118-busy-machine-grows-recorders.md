@@ -10,4 +10,7 @@ Model-run outside testing of 0.5.0 found it, with the script `busy_machine_grows
 
 **Still open.** The script still fails. The longest journal now had 26 MiB, and memory stayed near 1,250 MiB for half a minute, but its peak of 1,642 is over twice the 637 of calm running.
 
+**A second attempt.** Before such work, a recorder now tries whether the lowest priority gets a fortieth of a core, and otherwise does not lower its own. Its sealer then ran at the usual priority, as `/proc` showed.
+But [sealing every 10 s](k120-volumes-lack-half-a-minute.md) had all three recorders at work at once, and the peak was 1,153 MiB against 447. Later seats now wait longer on such a machine.
+
 **Test:** `a_volume_that_is_late_waits_for_no_idle_processor`. `recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory` is expected to fail.
