@@ -23,4 +23,6 @@ The gateway works out how old the readings of its map's slowest device get, and 
 
 ## What is left
 
-A gateway knows only its own map. A lamp whose sensor another driver reads more slowly is a stream that is later than planned, which the promise excepts.
+The first fix counted only the lamp's own map, and model-run outside testing got the same 513 ms from a second gateway. All gateways of a host now count, at each start and each change: `another_gateways_slow_scans_count_too_whichever_starts_first`.
+
+A program's scans and another host's are still unknown, and a running gateway does not shorten its wait for a rescue when a slower one starts. Such a stream is later than planned, which the promise excepts. To close that, the plan would have to declare each input's age.

@@ -207,7 +207,11 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
     } else if age + watchdog > limit {
         format!(
             "`{name}` would outlast the lamps' age limit if this gateway died: it is {age} ms old when \
-             it is written, and the watchdog of {server} trips only {watchdog} ms later"
+             it is written{}, and the watchdog of {server} trips only {watchdog} ms later",
+            match fit.slow_scans.as_millis() {
+                0 => String::new(),
+                time => format!(", with {time} ms for the slowest scans of this host's gateways"),
+            }
         )
     } else {
         return Ok(());

@@ -96,7 +96,8 @@ impl Gateway {
         map::check_names(map, &mapped)?;
         channel::await_signals(map, &mapped, driver, is_ahead, tell)?;
         let first = Vec::from_iter(channel::load(map, &mapped, driver)?.into_iter().zip(&mapped));
-        let mut slow_scans = Duration::ZERO;
+        let (dir, instance) = driver.opened_on();
+        let mut slow_scans = registry::slow_scans(&dir, driver.catalogue())?;
         for (channel, device) in &first {
             let needs = Needs::new(device, channel, period).map_err(refuse)?;
             slow_scans = channel.fit(&needs).slow_scans.max(slow_scans);
@@ -120,10 +121,9 @@ impl Gateway {
         let fits = loaded.iter().map(|(_, cells)| cells.channel.fit(&cells.needs[0]));
         seats::check(&Vec::from_iter(fits)).map_err(refuse)?;
         let devices = loaded.iter().map(|(_, cells)| &cells.needs[0]).collect();
-        let (dir, instance) = driver.opened_on();
         let entry = registry::Entry { map: map.display().to_string(), instance, devices };
         let registration = registry::Registration::new(dir.clone(), &entry)?;
-        registry::check_all(&dir, driver.catalogue(), |_| Ok(()))?;
+        registry::check_start(&dir, driver.catalogue())?;
         notes.into_iter().for_each(|note| tell(refuse(note).to_string()));
         let start = |(plan, cells)| Device::new(Cycle::new(plan, rand::random()), cells);
         Ok(Self { devices: loaded.into_iter().map(start).collect::<Result<_, _>>()?, registration })

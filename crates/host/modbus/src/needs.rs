@@ -27,7 +27,8 @@ pub struct Needs {
     /// For each unit with inputs: the first, and the number of reads.
     pub scans: Vec<(Mention, u32)>,
     has_late_answers: bool,
-    /// The [`Fit::slow_scans`] of the map's devices when it was read.
+    /// The greatest [`Fit::slow_scans`] of this host's devices when the map was read.
+    #[serde(skip)]
     slow_scans: Duration,
     /// The first inputs of two reads that are [twins].
     pub twins: Option<[Mention; 2]>,
@@ -109,7 +110,7 @@ impl Whereabouts {
 pub struct Fit<'a> {
     pub needs: &'a Needs,
     pub max_age: Duration,
-    /// How much older the map's readings get than a usual driver's. Any lamp may show any of them.
+    /// How much older this host's readings get than a usual driver's. Any lamp may show any of them.
     pub slow_scans: Duration,
     pub timing: Timing,
     pub blocks: Vec<Block>,

@@ -85,24 +85,46 @@ fn running(dir: &Path) -> io::Result<Vec<Entry<Needs>>> {
 
 /// Refuses the `next` catalogue of `dir` if a gateway that runs there would refuse its map under that plan.
 pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
-    check_all(dir, next, |fits| {
-        fits.iter().try_for_each(|fit| deadlines::check(fit).map(drop)).and(seats::check(fits))
-    })
+    check_all(dir, next, |_| true)
 }
 
-/// Checks what the gateways of `dir` ask of a plan together, and each one's devices with `check`.
-pub fn check_all(
-    dir: &Path,
-    plan: &Catalogue,
-    check: impl Fn(&[Fit]) -> Result<(), Fault>,
-) -> Result<(), Error> {
-    let entries = running(dir).map_err(|cause| field::Error::File { path: dir.into(), cause })?;
-    let fits = Vec::from_iter(entries.iter().map(|entry| (entry, entry.fits(plan))));
-    for (Entry { map, instance, .. }, own) in &fits {
-        let beside = fits.iter().filter(|it| it.0.instance == *instance).flat_map(|it| &it.1);
-        check(own)
-            .and_then(|()| seats::check_heartbeats(own, beside))
-            .map_err(|(line, cause)| map::fault(map.as_ref(), line, cause))?;
+/// Refuses a gateway that has just registered, if it asks too much together with the others. One whose map had
+/// ceased to fit by itself has said so, and does not count against it.
+pub fn check_start(dir: &Path, plan: &Catalogue) -> Result<(), Error> {
+    check_all(dir, plan, |own| check(own).is_ok())
+}
+
+/// The greatest [`Fit::slow_scans`] of the gateways that run.
+pub fn slow_scans(dir: &Path, plan: &Catalogue) -> Result<Duration, Error> {
+    let entries = entries(dir)?;
+    Ok(entries
+        .iter()
+        .flat_map(|it| it.fits(plan))
+        .map(|it| it.slow_scans)
+        .max()
+        .unwrap_or_default())
+}
+
+fn entries(dir: &Path) -> Result<Vec<Entry<Needs>>, Error> {
+    Ok(running(dir).map_err(|cause| field::Error::File { path: dir.into(), cause })?)
+}
+
+fn check(devices: &[Fit]) -> Result<(), Fault> {
+    devices.iter().try_for_each(|fit| deadlines::check(fit).map(drop)).and(seats::check(devices))
+}
+
+/// Checks each gateway that `counts` beside all the others.
+fn check_all(dir: &Path, plan: &Catalogue, counts: impl Fn(&[Fit]) -> bool) -> Result<(), Error> {
+    let entries = entries(dir)?;
+    let all = Vec::from_iter(entries.iter().map(|entry| (entry, entry.fits(plan))));
+    let slowest = all.iter().flat_map(|it| &it.1).map(|it| it.slow_scans).max().unwrap_or_default();
+    for &(entry, _) in all.iter().filter(|it| counts(&it.1)) {
+        let mut own = entry.fits(plan);
+        own.iter_mut().for_each(|fit| fit.slow_scans = slowest);
+        let beside = all.iter().filter(|it| it.0.instance == entry.instance).flat_map(|it| &it.1);
+        check(&own)
+            .and_then(|()| seats::check_heartbeats(&own, beside))
+            .map_err(|(line, cause)| map::fault(entry.map.as_ref(), line, cause))?;
     }
     Ok(())
 }

@@ -90,6 +90,22 @@ fn a_watchdog_must_leave_time_for_the_scans_of_the_maps_slowest_device() {
 }
 
 #[test]
+fn another_gateways_slow_scans_count_too_whichever_starts_first() {
+    let model = "node main(a: bool) returns (x: bool); let x = not a; tel";
+    let (site, _run) = hut(model, "a x", "a,true\nx,false", "--field a --max-age-ms 2000");
+    let [(tracks, slow), (lamps, quick)] = [(); 2].map(|()| device(Limits::default()));
+    let start_tracks = || gateway(&site, slow, &format!("{HEADER}\na,discrete,0,1,48,90"));
+    let start_lamps = || gateway(&site, quick, &format!("{HEADER}\nx,coil,0,1,5,150,1915"));
+    let first = start_lamps();
+    eventually("it writes", || take_writes(&lamps).pop());
+    start_tracks().expect(2, "with 46 ms for the slowest scans");
+    drop(first);
+    let _first = start_tracks();
+    eventually("it reads", || tracks.take_record().pop());
+    start_lamps().expect(2, "at most 1869");
+}
+
+#[test]
 fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
     let (site, (device, address)) = (near_and_far(), device(Limits::default()));
     // The margin is 12 ms more than the time-out.
