@@ -507,6 +507,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [The root barred the way back](r-root-bars-the-way-back.md)
 - [A replaced host lost its link at the upgrade](r-replaced-host-loses-its-link.md)
 - [Links that 0.5.0 had accepted barred a repair](r-links-bar-a-repair.md)
+- [The checks of areas and trains under overload](r-checks-under-overload.md)
 
 ### Access
 
