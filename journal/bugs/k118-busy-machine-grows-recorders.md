@@ -8,9 +8,10 @@ Model-run outside testing of 0.5.0 found it, with the script `busy_machine_grows
 
 **Cost.** On a machine with no idle time, sealing now competes with the controllers. Work that has begun at the lowest priority must end there, since no process may raise its own.
 
-**Still open.** The script still fails. The longest journal now had 26 MiB, and memory stayed near 1,250 MiB for half a minute, but its peak of 1,642 is over twice the 637 of calm running.
+**That was not enough.** The script still failed. The longest journal now had 26 MiB, and memory stayed near 1,250 MiB for half a minute, but its peak of 1,642 is over twice the 637 of calm running.
 
 **A second attempt.** Before such work, a recorder now tries whether the lowest priority gets a fortieth of a core, and otherwise does not lower its own. Its sealer then ran at the usual priority, as `/proc` showed.
 But [sealing every 10 s](k120-volumes-lack-half-a-minute.md) had all three recorders at work at once, and the peak was 1,153 MiB against 447. Later seats now wait longer on such a machine.
+The script then held twice, with peaks of 576 MiB against 362 and 569 against 377, and journals of 11 MiB.
 
-**Test:** `a_volume_that_is_late_waits_for_no_idle_processor`. `recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory` is expected to fail.
+**Test:** `a_volume_that_is_late_waits_for_no_idle_processor`. `recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory` takes two minutes and every core, so it runs only on request.

@@ -87,7 +87,8 @@ fn at<T>(rank: Rank, loaded: T) -> T {
 /// A port beside the node's file was made for this plan, so one that does not fit is damaged, and every
 /// restart would fail on it. Once it is gone, the supervisor makes new ones. The same goes for the node's files.
 fn give_up_port(error: &anyhow::Error, file: &Path) {
-    if let Some(deploy::Error::Damaged { path, .. }) = error.downcast_ref()
+    if let Some(deploy::Error::Damaged { path, .. } | deploy::Error::Format { path, .. }) =
+        error.downcast_ref()
         && path.parent().is_some_and(memory::is_ours)
     {
         let _ = std::fs::remove_file(path);

@@ -192,6 +192,18 @@ fn a_node_starts_again_although_its_file_in_shared_memory_has_a_bad_bit() {
 }
 
 #[test]
+fn a_node_starts_again_although_the_number_of_its_files_format_has_a_bad_bit() {
+    let site = sandbox();
+    let _run = start(&site, "");
+    let file = &node_file(site.pid("run", "c1").unwrap()).unwrap();
+    let mut bytes = fs::read(file).unwrap();
+    bytes[2] ^= 1;
+    fs::write(file, bytes).unwrap();
+    site.signal("c1", Signal::KILL);
+    site.await_more("run", 100);
+}
+
+#[test]
 #[cfg(target_arch = "x86_64")]
 fn a_node_that_spins_for_ever_is_ended_and_started_again() {
     const JUMP_TO_ITSELF: [u8; 2] = [0xeb, 0xfe];

@@ -204,7 +204,7 @@ fn a_value_keeps_its_time_although_the_recorder_that_answers_was_away_when_it_wa
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/k118-busy-machine-grows-recorders.md"]
+#[ignore = "it takes two minutes, and every core"]
 fn recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory() {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     let site = Sandbox::new();

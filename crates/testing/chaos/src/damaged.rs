@@ -5,9 +5,10 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::{fs, io};
 
-/// By the supervisor's name for a process, the ids of its threads, as a panic prints them.
+/// By the supervisor's name for a process, the ids of its threads, as a panic prints them. And parts of the
+/// messages that damage to what processes share explains.
 #[derive(Default)]
-pub struct Damaged(Mutex<HashMap<String, Vec<String>>>);
+pub struct Damaged(Mutex<HashMap<String, Vec<String>>>, Mutex<Vec<String>>);
 
 impl Damaged {
     fn all(&self) -> MutexGuard<'_, HashMap<String, Vec<String>>> {
@@ -28,8 +29,16 @@ impl Damaged {
         Ok(())
     }
 
+    /// Any process may meet such damage, until the run ends.
+    pub fn expect(&self, part: &str) {
+        self.1.lock().expect("no holder panics").push(part.into())
+    }
+
     /// Whether one of the run's messages is about the end of such a process.
     pub fn explains(&self, message: &str) -> bool {
+        if self.1.lock().expect("no holder panics").iter().any(|it| message.contains(it)) {
+            return true;
+        }
         let name =
             message.trim_start_matches("error: ").split([' ', ':']).next().unwrap_or_default();
         let mut all = self.all();
@@ -50,7 +59,8 @@ mod tests {
     #[test]
     fn an_end_is_explained_behind_the_unfinished_line_of_a_backtrace() {
         for unfinished in [" ", "    8", "    8: run"] {
-            let damaged = Damaged(HashMap::from([("c1".into(), Vec::new())]).into());
+            let damaged =
+                Damaged(HashMap::from([("c1".into(), Vec::new())]).into(), Mutex::default());
             let end = |name| format!("{unfinished}{name} was ended by signal 11; restarting it");
             assert_eq!(["c10", "c1"].map(|name| damaged.explains(&end(name))), [false, true]);
         }
@@ -58,7 +68,10 @@ mod tests {
 
     #[test]
     fn damage_explains_one_end_of_that_process_and_no_other() {
-        let damaged = Damaged(HashMap::from([("c1".into(), vec!["(7) panicked".into()])]).into());
+        let damaged = Damaged(
+            HashMap::from([("c1".into(), vec!["(7) panicked".into()])]).into(),
+            Mutex::default(),
+        );
         let end = "c1 was ended by signal 11; restarting it";
         let others =
             ["thread 'main' (17) panicked", "c1+standby was ended by signal 11; restarting it"];

@@ -90,8 +90,9 @@ impl Injector<'_> {
     pub(super) fn flip_supervisor(&mut self) -> Result<()> {
         self.await_remedies()?;
         let (mut rng, pid) = (StdRng::from_rng(&mut self.rng), self.subject.pid());
-        // Any message has an empty part.
-        self.subject.excuse(Some(&String::new()));
+        // It may end at any moment from here on, and say anything.
+        self.clients.announce(None);
+        self.subject.damaged.expect("");
         let damaged = Memory::of(pid).and_then(|memory| {
             // It would send its signals to a process that is none of the trial's.
             let (own, mut bits) = (children(pid), memory.random_data_bits(FLIPS, &mut rng)?);
@@ -115,7 +116,8 @@ impl Injector<'_> {
         // Most of a port is never used.
         let used = (0..).step_by(8).zip(bytes.chunks(8)).filter(|it| it.1 != [0; 8]);
         let words = Vec::from_iter(used.map(|(at, word)| at..at + word.len() as u64));
-        self.subject.excuse(Some(&path.display().to_string()));
+        self.subject.damaged.expect(&path.display().to_string());
+        self.subject.damaged.expect("a cell of its port is damaged");
         for _ in 0..FLIPS {
             let whole = 0..bytes.len() as u64;
             let (at, mask) = random_bit(words.choose(&mut rng).unwrap_or(&whole), &mut rng);
