@@ -8,3 +8,7 @@ Found by a simulated defect, in trying to restore the promise for a processor th
 - **Test.** `so_it_is_on_a_unit_whose_errors_follow_no_pattern`.
 - **Cost.** One step for each set bit of the smaller factor, in channel B. We have not timed it.
 - **What no software can cover.** A processor whose comparisons always say "equal" passes every check of itself. The manual keeps that exception.
+
+## A regression
+
+A second reader saw that a left shift, which channel B made by this product, had become the very shift that channel A makes. One bad bit of the shifter could have fooled both. That operation uses the multiplier again, since channel A does not. No test shows this: the defects that the tests inject do not reach `whole_product`.

@@ -74,7 +74,7 @@ impl Complemented {
             Op::WordDiv(word) if word.signed => wrap(word, truncated_division(word, a, b)?.0),
             Op::WordDiv(word) => truncated_division(word, a, b)?.0,
             Op::WordRem(word) => truncated_division(word, a, b)?.1,
-            Op::WordShl(word) => wrap(word, product(a, power_of_two(!b))),
+            Op::WordShl(word) => wrap(word, doubled(a, power_of_two(!b))),
             Op::WordShr(word) if word.signed && (a as i64) >= 0 => halved(a, !b),
             Op::WordShr(_) => !halved(!a, !b),
 
@@ -121,6 +121,13 @@ fn whole_product(x: u64, y: u64) -> u128 {
 #[inline(always)]
 fn product(a: u64, y: u64) -> u64 {
     !(whole_product(!a, y) as u64)
+}
+
+/// A product for a shift, which must not use channel A's shifter. `-xy - 1` is `(-x - 1)y + y - 1`.
+#[inline(always)]
+fn doubled(a: u64, y: u64) -> u64 {
+    let rest = (y & (a & 1).wrapping_neg()).wrapping_add(y).wrapping_sub(1);
+    cpu::add(cpu::mul(a >> 1, y) << 1, rest)
 }
 
 #[inline(always)]

@@ -13,7 +13,14 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct DirLock {
-    _dir: File,
+    dir: File,
+}
+
+impl Drop for DirLock {
+    /// A child that another thread has just forked shares the file, and would keep it locked until its `exec`.
+    fn drop(&mut self) {
+        let _ = self.dir.unlock();
+    }
 }
 
 impl DirLock {
@@ -36,7 +43,7 @@ impl DirLock {
         let is_probed = || began.elapsed() < PROBE_PATIENCE && !Self::is_held(path);
         loop {
             match dir.try_lock() {
-                Ok(()) => return Ok(Self { _dir: dir }),
+                Ok(()) => return Ok(Self { dir }),
                 Err(TryLockError::WouldBlock) if began.elapsed() < patience || is_probed() => {
                     sleep(Duration::from_millis(5))
                 }
@@ -55,6 +62,15 @@ impl DirLock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lock_ends_with_its_holder_although_a_child_has_its_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let lock = DirLock::take(dir.path()).unwrap();
+        let _inherited = lock.dir.try_clone().unwrap();
+        drop(lock);
+        assert!(!DirLock::is_held(dir.path()));
+    }
 
     #[test]
     fn a_probe_that_is_held_up_past_the_patience_refuses_no_start() {
