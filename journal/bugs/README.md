@@ -622,5 +622,5 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A host that rebooted early on the new protocol could bar the upgrade](r-early-reboot-bars-the-upgrade.md)
 - [Four commands took another protocol for silence](r-other-protocol-passes-for-silence.md)
 - [The detour let a stolen host speak as another](r-detour-lets-a-thief-pose-as-a-peer.md)
-- [Two tests that failed once in CI](r-two-failures-in-ci.md)
+- [Tests that failed once in CI](r-two-failures-in-ci.md)
 

@@ -151,7 +151,10 @@ impl Walk {
         let change = format!("change --bundles bundles {FILES} {LINKED} {options} --yes");
         // It names any host that it has gone on without.
         eprint!("{}", self.it.stderr(0, &self.it.confirmed(&change)));
-        self.it.copy("bundles/client", "client");
+        // No copy may replace `client` now, since a thread of this process puts the new plan there too.
+        let plans = |dir| Cluster::open(&self.it.path(dir)).ok().map(|it| it.manifest.run);
+        let latest = plans("bundles/client").unwrap();
+        eventually("the client has followed", || plans("client").filter(|&it| it == latest));
     }
 
     fn restore(&mut self) {
