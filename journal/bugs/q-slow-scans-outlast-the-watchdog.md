@@ -15,7 +15,7 @@ The gateway works out how old the readings of its map's slowest device get, and 
 | The whole lease, for any driver | It refuses a watchdog of 300 ms for any lamp over 100 ms old, however quick its sensors are. |
 | All that is over a tick | It is exact by the plan. But it refuses a device of 20 ms with a watchdog of 300 on the generated `junctions`, whose lamps are planned at up to 164 ms. |
 | What is over 50 ms | Built. The guide lets any driver scan that seldom, and such a program gave 478 ms with the watchdog of 415. So this leans on about 30 ms of a planned age that was measured to be spare, and is not derived. |
-| Hold repeats back while a value is older than the watchdog allows | Argued. A write for a neighbour's change would still feed the watchdog, and a loaded machine would run near its tripping. |
+| Hold repeats back while a value is older than the watchdog allows | Argued. A write for a neighbour's change would still feed the watchdog, and a loaded machine would run near its tripping. It was [built later](s-late-value-outlasts-the-watchdog.md), for all of a unit's writes. |
 
 ## Test
 
@@ -25,4 +25,4 @@ The gateway works out how old the readings of its map's slowest device get, and 
 
 The first fix counted only the lamp's own map, and model-run outside testing got the same 513 ms from a second gateway. All gateways of a host now count, at each start and each change: `another_gateways_slow_scans_count_too_whichever_starts_first`.
 
-A program's scans and another host's are still unknown, and a running gateway does not shorten its wait for a rescue when a slower one starts. Such a stream is later than planned, which the promise excepts. To close that, the plan would have to declare each input's age.
+A program's scans and another host's are still unknown, and a running gateway does not shorten its wait for a rescue when a slower one starts. Such a stream is later than planned, and [a rule at run time](s-late-value-outlasts-the-watchdog.md) now covers that for the watchdog.

@@ -27,6 +27,7 @@ pub struct Outputs {
     /// What the present plan makes of the heads. Those that are unguarded are never lit.
     lives: HashMap<usize, Duration>,
     watchdog: Duration,
+    unattended: Duration,
     pub unguarded: HashSet<usize>,
     /// These are left safe, and then alone.
     pub barred: HashSet<usize>,
@@ -69,7 +70,7 @@ pub fn lamp_name<T>(point: &Point<T>) -> &str {
 impl Outputs {
     pub fn new(driver: Driver) -> Self {
         let (requests, heads, lamps, lives, unguarded) = Default::default();
-        let (barred, split_units, vouching, watchdog) = Default::default();
+        let (barred, split_units, vouching, watchdog, unattended) = Default::default();
         Self {
             driver,
             requests,
@@ -77,6 +78,7 @@ impl Outputs {
             lamps,
             lives,
             watchdog,
+            unattended,
             unguarded,
             barred,
             split_units,
@@ -185,6 +187,7 @@ impl Outputs {
     pub fn adopt(&mut self, fit: &Fit) {
         (self.lives, self.unguarded) = (fit.lives(), deadlines::unguarded(fit));
         self.watchdog = ms(fit.needs.watchdog_ms.unwrap_or(0));
+        self.unattended = fit.timing.unattended(self.watchdog);
         (self.barred, self.split_units) = (feeders::barred(fit), fit.split_units.clone());
         let paired = fit.outputs.iter().filter(|it| !it.1.is_sole).map(|it| &it.1.controller);
         // A device with inputs takes a connection from each host.
@@ -216,7 +219,7 @@ impl Outputs {
     }
 
     pub fn order(&mut self, number: usize, margin: Duration, troubles: &mut Troubles) -> Order {
-        let kept = self.kept(number);
+        let (kept, holds) = (self.kept(number), self.holds(number));
         let head = &mut self.heads[number];
         renew_safe(&mut self.requests[head.request][head.points.clone()], &self.driver);
         let Lamp { name, streams, kept_up, .. } = &mut self.lamps[head.lamp];
@@ -240,7 +243,6 @@ impl Outputs {
             is_undecided,
             vouched: self.vouching.heard(unit),
             life,
-            watchdog: self.watchdog,
         });
         if std::mem::replace(&mut head.epoch, epoch) != epoch || duty == Duty::Leave {
             head.shown = None;
@@ -249,12 +251,18 @@ impl Outputs {
         head.ordered.extend(streams.iter().map(|&it| self.driver.output(it)));
         let until = head.ordered.iter().map(|&it| until(it)).min().flatten();
         let (now, is_tied) = (since_boot(), self.driver.is_held_by_tie(streams[0]));
-        let is_short = until.is_some_and(|until| until <= now + margin + crate::cycle::HYSTERESIS);
+        let needed = if holds { margin } else { margin.max(self.unattended) };
+        let is_short = until.is_some_and(|until| until <= now + needed + crate::cycle::HYSTERESIS);
         if duty != Duty::Lead || head.shown == Some(true) || !is_tied && !is_short {
             *kept_up = now;
         } else if now > *kept_up + UNSHOWN {
             let cause = match is_tied {
                 true => "its fields have no young tick in common".into(),
+                false if needed > margin => format!(
+                    "its values come too old: one stays lit for {} ms if this gateway dies, so raise \
+                     --max-age-ms or shorten the watchdog",
+                    needed.as_millis()
+                ),
                 false => format!(
                     "its values come too old: it can take {} ms to replace one, so raise --max-age-ms",
                     margin.as_millis()
@@ -266,7 +274,7 @@ impl Outputs {
         let live =
             until.and_then(|until| Some(Live { words: self.live(number, troubles)?, until }));
         let safe = self.encode(number, |source| source.safe).unwrap_or_default();
-        Order { duty, epoch, sharing, live, safe }
+        Order { duty, epoch, sharing, live, safe, watchdog: self.watchdog }
     }
 
     /// The words for the values of a head's last order, if the map can express them.

@@ -33,6 +33,8 @@ pub struct Order {
     pub sharing: Option<Sharing>,
     pub live: Option<Live>,
     pub safe: Vec<u16>,
+    /// How long the unit's watchdog takes.
+    pub watchdog: Duration,
 }
 
 /// What a gateway has heard about a head that the other host's gateway writes too.
@@ -47,8 +49,6 @@ pub struct Sharing {
     /// How long a value lasts from when it is written, by the plan. None unless this gateway may feed the
     /// unit's watchdog while the lamp is the other's.
     pub life: Option<Duration>,
-    /// How long the unit's watchdog takes.
-    pub watchdog: Duration,
 }
 
 pub struct Live {

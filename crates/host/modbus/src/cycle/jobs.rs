@@ -108,6 +108,11 @@ impl Cycle {
         let [first, end] = [u8::lt, u8::le].map(|precedes| {
             self.plan.heads.partition_point(|it| precedes(&it.span.first.unit, &unit))
         });
+        for (number, head) in (first..end).zip(&mut self.plan.heads[first..end]) {
+            if !numbers.contains(&number) && head.may_be_late(&self.timing, now) {
+                head.judge(&image.order(number, margin), &self.timing, now);
+            }
+        }
         let heads = (&mut self.plan.heads[first..end], numbers.start - first..numbers.end - first);
         if self.units.watchdog(unit).guard(heads, is_reached, &self.timing, now) {
             let detail = "this gateway puts out the lamps that it does not lead; if that one runs, \

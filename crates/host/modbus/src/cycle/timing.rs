@@ -82,6 +82,16 @@ impl Timing {
         self.reading_age(1)
     }
 
+    /// How soon a write that is put off now can be carried out, on a machine that is a little late.
+    pub fn next_chance(&self) -> Duration {
+        self.write_gap().max(self.period + super::HYSTERESIS)
+    }
+
+    /// How long a unit's lamps stay lit after a write has left, if no other follows.
+    pub fn unattended(&self, watchdog: Duration) -> Duration {
+        self.answer + watchdog
+    }
+
     /// How much earlier than its last heartbeat counts a gateway may have written a lamp: its cycle, and the heartbeat's way.
     pub fn heartbeat_lag(&self) -> Duration {
         self.requests(self.writes + self.reads) + HEARTBEAT_DELAY

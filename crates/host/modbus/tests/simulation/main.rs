@@ -3,6 +3,7 @@
 mod device;
 mod lamps;
 mod late_answers;
+mod late_values;
 mod pair;
 mod random;
 mod two_gateways;

@@ -54,10 +54,16 @@ impl Image for Host {
             is_undecided: self.is_undecided,
             vouched: self.other_vouched[head * self.vouched.len() / self.instances.len()],
             life: (self.instances.len() > 1 && self.held != Some(head)).then_some(ms(self.life)),
-            watchdog: ms(self.watchdog),
         };
         let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
-        Order { duty, epoch, sharing: Some(sharing), live, safe: vec![RED; 2] }
+        Order {
+            duty,
+            epoch,
+            sharing: Some(sharing),
+            live,
+            safe: vec![RED; 2],
+            watchdog: ms(self.watchdog),
+        }
     }
 
     fn note_shown(&mut self, _: usize, _: bool) {}

@@ -75,6 +75,9 @@ pub struct Lamp {
     /// What its stream saves, unless that is stalled.
     pub aspect: u16,
     pub is_stalled: bool,
+    /// How much older than usual its values come. None is older than the one before.
+    pub delay: u64,
+    newest: u64,
     saved: u16,
     /// When the last saved tick with each aspect is too old.
     until: [u64; 3],
@@ -82,6 +85,15 @@ pub struct Lamp {
     /// For how long it has shown a value that was too old, and how often it was put out while its stream ran.
     pub late: u64,
     pub needless_falls: u32,
+    /// How often a write or the watchdog has put it out.
+    pub falls: u32,
+}
+
+impl Lamp {
+    fn show(&mut self, aspect: u16) {
+        self.falls += u32::from(aspect == RED && self.shown != RED);
+        self.shown = aspect;
+    }
 }
 
 /// What is seen of one unit.
@@ -102,6 +114,8 @@ pub struct Field {
     pub now: u64,
     /// How long a new value lasts.
     pub life: u64,
+    /// How long each unit's watchdog takes. With 0, they have none.
+    pub watchdog: u64,
     pub epoch: u64,
     pub lamps: Vec<Lamp>,
     pub units: Vec<Seen>,
@@ -118,7 +132,7 @@ impl Image for Field {
         let until = until[usize::from(saved)];
         let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
         let safe = if self.map.holds { Vec::new() } else { vec![RED; 2] };
-        Order { duty, epoch: self.epoch, sharing: None, live, safe }
+        Order { duty, epoch: self.epoch, sharing: None, live, safe, watchdog: ms(self.watchdog) }
     }
 
     fn note_shown(&mut self, head: usize, is_live: bool) {
@@ -182,16 +196,20 @@ impl World {
             duty: Duty::Lead,
             aspect: GREEN,
             is_stalled: false,
+            delay: 0,
+            newest: 0,
             saved: RED,
             until: [0; 3],
             shown: RED,
             late: 0,
             needless_falls: 0,
+            falls: 0,
         };
         let field = Field {
             map,
             now: 1_000_000,
             life: map.margin() + spare,
+            watchdog: 0,
             epoch: 1,
             lamps: plan(map).heads.iter().map(lamp).collect(),
             units: vec![Seen::default(); map.units.into()],
@@ -333,7 +351,14 @@ impl Field {
         self.now += 1;
         for lamp in self.lamps.iter_mut().filter(|lamp| !lamp.is_stalled) {
             lamp.saved = lamp.aspect;
-            lamp.until[usize::from(lamp.saved)] = self.now + self.life;
+            lamp.newest = lamp.newest.max(self.now - lamp.delay);
+            lamp.until[usize::from(lamp.saved)] = lamp.newest + self.life;
+        }
+        for lamp in self.lamps.iter_mut().filter(|_| self.watchdog > 0) {
+            let fed = self.units[usize::from(lamp.unit)].last_write;
+            if fed.is_some_and(|at| self.now >= at + self.watchdog) {
+                lamp.show(RED);
+            }
         }
         for unit in &mut self.units {
             unit.lapses += u32::from(unit.last_scan == Some(self.now - LEASE - 1));
@@ -369,7 +394,7 @@ impl Field {
             self.units[usize::from(request.unit)].last_write = Some(self.now);
         }
         for lamp in self.lamps.iter_mut().filter(|lamp| lamp.unit == request.unit) {
-            lamp.shown = request.word(lamp.address).unwrap_or(lamp.shown);
+            lamp.show(request.word(lamp.address).unwrap_or(lamp.shown));
         }
     }
 }

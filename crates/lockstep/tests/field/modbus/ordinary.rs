@@ -4,12 +4,14 @@ use super::*;
 use crate::support::{skip, until_met};
 use field::since_boot;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const HEADS: usize = 16;
+const AGE_LIMIT: Duration = ms(500);
 const ASPECTS: [&str; 3] = ["Red", "Yellow", "Green"];
 
 #[test]
@@ -82,62 +84,90 @@ fn assert_no_lamp_falls(controllers: usize, units: usize, answer: u64, timeout: 
             let map = write_map(&site, ([127, 0, 0, 1], port).into(), &map(units, answer, timeout));
             let gateways = ["home", "standby"]
                 .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
-            await_greens(&server);
-            // Two new gateways that each lead some lamps put out the other's until they have heard of each other.
-            site.await_more("run", if controllers > 1 { 50 } else { 0 });
-            let began = if controllers > 1 { since_boot().as_millis() } else { 0 };
-            let is_calm =
-                is_calm_during(&site, [&run, &server, &gateways[0], &gateways[1]], || {
+            let mut began = Duration::ZERO;
+            let stalls = stalls_during(&site, [&run, &server, &gateways[0], &gateways[1]], || {
+                await_greens(&server);
+                if controllers > 1 {
+                    // Two new gateways that each lead some lamps put out the other's until they have heard of each other.
                     site.await_more("run", 50);
-                    move_the_lead(&site);
-                    site.await_more("run", 50);
-                });
-            signal(server.pid(), Signal::KILL);
-            let is_new =
-                |line: &String| line.rsplit(' ').next().unwrap().parse::<u128>().unwrap() >= began;
-            let changes = Vec::from_iter(std::iter::from_fn(|| server.line()).filter(is_new));
+                    began = since_boot();
+                }
+                site.await_more("run", 50);
+                move_the_lead(&site);
+                site.await_more("run", 50);
+                signal(server.pid(), Signal::KILL);
+            });
+            let changes = std::iter::from_fn(|| next_change(&server));
+            let changes = Vec::from_iter(changes.filter(|it| it.at >= began));
             let told = gateways.map(|it| it.stderr()).concat();
             assert!(!told.contains("may fall"), "{told}");
-            assert!(changes.is_empty() || !is_calm, "{changes:?}: {told}");
+            // A stall explains only the falls of values that were under way in it.
+            let is_excused = |fall: &Change| {
+                stalls.iter().any(|stall| (stall.start..stall.end + AGE_LIMIT).contains(&fall.at))
+            };
+            let mut falls = changes.iter().filter(|it| !it.shows_green);
+            assert!(falls.all(is_excused), "{changes:?} beside {stalls:?}: {told}");
             changes.is_empty()
         });
     }
 }
 
+#[derive(Debug)]
+struct Change {
+    /// Its unit and its address.
+    coil: (u64, u64),
+    /// Whether the coil is now as on a Green head.
+    shows_green: bool,
+    at: Duration,
+}
+
+fn next_change(server: &Background) -> Option<Change> {
+    let numbers = Vec::from_iter(server.line()?.split(' ').map(|it| it.parse::<u64>().unwrap()));
+    let [unit, coil, on, at] = numbers[..] else { panic!("{numbers:?}") };
+    Some(Change { coil: (unit, coil), shows_green: on == u64::from(coil % 3 == 2), at: ms(at) })
+}
+
 fn await_greens(server: &Background) {
     let mut coils = HashMap::new();
-    while coils.len() < 3 * HEADS
-        || coils.iter().any(|(&(_, coil), &on)| on != u16::from(coil % 3 == 2))
-    {
-        let line = server.line().expect("the server runs");
-        let numbers = Vec::from_iter(line.split(' ').take(3).map(|it| it.parse::<u16>().unwrap()));
-        coils.insert((numbers[0], numbers[1]), numbers[2]);
+    while coils.len() < 3 * HEADS || coils.values().any(|shows_green: &bool| !shows_green) {
+        let Change { coil, shows_green, .. } = next_change(server).expect("the server runs");
+        coils.insert(coil, shows_green);
     }
 }
 
-/// Whether the kernel kept no thread of these `processes` and their children waiting, and the disk was quick. Nothing
-/// that the product says or does counts.
-fn is_calm_during(site: &Sandbox, processes: [&Background; 4], act: impl FnOnce()) -> bool {
+/// The times in which the kernel kept a thread of these `processes` or their children waiting for 25 ms, or a sleep or an
+/// fsync took that much too long. Nothing that the product says or does counts.
+fn stalls_during(
+    site: &Sandbox,
+    processes: [&Background; 4],
+    act: impl FnOnce(),
+) -> Vec<Range<Duration>> {
     const LOOK: Duration = ms(50);
-    const LONGEST: Duration = ms(15);
+    const LONGEST: Duration = ms(25);
     let (pids, is_over) = (processes.map(Background::pid), AtomicBool::new(false));
     let (file, began) = (std::fs::File::create(site.path("probe")).unwrap(), since_boot());
+    let is_slow = |usual: Duration, step: &dyn Fn()| {
+        let start = since_boot();
+        step();
+        since_boot() > start + usual + LONGEST
+    };
     std::thread::scope(|scope| {
         let watch = scope.spawn(|| {
-            let (mut waits, mut last) = (time_in_queues(&pids), since_boot());
+            let (mut waits, mut last, mut stalls) = (time_in_queues(&pids), began, Vec::new());
             while !is_over.load(Relaxed) && last < began + crate::support::PATIENCE {
-                std::thread::sleep(LOOK);
-                file.write_all_at(b"x", 0).and_then(|()| file.sync_data()).unwrap();
+                let sync = || file.write_all_at(b"x", 0).and_then(|()| file.sync_data()).unwrap();
+                let was_slow =
+                    is_slow(LOOK, &|| std::thread::sleep(LOOK)) | is_slow(Duration::ZERO, &sync);
                 let earlier = std::mem::replace(&mut waits, time_in_queues(&pids));
-                let has_waited = |(thread, &time): (&PathBuf, &Duration)| {
-                    time > LONGEST + earlier.get(thread).copied().unwrap_or_default()
-                };
-                let before = std::mem::replace(&mut last, since_boot());
-                if last > before + LOOK + LONGEST || waits.iter().any(has_waited) {
-                    return false;
-                }
+                let waited = waits.iter().map(|(thread, time)| {
+                    time.saturating_sub(earlier.get(thread).copied().unwrap_or_default())
+                });
+                let (waited, before) = (waited.max().unwrap_or_default(), last);
+                last = since_boot();
+                // The kernel counts a wait when it ends.
+                stalls.extend((was_slow || waited > LONGEST).then(|| before - waited..last));
             }
-            true
+            stalls
         });
         act();
         is_over.store(true, Relaxed);

@@ -79,20 +79,55 @@ fn a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a
         });
         await_words(&device, RED, &[0]);
         let record = device.take_record();
-        // Any request could have been the slow one. So each Green must leave time for that and a cycle, and only one read
-        // may follow it. A Green was decided on after its connection's last request was served, so no stall of this
-        // machine makes that look later.
+        // Any request could have been the slow one. So each Green must leave time for that and a cycle, and so must each
+        // cycle that leaves it lit with no write. A Green was decided on after its connection's last request was served,
+        // so no stall of this machine makes that look later.
         for connection in BTreeSet::from_iter(record.iter().map(|it| it.connection)) {
             let own = Vec::from_iter(record.iter().filter(|it| it.connection == connection));
             for (at, green) in own.iter().enumerate().filter(|it| it.1.word(RED) == Some(1)) {
                 let is_in_time = |it: &&Access| it.at + longest + ms(10) < limit.unwrap();
                 assert!(own[..at].last().is_none_or(is_in_time), "{green:?} before {limit:?}");
                 let reads = own[at + 1..].iter().take_while(|it| !it.is_write);
-                assert!(reads.count() <= 1, "after {green:?}: {own:?}");
+                let reads = Vec::from_iter(reads);
+                assert!(
+                    reads.into_iter().rev().skip(1).all(is_in_time),
+                    "after {green:?}: {own:?}"
+                );
             }
         }
         site.signal("hut", Signal::CONT);
     }
+}
+
+#[test]
+fn no_green_is_written_that_the_watchdog_could_not_put_out_in_time() {
+    let model = "node main(a: bool) returns (x: bool); let x = a; tel";
+    let (site, _run) = hut(model, "a x", "x,false", "--field a --max-age-ms 2500");
+    let mut observer = Driver::open(&site.path("run")).unwrap();
+    observer.only_watch();
+    let (lamp, (device, address)) = (observer.listen("x").unwrap(), device(Limits::default()));
+    device.set(CLEAR, &[1]);
+    let map =
+        "signal,table,address,answer_ms,timeout_ms,watchdog_ms\na,discrete,3,1,150,1500\nx,coil,0";
+    let _gateway = gateway(&site, address, map);
+    await_words(&device, RED, &[1]);
+    site.await_more("run", 20);
+    site.signal("hut", Signal::STOP);
+    let mut limit = None;
+    let limit = eventually("it is too old", || {
+        observer.sample().unwrap();
+        let Output::Live { until, .. } = observer.output(lamp) else { return limit };
+        limit = Some(until);
+        None
+    });
+    await_words(&device, RED, &[0]);
+    // A Green was decided on after its connection's last request was served.
+    for pair in device.take_record().windows(2).filter(|it| it[0].connection == it[1].connection) {
+        let is_green = pair[1].is_write && pair[1].word(RED) == Some(1);
+        assert!(!is_green || pair[0].at + ms(1_500) < limit, "{pair:?} before {limit:?}");
+    }
+    site.signal("hut", Signal::CONT);
+    await_words(&device, RED, &[1]);
 }
 
 #[test]

@@ -2,11 +2,12 @@
 //!
 //! A *head* is neighbouring addresses that show one output, or one record. No write parts a head.
 
+mod late;
 mod watchdog;
 
 pub(super) use watchdog::Watchdog;
 
-use super::{Duty, Order, Sharing, Timing};
+use super::{Duty, Live, Order, Sharing, Timing};
 use crate::requests::Span;
 use field::LEASE;
 use std::ops::Range;
@@ -17,6 +18,8 @@ use std::time::Duration;
 pub const HYSTERESIS: Duration = Duration::from_millis(40);
 /// The wait between repeats of a shared lamp's fall. It outlasts a usual takeover, which a fall often heralds.
 const REST: Duration = Duration::from_millis(150);
+/// The longest that a new value, or a gateway that ends, waits for the watchdog's sake, however high the age limit is.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Head {
     pub span: Span,
@@ -41,13 +44,19 @@ pub struct Head {
     shown: Option<Vec<u16>>,
     stage: Stage,
     has_fallen: bool,
+    /// Its safe value, and how long its unit's watchdog takes.
+    fallback: Vec<u16>,
+    watchdog: Duration,
+    /// Whether it is [`late`], and whether its unit has been written nonetheless.
+    is_late: bool,
+    must_fall: bool,
     sharing: Option<Sharing>,
     /// When a write was last acknowledged, and the confirmation of the lead for which that was made.
     acknowledged: Duration,
     confirmation: Option<Duration>,
     /// Whether its wish is to [put out](watchdog) what the other gateway may have left.
     is_rescued: bool,
-    /// Whether it waits for that gateway's word, and when a write of it was last put off for that.
+    /// Whether it waits for that gateway's word or for a late lamp, and when a write of it was last put off for that.
     waits: bool,
     put_off: Duration,
     pub(super) is_ending: bool,
@@ -111,6 +120,10 @@ impl Head {
             shown: None,
             stage: Stage::Nothing,
             has_fallen: false,
+            fallback: Vec::new(),
+            watchdog: Duration::ZERO,
+            is_late: false,
+            must_fall: false,
             sharing: None,
             acknowledged: Duration::ZERO,
             confirmation: None,
@@ -191,6 +204,7 @@ impl Head {
             (self.stage, self.contested_until) = (Stage::Nothing, now + LEASE + timing.silence());
             self.has_relieved = false;
         }
+        self.judge(&order, timing, now);
         self.leads = self.leads.or(Some(now)).filter(|_| order.duty == Duty::Lead);
         (self.wish, self.sharing, self.is_rescued) = (None, order.sharing, false);
         self.safe = (order.duty != Duty::Lead && !self.holds).then(|| order.safe.clone());
@@ -230,18 +244,33 @@ impl Head {
             Some(Failure::Lost) => until <= now,
             None => false,
         });
-        let is_new = self.leads.is_some_and(|since| now < since + LEASE);
-        let may_wait = is_new && self.stage == Stage::Nothing && !self.is_lit();
+        let is_new = |time| self.leads.is_some_and(|since| now < since + time);
+        let may_wait = |time| is_new(time) && self.stage == Stage::Nothing && !self.is_lit();
+        let patience = LONGEST_WAIT.min(self.watchdog / 2);
+        let stays_safe = !self.is_lit()
+            && !self.has_fallen
+            && self.shown.is_some()
+            && now < self.acknowledged + patience;
+        let lasts = |live: &Live| live.until > now + needed && !has_run_out;
         match order.live {
             Some(live) if live.words == order.safe => Some(Wish::safe(live.words, true)),
-            Some(live) if live.until > now + needed && !has_run_out => Some(Wish {
-                words: live.words,
-                until: Some(live.until),
-                send_by: Some(live.until - margin),
-                is_live: true,
-            }),
+            // A late lamp's wish waits.
+            Some(live)
+                if lasts(&live) && (self.is_late || self.is_covered(live.until, timing, now)) =>
+            {
+                Some(Wish {
+                    words: live.words,
+                    until: Some(live.until),
+                    send_by: Some(
+                        live.until.saturating_sub(margin.max(timing.unattended(self.watchdog))),
+                    ),
+                    is_live: true,
+                })
+            }
             // A new leader's first values are old ones. The lamp is as the last leader left it.
-            Some(live) if may_wait && live.until > now + timing.write_gap() => None,
+            Some(live) if may_wait(LEASE) && live.until > now + timing.write_gap() => None,
+            // So is one that only the watchdog is too slow for, or else as safe as its stream had it.
+            Some(live) if lasts(&live) && (may_wait(patience) || stays_safe) => None,
             _ => Some(Wish::safe(order.safe, false)),
         }
     }
@@ -249,9 +278,6 @@ impl Head {
     /// A gateway that does not lead writes nothing but the safe value, and only until that is settled.
     fn answer(&mut self, order: Order, is_due: bool, timing: &Timing, now: Duration) {
         let live = order.live.filter(|it| it.until > now + timing.margin());
-        if let Some(live) = live.as_ref().filter(|it| self.shown.as_ref() == Some(&it.words)) {
-            self.lit_until = self.lit_until.and(Some(live.until));
-        }
         let expires = self.lit_until.is_some_and(|until| until <= now + timing.margin());
         let is_safe = live.as_ref().is_none_or(|it| it.words == order.safe);
         let is_owed = is_due || self.is_lit() || self.stage == Stage::Safe;
@@ -263,7 +289,7 @@ impl Head {
     pub(super) fn note_sent(&mut self) {
         let wish = self.wish.as_ref().expect("only a wish is sent");
         self.lit_until = self.lit_until.into_iter().chain(wish.until).min();
-        (self.shown, self.has_fallen) = (None, !wish.is_live);
+        (self.shown, self.has_fallen, self.is_late) = (None, !wish.is_live, false);
         self.stage = match (wish.until, self.stage) {
             (Some(_), _) => Stage::Value,
             (None, Stage::Settled) => Stage::Settled,

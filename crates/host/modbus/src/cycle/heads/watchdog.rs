@@ -4,14 +4,11 @@
 //! the other's word is overdue, its own writes wait, and one that can wait no longer begins a *rescue*: the lamps that it
 //! does not lead get their safe values. A rescue also makes up for the writes from before the word was overdue.
 
-use super::{Failure, HYSTERESIS, Head, REST, Wish};
+use super::{Failure, Head, LONGEST_WAIT, REST, Wish, late};
 use crate::cycle::Timing;
 use field::LEASE;
 use std::ops::Range;
 use std::time::Duration;
-
-/// The longest that a new value, or a gateway that ends, waits for the other's word, however high the age limit is.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Watchdog {
@@ -50,9 +47,9 @@ impl Head {
         Some(Word {
             known: sharing.vouched.max(self.acknowledged),
             harmless: life
-                .saturating_sub(timing.heartbeat_lag() + timing.answer + sharing.watchdog),
+                .saturating_sub(timing.heartbeat_lag() + timing.unattended(self.watchdog)),
             patience: life.saturating_sub(timing.rescue()).min(longest),
-            watchdog: sharing.watchdog,
+            watchdog: self.watchdog,
         })
     }
 
@@ -61,14 +58,14 @@ impl Head {
         self.word(timing).filter(|_| self.safe.is_some() && !self.is_lit())
     }
 
-    fn is_due(&self, now: Duration) -> bool {
+    pub(super) fn is_due(&self, now: Duration) -> bool {
         self.wish.is_some() && !self.rests(now)
     }
 
-    /// Whether what the head may be showing lasts for another cycle without its write.
-    fn may_be_put_off(&self, overdue: Word, timing: &Timing, now: Duration) -> bool {
+    /// Whether what the head may be showing lasts for another cycle without its write, which has waited `since` then.
+    pub(super) fn may_be_put_off(&self, since: Duration, timing: &Timing, now: Duration) -> bool {
         let lasts = self.lit_until.is_none_or(|until| until > now + timing.margin());
-        (self.is_repeat() || lasts && now < overdue.overdue_from() + LONGEST_WAIT)
+        (self.is_repeat() || lasts && now < since + LONGEST_WAIT)
             && self.word(timing).is_none_or(|own| now < own.last_moment())
     }
 }
@@ -88,7 +85,7 @@ impl Watchdog {
     /// Whether the watchdog can do without a write for another cycle. The last write may be the other gateway's.
     fn can_wait(&self, word: Word, timing: &Timing, now: Duration) -> bool {
         let fed = if now < self.fed + word.watchdog { self.fed } else { word.known };
-        now + timing.write_gap().max(timing.period + HYSTERESIS) < fed + word.watchdog
+        now + timing.next_chance() < fed + word.watchdog
     }
 
     /// Settles which heads of a `block` among a `unit`'s wait, and which are rescued. Returns whether that is a trouble.
@@ -99,8 +96,12 @@ impl Watchdog {
         timing: &Timing,
         now: Duration,
     ) -> bool {
-        let waits = self.holds_back(unit, block.clone(), is_reached, timing, now);
-        let heads = &mut unit[block];
+        let is_held_up = late::waits(unit, block.clone(), timing, now);
+        if !is_held_up && unit[block.clone()].iter().any(|head| head.is_late || head.is_due(now)) {
+            late::fall(unit);
+        }
+        let waits = is_held_up || self.holds_back(unit, block.clone(), is_reached, timing, now);
+        let heads = &mut unit[block.clone()];
         let is_due =
             |word: Word| self.fed > word.known && now >= word.last_moment() && !self.covers(word);
         let is_due = heads.iter().filter_map(|head| head.neglect(timing)).any(is_due);
@@ -111,6 +112,13 @@ impl Watchdog {
             if let Some(word) = head.neglect(timing).filter(|&it| self.covers(it)) {
                 self.rescue(head, word, now);
             }
+        }
+        if is_due || heads.iter().any(|head| head.is_rescued) {
+            late::fall(unit);
+        }
+        let heads = &mut unit[block];
+        for head in &mut *heads {
+            let waits = waits && !(is_held_up && head.must_fall);
             if waits && !is_due && !head.is_rescued && head.is_due(now) {
                 head.put_off = now;
             }
@@ -146,7 +154,7 @@ impl Watchdog {
         if let Some(word) = overdue.filter(|_| vouches) {
             let mut due = unit[block].iter().filter(|head| head.is_due(now));
             if self.can_wait(word, timing, now)
-                && due.all(|it| it.may_be_put_off(word, timing, now))
+                && due.all(|it| it.may_be_put_off(word.overdue_from(), timing, now))
             {
                 return true;
             }

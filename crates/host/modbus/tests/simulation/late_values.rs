@@ -1,0 +1,122 @@
+//! Streams that are later than their unit's watchdog allows, and a gateway that may die at any moment.
+
+use crate::world::*;
+use rand::prelude::*;
+
+const LIMIT: u64 = 500;
+const WATCHDOG: u64 = 300;
+/// One unit whose lamps take three writes.
+const SCATTERED: Map = Map { writes: 3, heads: 2, answer: 5, timeout: 30, ..DEVICE };
+const CROWDED: Map = Map { heads: 4, ..GATEWAY };
+
+/// All is Green at the default settings, with values of this `age`.
+fn world(map: Map, age: u64) -> World {
+    let mut world = World::cold(map, 0);
+    (world.field.life, world.field.watchdog) = (LIMIT - age, WATCHDOG);
+    world.run(LIMIT);
+    assert!(world.shown().iter().all(|&it| it == GREEN));
+    world
+}
+
+/// The first `count` lamps' streams stall for a `time`, and then go on with values that are `late`.
+fn hold_up(world: &mut World, count: usize, time: u64, late: u64) {
+    world.field.lamps[..count].iter_mut().for_each(|lamp| lamp.is_stalled = true);
+    world.run(time);
+    world.field.lamps[..count].iter_mut().for_each(|it| (it.is_stalled, it.delay) = (false, late));
+}
+
+/// Trains enter as the gateway dies. Gives the worst lateness.
+fn kill(world: &mut World) -> u64 {
+    world.has_ended = true;
+    world.each_lamp(|lamp| lamp.aspect = RED);
+    world.run(2 * LIMIT);
+    assert!(world.shown().iter().all(|&it| it == RED));
+    world.lateness(|_| true)
+}
+
+#[test]
+fn a_dead_gateways_lamp_keeps_the_limit_however_late_its_stream_was() {
+    for map in [DEVICE, CROWDED, SCATTERED] {
+        for late in [70, 110, 150, 200] {
+            for moment in (0..700).step_by(13) {
+                let mut world = world(map, 120);
+                hold_up(&mut world, 1, late, late);
+                world.run(moment);
+                assert_eq!(kill(&mut world), 0, "{map:?}, {late} ms late, at {moment}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_takeover_and_the_late_values_after_it_cost_no_lamp_whatever_the_trains_do() {
+    for map in [DEVICE, CROWDED, SCATTERED] {
+        for moment in 0..60 {
+            let mut world = world(map, 120);
+            world.run(moment);
+            hold_up(&mut world, 1, 120, 120);
+            world.field.lamps[1].aspect = YELLOW;
+            world.run(80);
+            world.field.lamps[0].delay = 0;
+            world.run(LIMIT);
+            assert_eq!(world.shown()[..2], [GREEN, YELLOW]);
+            assert!(world.field.lamps.iter().all(|it| it.falls == 0), "{map:?} at {moment}");
+        }
+    }
+}
+
+#[test]
+fn a_stream_that_stays_late_or_stalls_costs_only_its_own_lamp_until_it_is_on_time_again() {
+    for map in [DEVICE, CROWDED, SCATTERED] {
+        for (late, moment) in
+            [100, 200, LIMIT].into_iter().flat_map(|it| (0..60).map(move |at| (it, at)))
+        {
+            let mut world = world(map, 120);
+            world.run(moment);
+            hold_up(&mut world, 1, late, late);
+            world.field.lamps[1].aspect = YELLOW;
+            world.run(3 * LIMIT);
+            assert_eq!(world.shown()[..2], [RED, YELLOW]);
+            world.field.lamps[0].delay = 0;
+            world.run(LIMIT);
+            let lamps = &world.field.lamps;
+            assert_eq!((lamps[0].shown, lamps[0].falls, world.lateness(|_| true)), (GREEN, 1, 0));
+            assert!(lamps[1..].iter().all(|it| it.falls == 0), "{map:?}, {late} ms, at {moment}");
+            assert!(world.field.units.iter().all(|it| it.unfed < WATCHDOG));
+        }
+    }
+}
+
+/// Gives the worst lateness after random trains, stalls and delays, and a death.
+fn kill_at_random(map: Map, seed: u64) -> u64 {
+    let (mut world, random) = (world(map, 100), &mut SmallRng::seed_from_u64(seed));
+    for _ in 0..random.random_range(1..40) {
+        let lamp = world.field.lamps.choose_mut(random).unwrap();
+        match random.random_range(0..3) {
+            0 => lamp.aspect = random.random_range(0..3),
+            1 => lamp.is_stalled = random.random(),
+            _ => lamp.delay = random.random_range(0..200),
+        }
+        world.run(random.random_range(0..100));
+    }
+    assert!(world.field.units.iter().all(|it| it.unfed < WATCHDOG), "seed {seed}");
+    kill(&mut world)
+}
+
+#[test]
+fn a_unit_whose_lamps_take_one_write_keeps_the_limit_whenever_its_gateway_dies() {
+    for seed in 0..300 {
+        assert_eq!([DEVICE, CROWDED].map(|map| kill_at_random(map, seed)), [0, 0], "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/s-late-value-outlasts-the-watchdog.md"]
+fn a_unit_keeps_the_limit_although_its_gateway_dies_between_two_writes_that_put_lamps_out() {
+    for moment in 0..400 {
+        let mut world = world(SCATTERED, 120);
+        world.each_lamp(|lamp| lamp.is_stalled = true);
+        world.run(moment);
+        assert_eq!(kill(&mut world), 0, "at {moment}");
+    }
+}
