@@ -23,3 +23,7 @@ A host whose `lockstep host` is not running learns nothing, so its drivers must 
 ## Cost
 
 Once the old gateway is silent, the watchdog trips. So a head whose watchdog turns all coils off is dark until the new host's gateway writes it, where it showed Red. Model-run outside testing saw that at `replace --now`.
+
+The old gateway could write Red until the new one begins, but a replaced host is shut out and ends, so nothing can tell its gateway of that moment. A fixed time would bring the fight back whenever the new machine is quick.
+Reading the lamp back would show the new gateway only once that lights it, at the cost of a blink, and no cycle has time for those reads.
+`a_replaced_hosts_head_is_kept_from_going_dark_until_the_new_machine_runs` is expected to fail.

@@ -26,3 +26,6 @@ The gateway works out how old the readings of its map's slowest device get, and 
 The first fix counted only the lamp's own map, and model-run outside testing got the same 513 ms from a second gateway. All gateways of a host now count, at each start and each change: `another_gateways_slow_scans_count_too_whichever_starts_first`.
 
 A program's scans and another host's are still unknown, and a running gateway does not shorten its wait for a rescue when a slower one starts. Such a stream is later than planned, and [a rule at run time](s-late-value-outlasts-the-watchdog.md) now covers that for the watchdog.
+
+Model-run outside testing then found that a gateway went on with the figure of its start. It kept a lamp safe for good after a change, for the scans of a gateway that had ended, and it missed a later gateway's scans at a resume.
+The rule at run time covers the second, so a running gateway no longer counts slow scans against a new plan at all: `the_slow_scans_of_a_gateway_that_has_ended_keep_no_lamp_safe_after_a_change`. Its wait for a rescue still has the figure of its start.

@@ -28,9 +28,10 @@ pub fn check(fit: &Fit) -> Result<Vec<Fault>, Fault> {
     Ok(note.into_iter().chain(note_second_death(fit)).collect())
 }
 
-/// The heads that could stay lit past their limit if this gateway died. [`check`] refuses a map that has any.
+/// The heads that could stay lit past their limit if this gateway died, however quick the scans. [`check`] refuses a map
+/// that has any.
 pub fn unguarded(fit: &Fit) -> HashSet<usize> {
-    let lasts = fit.slow_scans + fit.timing.answer + ms(fit.needs.watchdog_ms.unwrap_or(0));
+    let lasts = fit.timing.unattended(ms(fit.needs.watchdog_ms.unwrap_or(0)));
     let late = fit.lamps().filter(|(_, placed)| placed.age + lasts > fit.max_age).map(|it| it.0);
     late.map(|it| it.head).chain(feeders::unguarded(fit)).collect()
 }

@@ -85,13 +85,15 @@ impl Cells {
         if starts == self.starts {
             return None;
         }
-        let [first, second] = self.needs.each_ref().map(|needs| self.channel.fit(needs));
+        let [mut first, second] = self.needs.each_ref().map(|needs| self.channel.fit(needs));
         let outputs = &mut self.channel.outputs;
         outputs.adopt(&first);
         let effect = match outputs.unguarded.union(&outputs.barred).count() {
             0 => String::new(),
             count => format!(", so it keeps {} at the safe value", trace::counted(count, "head")),
         };
+        // The gateways that scanned slowly may be gone. If they are not, the cycle finds the lamps late.
+        first.slow_scans = Duration::ZERO;
         self.misfit = deadlines::check(&first).err().map(|(line, cause)| {
             format!("the map no longer fits the controllers' plan{effect}: line {line}: {cause}")
         });

@@ -106,6 +106,29 @@ fn another_gateways_slow_scans_count_too_whichever_starts_first() {
 }
 
 #[test]
+fn the_slow_scans_of_a_gateway_that_has_ended_keep_no_lamp_safe_after_a_change() {
+    let model = "node main(a: bool) returns (x, y: bool); let x = true; y = a; tel";
+    let (site, _run) = hut(model, "a x y", "a,true\nx,false", "--field a --max-age-ms 3000");
+    let [(tracks, slow), (lamps, quick)] = [(); 2].map(|()| device(Limits::default()));
+    let reader = gateway(&site, slow, &format!("{HEADER}\na,discrete,0,1,48,90"));
+    eventually("it reads", || tracks.take_record().pop());
+    let mut driver = field::Driver::open(&site.path("run")).unwrap();
+    driver.only_watch();
+    let lamp = driver.listen("x").unwrap();
+    // The longest for the new limit, with no slow scans.
+    let watchdog = (ms(1_900) - driver.planned_age(lamp)).as_millis();
+    drop(driver);
+    let writer = gateway(&site, quick, &format!("{HEADER}\nx,coil,0,1,100,150,{watchdog}"));
+    await_words(&lamps, RED, &[1]);
+    drop(reader);
+    site.ok("change model.lus --placement placement.csv --dir run --yes --max-age-ms 2000");
+    site.await_more("run", 25);
+    lamps.take_record();
+    eventually("it is lit anew", || take_writes(&lamps).into_iter().find(|it| it.words == [1]));
+    assert!(!writer.stderr().contains("no longer fits"), "{}", writer.stderr());
+}
+
+#[test]
 fn each_lamp_is_judged_by_its_own_planned_age_also_after_a_resume() {
     let (site, (device, address)) = (near_and_far(), device(Limits::default()));
     // The margin is 12 ms more than the time-out.

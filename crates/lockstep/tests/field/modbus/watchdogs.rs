@@ -29,8 +29,7 @@ fn deploy(site: &Sandbox, standbys: [&str; 2]) -> [Background; 3] {
 
 fn deploy_with(site: &Sandbox, standbys: [&str; 2], options: &str) -> [Background; 3] {
     place(site, standbys);
-    let files = "model.lus --placement placement.csv --hosts hosts.toml";
-    site.ok(&format!("bundle {files} --out b --safe safe.csv {options}"));
+    site.ok(&format!("bundle {FILES} --out b --safe safe.csv {options}"));
     let hosts = ["main", "spare", "third"].map(|name| site.spawn(&format!("host b/hosts/{name}")));
     site.ok("begin --bundles b");
     hosts
@@ -66,23 +65,45 @@ fn a_change_that_leaves_a_units_lamps_on_two_hosts_is_refused() {
     site.ok(change);
 }
 
-#[test]
-fn the_gateway_of_a_retired_host_falls_silent() {
-    let (site, (device, address)) = (two_lamps(), device(Limits::default()));
-    let host = |number: u8, keys: &str| {
-        format!("[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\n{keys}\n", site.subnet())
-    };
-    let leaving = host(2, "controllers = ['post']\nrecorders = false");
-    site.write("hosts.toml", &(host(1, "controllers = ['hut']") + &leaving));
-    let files = "model.lus --placement placement.csv --hosts hosts.toml";
-    site.ok(&format!("bundle {files} --out b --safe safe.csv"));
-    let [_staying, leaving] = [1, 2].map(|it| site.spawn(&format!("host b/hosts/h{it}")));
+const FILES: &str = "model.lus --placement placement.csv --hosts hosts.toml";
+
+fn host(site: &Sandbox, number: u8, keys: &str) -> String {
+    format!("[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\n{keys}\n", site.subnet())
+}
+
+/// Gives `h1`, `h2`, and the gateway of `h2`, which has lit `y`.
+fn outpost(site: &Sandbox) -> (Device, [Background; 3]) {
+    let (device, address) = device(Limits::default());
+    let second = host(site, 2, "controllers = ['post']\nrecorders = false");
+    site.write("hosts.toml", &(host(site, 1, "controllers = ['hut']") + &second));
+    site.ok(&format!("bundle {FILES} --out b --safe safe.csv"));
+    let [first, second] = [1, 2].map(|it| site.spawn(&format!("host b/hosts/h{it}")));
     site.ok("begin --bundles b");
-    let map = write_map(&site, address, "signal,table,address\ny,coil,0");
+    let map = write_map(site, address, "signal,table,address\ny,coil,0");
     let gateway = site.spawn(&format!("modbus --dir b/hosts/h2/data --map {map}"));
     await_words(&device, RED, &[1]);
-    site.write("hosts.toml", &host(1, "controllers = ['hut', 'post']"));
-    site.ok(&format!("change {files} --bundles b --yes"));
+    (device, [first, second, gateway])
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/q-retired-hosts-gateway-fights.md"]
+fn a_replaced_hosts_head_is_kept_from_going_dark_until_the_new_machine_runs() {
+    let site = two_lamps();
+    let (device, [_staying, _replaced, _gateway]) = outpost(&site);
+    site.ok("replace h2 --bundles b --now");
+    await_words(&device, RED, &[0]);
+    std::thread::sleep(ms(5_000));
+    device.take_record();
+    std::thread::sleep(ms(1_000));
+    assert!(!take_writes(&device).is_empty(), "the watchdog has tripped");
+}
+
+#[test]
+fn the_gateway_of_a_retired_host_falls_silent() {
+    let site = two_lamps();
+    let (device, [_staying, leaving, gateway]) = outpost(&site);
+    site.write("hosts.toml", &host(&site, 1, "controllers = ['hut', 'post']"));
+    site.ok(&format!("change {FILES} --bundles b --yes"));
     leaving.expect(2, "retired");
     await_told(&gateway, "no longer have `y`");
     await_words(&device, RED, &[0]);
