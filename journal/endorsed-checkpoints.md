@@ -20,7 +20,7 @@ The two compare values, and not bytes, because the cause of an undefined memory 
 ## Checkpoints of earlier releases
 
 To trust them would leave the bug in place for every upgraded railway. To ignore them for good would slow `replay`, and stop the floor for as long as `--keep` lasts. So the checker replays the present plan once, and compares each on its way.
-Its endorsements say below which tick they were right.
+Its endorsements say below which tick they were right. Those of earlier plans [never count](bugs/s-ended-plans-checkpoints.md).
 
 ## Costs
 
@@ -34,4 +34,5 @@ After an upgrade, `replay`, a change or a backup replays the whole present plan 
 | A base that an earlier release stored | The inputs behind it are gone. |
 | A state that an earlier change carried | The controllers run on it. `verify` compares it if the model changed. |
 | The buffers that a restore makes of its state | The planning machine makes them, like the programs. [The state itself is worked out twice](bugs/r-backup-ends-in-a-wrong-state.md). |
-| A checkpoint without an endorsement, in a salvage | It may be the only state that is left. |
+| A checkpoint without an endorsement, in a salvage that has lost inputs before it | It is the only state that is left. |
+| The properties' own memories at the end of an earlier release's plan | They reach no controller, and the other source is a replay of all earlier plans. `verify` makes that replay. |

@@ -1,7 +1,7 @@
 //! No state of the model is believed on the word of one checker.
 
 use crate::support::{Sandbox, eventually, signal};
-use client::replay::{Envelope, Replay, last_stored};
+use client::replay::{Envelope, Replay, base_before, last_stored};
 use client::timeline::Timeline;
 use recorder::api::Seal;
 use rustix::process::Signal;
@@ -63,13 +63,10 @@ fn a_bad_bit_in_the_checkers_state_reaches_no_checkpoint_no_base_and_no_controll
     assert_count_is_true(&site);
 }
 
-#[test]
-fn a_wrong_checkpoint_that_an_earlier_release_has_stored_is_passed_over() {
-    let site = Sandbox::new();
-    site.write("model.lus", MODEL);
-    let _run = site.start("model.lus --controllers 1");
+/// As release 0.5.0 would, after a bit of the count has flipped in its checker. Gives its tick.
+fn store_wrong_checkpoint(site: &Sandbox) -> u64 {
     site.ok("set --dir run axles 77777 --pulse");
-    let (cluster, tick) = (site.as_host(), crate::await_more(&site, "run", "shown", 20) + 5);
+    let (cluster, tick) = (site.as_host(), crate::await_more(site, "run", "shown", 20) + 5);
     let mut timeline = Timeline::new(&cluster);
     let mut replay = Replay::with_properties_before(&mut timeline, tick).unwrap();
     let mut state = replay.checkpoint(&mut timeline).unwrap();
@@ -79,7 +76,41 @@ fn a_wrong_checkpoint_that_an_earlier_release_has_stored_is_passed_over() {
         timeline.archive.seal(0..1, &Seal::Checkpoint(tick, envelope.bytes())).unwrap();
         last_stored(&mut timeline, tick).unwrap()
     });
+    tick
+}
+
+#[test]
+fn a_wrong_checkpoint_that_an_earlier_release_has_stored_is_passed_over() {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    let _run = site.start("model.lus --controllers 1");
+    let tick = store_wrong_checkpoint(&site);
     assert_count_is_true(&site);
+
+    // Its plan has ended now. The floor may still stop at its tick, but not with its state.
+    let replay = format!("replay --dir run count --from {tick} --to {}", tick + 1);
+    assert_eq!(site.ok(&replay), format!("tick,count\n{tick},{COUNT}\n"));
+    let base = base_before(&mut Timeline::new(&site.as_host()), tick).unwrap().unwrap();
+    site.set_base(&base);
+    assert_eq!(site.floor("run"), Some(tick));
+    assert_eq!(site.ok(&replay), format!("tick,count\n{tick},{COUNT}\n"));
+}
+
+#[test]
+fn a_salvage_passes_over_a_wrong_checkpoint_of_an_earlier_release_if_it_has_the_inputs() {
+    let site = Sandbox::new();
+    site.write("model.lus", MODEL);
+    let run = site.start("model.lus --controllers 1");
+    store_wrong_checkpoint(&site);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    site.ok("backup --salvage --dir run --out copy");
+    let backup = deploy::Cluster::open(&site.path("copy")).unwrap();
+    let (_, bytes) = backup.past.chapters.last().unwrap().closing.as_ref().unwrap();
+    let model = backup.model().unwrap().load().unwrap();
+    assert!(
+        reference::Checkpoint::from_bytes(bytes, &model).unwrap().memories.contains(&Ok(COUNT))
+    );
 }
 
 #[test]

@@ -20,6 +20,16 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A minute.
 pub const INTERVAL: u64 = 3_000;
+/// The most ticks that are replayed for one step of the floor.
+const STRIDE: u64 = 10 * INTERVAL;
+
+/// Which checkpoints of an ended plan count.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Trust {
+    Endorsed,
+    /// Also those of releases up to 0.5.0, unless a later checkpoint says that they are wrong.
+    OneWord,
+}
 
 /// A checkpoint as a volume has it.
 #[derive(Default, Serialize, Deserialize)]
@@ -112,7 +122,12 @@ impl Found {
 }
 
 /// An edition's last checkpoint that is neither after `tick` nor below the floor.
-pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Option<Found>, Error> {
+pub fn latest(
+    timeline: &mut Timeline,
+    edition: usize,
+    tick: u64,
+    trust: Trust,
+) -> Result<Option<Found>, Error> {
     let (cluster, base) = (timeline.cluster, timeline.base()?);
     let floor = Base::floor(base);
     if tick < floor {
@@ -120,7 +135,7 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
     }
     if cluster.has_logs() && edition == cluster.edition().0 {
         let heads = heads(timeline, cluster.manifest.run)?;
-        if let Some((tick, envelope)) = in_chains(timeline, &heads, floor..=tick, false) {
+        if let Some((tick, envelope)) = in_chains(timeline, &heads, floor..=tick, Trust::Endorsed) {
             return Ok(Some(Found::new(tick, cluster.manifest.run, envelope)));
         }
     }
@@ -133,9 +148,7 @@ pub fn latest(timeline: &mut Timeline, edition: usize, tick: u64) -> Result<Opti
             let heads = Vec::from_iter(chapter.heads.iter().copied().map(Some));
             // The chain of a salvaged chapter may go on into ticks that were given up.
             let last = chapter.closing.as_ref().map_or(tick, |closing| closing.0.min(tick));
-            // The next plan began from a chapter's closing state, whatever its checkpoints say. A salvage may have no other.
-            let takes_one_word = is_borne_out || cluster.salvage.is_some();
-            let (tick, found) = in_chains(timeline, &heads, floor..=last, takes_one_word)?;
+            let (tick, found) = in_chains(timeline, &heads, floor..=last, trust)?;
             Some(Found::settled(tick, found.state, found.findings))
         })
     });
@@ -171,8 +184,12 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
         ) => Some(Found::settled(from, state.clone(), Vec::new())),
         _ => None,
     };
-    let found = latest(timeline, edition, tick)?.or_else(first).filter(|it| it.tick > floor);
-    let Some(mut found) = found else { return Ok(None) };
+    // A salvage may have no other state left.
+    let trust = if timeline.cluster.salvage.is_some() { Trust::OneWord } else { Trust::Endorsed };
+    let found = latest(timeline, edition, tick, trust)?.or_else(first);
+    let from = found.as_ref().map_or(editions.get(edition).map_or(0, |it| it.from), |it| it.tick);
+    let found = worked_out_again(timeline, edition, from..=tick.min(from + STRIDE))?.or(found);
+    let Some(mut found) = found.filter(|it| it.tick > floor) else { return Ok(None) };
     // A salvage may have no tick of an input after the base, and must not take a pulse for what that input holds.
     let ends = timeline.ends_of_pulses(found.tick)?;
     if !ends.is_empty() {
@@ -193,7 +210,30 @@ pub fn base_before(timeline: &mut Timeline, tick: u64) -> Result<Option<Volume>,
     Ok(Some(found.base()))
 }
 
-/// The same base, but resting on no volume, for a history that begins anew at its floor, and has `forgotten` so many
+/// An ended plan's last checkpoint after the first of these ticks, with the state that its inputs give in place of
+/// its own. So the floor moves through a plan whose checkpoints do not count.
+fn worked_out_again(
+    timeline: &mut Timeline,
+    edition: usize,
+    ticks: std::ops::RangeInclusive<u64>,
+) -> Result<Option<Found>, Error> {
+    let (from, to) = ticks.into_inner();
+    let found = latest(timeline, edition, to, Trust::OneWord)?;
+    let Some(mut found) = found.filter(|it| it.tick > from && it.plan == 0) else {
+        return Ok(None);
+    };
+    let editions = &timeline.cluster.past.editions;
+    let mut replay = Replay::with_properties(timeline, editions, edition, from)?;
+    match replay.advance(timeline, found.tick) {
+        // The floor then waits for the end of that plan.
+        Err(Error::Volume(volumes::Error::Lost(_))) => return Ok(None),
+        outcome => outcome?,
+    }
+    found.envelope.state = replay.partial_checkpoint(timeline)?.to_bytes(&replay.model);
+    Ok(Some(found))
+}
+
+/// A base as it is, but resting on no volume, for a history that begins anew at its floor, and has `forgotten` so many
 /// of its first models.
 pub fn settled_base(timeline: &Timeline, base: Base, forgotten: usize) -> Result<Volume, Error> {
     let Found { tick, envelope, earlier, .. } = Found::of_base(timeline, base)?;
@@ -263,12 +303,12 @@ fn stored(
     all.filter_map(|(tick, bytes)| Some((tick, Envelope::read(&bytes)?)))
 }
 
-/// `heads` goes by zone. If it `takes_one_word`, a checkpoint counts unless a later checkpoint says otherwise.
+/// `heads` goes by zone.
 fn in_chains(
     timeline: &Timeline,
     heads: &[Option<Name>],
     ticks: std::ops::RangeInclusive<u64>,
-    takes_one_word: bool,
+    trust: Trust,
 ) -> Option<(u64, Envelope)> {
     let (head, floor) = ((*heads.first()?)?, *ticks.start());
     let last_word =
@@ -276,7 +316,7 @@ fn in_chains(
     stored(timeline, head, ticks).find(|(tick, envelope)| {
         let counts = match envelope.endorsement {
             Some(own) => own.digest == Endorsement::digest(*tick, &envelope.state),
-            None => last_word.map_or(takes_one_word, |it| *tick < it.sound_below),
+            None => last_word.map_or(trust == Trust::OneWord, |it| *tick < it.sound_below),
         };
         counts && is_founded(timeline, heads, envelope, |_, _| false)
     })

@@ -9,7 +9,7 @@ pub use memory_ticks::ticks_of_memories;
 
 use crate::timeline::{Side, Timeline, Track};
 use crate::{Detail, Error, rows};
-use checkpoints::Found;
+use checkpoints::{Found, Trust};
 use deploy::InputMode;
 use deploy::events::Finding;
 use deploy::past::{Edition, FirstState};
@@ -94,8 +94,17 @@ impl Replay {
         number: usize,
         tick: u64,
     ) -> Result<Self, Error> {
+        Self::with_history(timeline, editions, number, (tick, Trust::Endorsed))
+    }
+
+    fn with_history(
+        timeline: &mut Timeline,
+        editions: &[Edition],
+        number: usize,
+        start: (u64, Trust),
+    ) -> Result<Self, Error> {
         let model = editions[number].model.load()?.with_properties();
-        let mut replay = Self::showing(timeline, editions, (number, model), None, tick)?;
+        let mut replay = Self::trusting(timeline, editions, (number, model), None, start)?;
         match replay.recover_history(timeline, editions, number) {
             Err(error @ Error::Unavailable { .. }) => Err(error),
             // If those ticks have been dropped or lost, the properties are listed as not evaluated.
@@ -127,7 +136,9 @@ impl Replay {
             tick if closings.any(|it| it.0 == tick) => (number, tick - 1),
             _ => return Ok(()),
         };
-        let mut earlier = Self::with_properties(timeline, editions, edition, before)?;
+        // No controller gets these memories, and their only other source is a replay of all earlier plans.
+        let mut earlier =
+            Self::with_history(timeline, editions, edition, (before, Trust::OneWord))?;
         let end = if edition < number { editions[number].whole_from() } else { self.tick };
         earlier.advance(timeline, end)?;
         self.inherit_history(&earlier);
@@ -145,12 +156,22 @@ impl Replay {
     pub fn showing(
         timeline: &mut Timeline,
         editions: &[Edition],
-        (number, model): (usize, Model),
+        model: (usize, Model),
         show: Option<&[usize]>,
         tick: u64,
     ) -> Result<Self, Error> {
+        Self::trusting(timeline, editions, model, show, (tick, Trust::Endorsed))
+    }
+
+    fn trusting(
+        timeline: &mut Timeline,
+        editions: &[Edition],
+        (number, model): (usize, Model),
+        show: Option<&[usize]>,
+        (tick, trust): (u64, Trust),
+    ) -> Result<Self, Error> {
         if let Some(Found { tick, plan, envelope, .. }) =
-            checkpoints::latest(timeline, number, tick)?
+            checkpoints::latest(timeline, number, tick, trust)?
             && let Ok(state) = Checkpoint::from_bytes(&envelope.state, &model)
         {
             let mut replay =
