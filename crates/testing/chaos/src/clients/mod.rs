@@ -51,6 +51,8 @@ pub struct Clients<'a> {
     last_stall: AtomicU64,
     watch: Mutex<Option<Child>>,
     is_watching: AtomicBool,
+    /// Whether the present start may end at any moment, unannounced.
+    may_end: AtomicBool,
     /// How many clients other than the watcher are still at work.
     busy: AtomicUsize,
     is_ending: AtomicBool,
@@ -81,6 +83,7 @@ impl<'a> Clients<'a> {
             last_stall: 0.into(),
             watch: None.into(),
             is_watching: true.into(),
+            may_end: false.into(),
             busy: 0.into(),
             is_ending: false.into(),
         }
@@ -134,9 +137,15 @@ impl<'a> Clients<'a> {
     /// Tells the clients that the run is about to end, or has started again.
     pub fn announce(&self, cluster: Option<Arc<Cluster>>) {
         *lock(&self.cluster) = cluster;
+        self.may_end.store(false, SeqCst);
     }
 
-    /// The same, and waits until no client is at work on the run's directory.
+    /// Excuses a `watch` that ends before the next announcement. All clients go on, and all their answers are judged.
+    pub fn foretell_end(&self) {
+        self.may_end.store(true, SeqCst);
+    }
+
+    /// Announces the end, and waits until no client is at work on the run's directory.
     pub fn suspend(&self) {
         self.announce(None);
         while self.disks.try_write().is_err() {

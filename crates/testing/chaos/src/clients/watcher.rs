@@ -56,9 +56,14 @@ pub fn run(clients: &Clients) -> Result<()> {
         }
         let child = lock(&clients.watch).take().expect("only this thread takes it");
         let Output { status, stderr, .. } = child.wait_with_output()?;
+        // It is read first, since an announcement clears it last.
+        let is_excused = clients.may_end.load(SeqCst);
         if clients.goes_on(&start) && clients.slowest().is_some() {
             let message = format!("{status} {}", String::from_utf8_lossy(&stderr).trim());
-            record.note(&Event::WatchEnded { at: record.now(), message })?;
+            record.note(&match is_excused {
+                true => Event::Unanswered { at: record.now(), message },
+                false => Event::WatchEnded { at: record.now(), message },
+            })?;
             thread::sleep(RETRY);
         }
     }

@@ -91,7 +91,7 @@ impl Injector<'_> {
         self.await_remedies()?;
         let (mut rng, pid) = (StdRng::from_rng(&mut self.rng), self.subject.pid());
         // It may end at any moment from here on, and say anything.
-        self.clients.announce(None);
+        self.clients.foretell_end();
         self.subject.damaged.expect("");
         let damaged = Memory::of(pid).and_then(|memory| {
             // It would send its signals to a process that is none of the trial's.
@@ -110,14 +110,17 @@ impl Injector<'_> {
         self.await_remedies()?;
         let (mut rng, port) = (StdRng::from_rng(&mut self.rng), self.await_port(controller)?);
         let node = port.with_file_name(format!("{controller}.node"));
-        let files = [node.with_extension("opening"), port.with_file_name("hold"), node, port];
+        let files =
+            [node.with_extension("opening"), port.with_file_name("hold"), node, port.clone()];
         let path = files.choose(&mut rng).expect("there are some");
         let (file, bytes) = (File::options().write(true).open(path)?, fs::read(path)?);
         // Most of a port is never used.
         let used = (0..).step_by(8).zip(bytes.chunks(8)).filter(|it| it.1 != [0; 8]);
         let words = Vec::from_iter(used.map(|(at, word)| at..at + word.len() as u64));
         self.subject.damaged.expect(&path.display().to_string());
-        self.subject.damaged.expect("a cell of its port is damaged");
+        if *path == port {
+            self.subject.damaged.expect_bad_cell(controller);
+        }
         for _ in 0..FLIPS {
             let whole = 0..bytes.len() as u64;
             let (at, mask) = random_bit(words.choose(&mut rng).unwrap_or(&whole), &mut rng);
