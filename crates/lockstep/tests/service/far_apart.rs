@@ -281,8 +281,11 @@ fn a_rehearsal_tries_the_last_inputs_of_each_station() {
 #[test]
 fn verify_checks_the_state_that_was_carried_in_the_region_that_is_ahead() {
     let site = Sandbox::new();
-    let body = format!("{WEST} {EAST} sum = (0 -> pre sum) + if east_in then 1000003 else 0;");
-    let model = model(&site, "model", ["", "", "var sum: int;"], &body);
+    let body = format!(
+        "{WEST} {EAST} age = 0 -> pre age + 1;
+         sum = (0 -> pre sum) + if east_in and age >= 1000003 then 1 else 0;"
+    );
+    let model = model(&site, "model", ["", "", "var age, sum: int;"], &body);
     let _run = site.start(&model);
     outage(&site, LEAD);
     site.ok("set --dir run east_in true");
@@ -291,10 +294,10 @@ fn verify_checks_the_state_that_was_carried_in_the_region_that_is_ahead() {
     let mut copy = deploy::Cluster::open(&site.path("copy")).unwrap();
     assert_eq!(client::verify::verify(&copy).unwrap().faults, []);
 
-    // The machine that made the change now seems to have got that sum wrong.
+    // The machine that made the change now seems to have got that sum wrong, but only after the last tick of `west`.
     let mut past = deploy::past::Past::clone(&copy.past);
     let text = &mut past.editions[0].model.files[0].1;
-    *text = text.replace("1000003", "1000004");
+    *text = text.replace("1000003", &first_tick(&site, "west").to_string());
     copy.past = past.into();
     let faults = client::verify::verify(&copy).unwrap().faults;
     let faults = Vec::from_iter(faults.iter().map(|it| (&*it.stream, it.tick)));

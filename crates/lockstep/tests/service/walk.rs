@@ -79,6 +79,8 @@ enum Step {
 
 struct Walk {
     it: Deployment,
+    /// [`LINKED`], or nothing.
+    links: &'static str,
     /// Each station's first tick under each later model, whose weight is one more.
     changes: Vec<[u64; 3]>,
     /// By tick, all that each station has been seen to have saved.
@@ -94,6 +96,23 @@ fn cells<T: std::str::FromStr>(trace: &str, name: &str) -> BTreeMap<u64, T> {
 }
 
 impl Walk {
+    fn through(steps: &[Step], links: &'static str, random: &mut SmallRng) {
+        let mut walk =
+            Walk { it: deploy(links), links, changes: Vec::new(), saved: Default::default() };
+        for &step in steps {
+            eprintln!("{step:?}");
+            let began_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+            let stopped = walk.take(step, random).inspect(|it| eprintln!("of {it}"));
+            walk.assert_all_move();
+            walk.assert_values();
+            walk.assert_gaps(began_ms, stopped);
+            if !links.is_empty() {
+                walk.assert_link();
+            }
+        }
+        walk.it.ok("verify --dir client");
+    }
+
     /// Gives the station that it has stopped, if it has stopped only one.
     fn take(&mut self, step: Step, random: &mut SmallRng) -> Option<&'static str> {
         let (it, weight) = (&mut self.it, self.changes.len() as i64 + 1);
@@ -148,7 +167,7 @@ impl Walk {
     }
 
     fn change(&self, options: &str) {
-        let change = format!("change --bundles bundles {FILES} {LINKED} {options} --yes");
+        let change = format!("change --bundles bundles {FILES} {} {options} --yes", self.links);
         // It names any host that it has gone on without.
         eprint!("{}", self.it.stderr(0, &self.it.confirmed(&change)));
         // No copy may replace `client` now, since a thread of this process puts the new plan there too.
@@ -158,10 +177,10 @@ impl Walk {
     }
 
     fn restore(&mut self) {
-        let it = &mut self.it;
+        let Self { it, links, .. } = self;
         (1..=HOSTS).for_each(|host| it.wipe(host));
         std::fs::remove_dir_all(it.path("bundles")).unwrap();
-        it.ok(&format!("bundle {FILES} {LINKED} --random-inputs --from copy --out bundles"));
+        it.ok(&format!("bundle {FILES} {links} --random-inputs --from copy --out bundles"));
         std::fs::remove_dir_all(it.path("copy")).unwrap();
         it.copy("bundles/client", "client");
         (1..=HOSTS).for_each(|host| it.install(host));
@@ -252,29 +271,32 @@ impl Drop for Walk {
     }
 }
 
+fn seven_steps(random: &mut SmallRng) -> Vec<Step> {
+    use Step::*;
+    let mut steps = vec![Outage, Outage, Edit, Edit, Rehearse, Reboot, Restore];
+    steps[1..].shuffle(random);
+    steps
+}
+
 /// `WALK_SEED` gives it another seed.
 #[test]
 fn stations_that_drift_apart_keep_every_value_and_wait_for_nothing_through_any_operations() {
-    use Step::*;
     let seed = std::env::var("WALK_SEED").map_or(1, |it| it.parse().unwrap());
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut first = [Outage, Outage, Edit, Edit, Rehearse, Reboot, Restore];
-    first[1..].shuffle(&mut random);
-    let mut steps = Vec::from(first);
-    for step in [Keep, Upgrade, Salvage] {
+    let mut steps = seven_steps(&mut random);
+    for step in [Step::Keep, Step::Upgrade, Step::Salvage] {
         steps.insert(random.random_range(1..=steps.len()), step);
     }
-    let mut walk = Walk { it: deploy(LINKED), changes: Vec::new(), saved: Default::default() };
-    for step in steps {
-        eprintln!("{step:?}");
-        let began_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        let stopped = walk.take(step, &mut random);
-        walk.assert_all_move();
-        walk.assert_values();
-        walk.assert_gaps(began_ms, stopped);
-        walk.assert_link();
-    }
-    walk.it.ok("verify --dir client");
+    Walk::through(&steps, LINKED, &mut random);
+}
+
+/// Five hosts once failed to take up that edit.
+#[test]
+fn all_hosts_take_up_an_edit_right_after_an_outage_and_a_reboot() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let steps = seven_steps(&mut random);
+    assert!(matches!(steps[..], [Step::Outage, Step::Reboot, Step::Edit, ..]), "{steps:?}");
+    Walk::through(&steps, "", &mut random);
 }
 
 /// The far zone then tells of ticks of `y` whose inputs the near zone did not have when it was asked.
