@@ -479,6 +479,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A deployment of two hosts lost its checks when one died](p-two-hosts-lose-their-checks.md)
 - [K31: a salvage failed on an earlier model's lost volume](k31-salvage-fails-on-an-earlier-model.md)
 - [A restore began from a state that one machine had worked out](r-backup-ends-in-a-wrong-state.md)
+- [A replay of a plan that had ended began from a checkpoint that nobody had compared](s-ended-plans-checkpoints.md)
 - [A repeated `backup` did not mend a damaged line of its events](r-repeated-backup-keeps-damaged-events.md)
 - [A `watch` on a copy of the client bundle stood for a second at a change](r-watch-on-a-copy-stands-at-a-change.md)
 - [A bad bit in the format number of a node's file kept that node down](r-bad-bit-in-a-node-files-format.md)
@@ -561,6 +562,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A stall that lasted through a change was listed twice](r-stall-through-a-change-is-listed-twice.md)
 - [`upgrade --stop` left confirmed commands with no operator](r-upgrade-loses-a-commands-operator.md)
 - [After a change beside a cut link, a stall of 3 s was listed as 25 s](r-change-beside-a-cut-backdates-a-stall.md)
+- [A clock that had been put right kept the saved times in doubt](s-clock-put-right-stays-in-doubt.md)
 - [One stall was listed once for each recorder's host that saw it](r-stall-is-listed-by-each-witness.md)
 - [A host that was late for a change listed a stall that never was](p-late-host-lists-a-false-stall.md)
 - [A stall counted more streams than the model has](p-restart-counts-streams-twice.md)

@@ -184,6 +184,15 @@ fn a_planned_change_shows_no_fault() {
 
 #[test]
 #[ignore = "expected to fail: journal/bugs/k35-command-with-no-event.md"]
+fn a_confirmed_command_keeps_its_operator_if_the_host_that_took_it_loses_its_disk_at_once() {
+    let mut it = deployment();
+    it.ok("set --dir client a 7");
+    it.wipe(1);
+    assert_eq!(it.await_event("client", "command", &["a to 7 at tick"])["operator"], "client");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k35-command-with-no-event.md"]
 fn a_command_keeps_its_operator_if_all_hosts_crash_before_any_has_noted_it() {
     let mut it = deployment();
     let cluster = deploy::Cluster::open(&it.path("client")).unwrap();

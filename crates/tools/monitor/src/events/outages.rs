@@ -166,7 +166,8 @@ impl Dates {
                     (Fact::Notice(Notice::ClockStepped { by_ms }), _) => {
                         (seen.date(), seen.date(), *by_ms)
                     }
-                    (_, Some(stamp)) if stamp.ahead_ms != 0 => {
+                    // A clock that has been put right is still a little off, and no comparison corrects so little.
+                    (_, Some(stamp)) if stamp.ahead_ms.unsigned_abs() >= TOGETHER_MS => {
                         let next = life.seen.get(place + 1).map(|it| it.date());
                         let end = if life.boot.has_stopped() { seen.date() } else { u64::MAX };
                         let is_last = timeline

@@ -116,7 +116,29 @@ pub(super) fn all<'a>(
     let (mut stalls, substitutions): (Vec<_>, _) =
         all.into_iter().partition(|it| !matches!(it.subject, Subject::Input(_)));
     stalls.retain(|it| it.span.length() >= STALL_MS);
-    (stalls, substitutions)
+    (without_echoes(stalls), substitutions)
+}
+
+/// Each recorder's host may witness one stall, and one that starts later dates it later.
+fn without_echoes(mut spells: Vec<Spell>) -> Vec<Spell> {
+    let is_witnessed = |&at: &usize| matches!(spells[at].subject, Subject::Unsaved(_));
+    let mut order = Vec::from_iter((0..spells.len()).filter(is_witnessed));
+    order.sort_by_key(|&at| spells[at].span.began());
+    let (mut firsts, mut is_echo) = (HashMap::new(), vec![false; spells.len()]);
+    for at in order {
+        let Spell { subject, term, host, span, is_doubtful, .. } = spells[at];
+        let first = firsts.entry((subject, term.plan, host)).or_insert(at);
+        if *first != at && span.began() < spells[*first].span.ended {
+            let first = &mut spells[*first];
+            (first.span.ended, first.span.end) =
+                (first.span.ended, first.span.end).max((span.ended, span.end));
+            first.is_doubtful &= is_doubtful;
+            is_echo[at] = true;
+        } else {
+            *first = at;
+        }
+    }
+    spells.into_iter().zip(is_echo).filter(|it| !it.1).map(|it| it.0).collect()
 }
 
 fn seen<'a>(life: &Life<'a>, places: &Places<'a>, context: &Context) -> Vec<Spell<'a>> {

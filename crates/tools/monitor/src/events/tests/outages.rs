@@ -297,3 +297,30 @@ fn a_stall_under_a_new_plan_does_not_begin_with_a_silence_that_is_older() {
     let stalls = all.iter().filter(|it| it.kind == "stall").map(|it| (it.time_ms, it.duration_ms));
     assert_eq!(Vec::from_iter(stalls), [(TODAY + 30_000, Some(3_000))]);
 }
+
+#[test]
+fn a_stall_that_several_hosts_have_witnessed_from_different_times_has_one_line() {
+    let witness = |name, from| {
+        let (term, host) = (term(1), "east".into());
+        let unsaved = Fact::Unsaved { controller: 0, term, host, streams: 2, is_sure: true };
+        written_by(name, &[(from, unsaved), (16_000, Fact::Saved { controller: 0 })])
+    };
+    let all = [witness("west", 10_000), witness("north", 12_000)].concat();
+    for grouping in [Grouping::Together, Grouping::Apart] {
+        let stalls =
+            events(&["west", "north"], &all, grouping).into_iter().filter(|it| it.kind == "stall");
+        assert_eq!(Vec::from_iter(stalls.map(|it| it.duration_ms)), [Some(6_000)]);
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/r-stall-is-listed-by-each-witness.md"]
+fn a_stall_that_goes_on_after_its_host_is_back_has_one_line() {
+    let (term, host) = (term(1), "east".into());
+    let unsaved = Fact::Unsaved { controller: 0, term, host, streams: 2, is_sure: true };
+    let west = written_by("west", &[(10_000, unsaved), (12_400, Fact::Saved { controller: 0 })]);
+    let east = [(12_000, started()), (12_100, stalled("c0", 1, 1)), (15_000, moved("c0"))];
+    let all = events(&ALL, &[west, written_by("east", &east)].concat(), Grouping::Apart);
+    let stalls = all.into_iter().filter(|it| it.kind == "stall");
+    assert_eq!(Vec::from_iter(stalls.map(|it| it.duration_ms)), [Some(5_000)]);
+}

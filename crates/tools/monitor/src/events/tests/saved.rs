@@ -6,6 +6,15 @@ use deploy::events::Notice;
 
 /// Two streams of `c0` saved nothing in each of these times. All else is known from the first second to the 99th.
 fn stalls(lulls: &[(u64, Option<u64>)], is_seam: bool, hosts: [&[(u64, Fact)]; 2]) -> Vec<String> {
+    let observations = [written_by("east", hosts[0]), written_by("west", hosts[1])].concat();
+    stalls_beside(lulls, is_seam, &observations)
+}
+
+fn stalls_beside(
+    lulls: &[(u64, Option<u64>)],
+    is_seam: bool,
+    observations: &[Observation],
+) -> Vec<String> {
     let owner = (0, 0);
     let lull = |&(from, to): &(u64, Option<u64>)| {
         let (from_ms, to_ms) = (TODAY + from, to.map(|it| TODAY + it));
@@ -18,8 +27,7 @@ fn stalls(lulls: &[(u64, Option<u64>)], is_seam: bool, hosts: [&[(u64, Fact)]; 2
         known: [(owner, known)].into(),
         failure: None,
     };
-    let observations = [written_by("east", hosts[0]), written_by("west", hosts[1])].concat();
-    let Events(all) = with_context(&ALL, &observations, Grouping::Together, |all, context| {
+    let Events(all) = with_context(&ALL, observations, Grouping::Together, |all, context| {
         Events::along(all, &Timeline::of(all, context.running), &context, (&lulls, Some(0)))
     });
     all.into_iter().filter(|it| it.kind == "stall" || it.is_gap()).map(|it| it.text).collect()
@@ -116,5 +124,20 @@ fn a_clock_that_was_wrong_for_a_moment_leaves_the_times_of_a_later_outage_alone(
     );
     for false_lull in [(10_000, Some(610_000)), (609_000, Some(612_000))] {
         assert_eq!(stalls(&[false_lull], false, [&[], &wrong]), [""; 0]);
+    }
+}
+
+#[test]
+fn a_clock_that_has_been_put_right_but_for_some_milliseconds_hides_no_later_outage() {
+    let step = |at, by_ms| (at, Fact::Notice(Notice::ClockStepped { by_ms }));
+    for (left_ms, lines) in [(1, 1), (-200, 1), (3_000, 0)] {
+        let mut west =
+            written_by("west", &[step(10_000, -600_000), step(15_000, 600_000 + left_ms)]);
+        for (it, ahead_ms) in west.iter_mut().rev().zip([left_ms, -600_000]) {
+            it.time_ms = it.time_ms.saturating_add_signed(ahead_ms);
+            it.stamp.as_mut().unwrap().ahead_ms = ahead_ms;
+        }
+        let all = [written_by("east", &[]), west].concat();
+        assert_eq!(stalls_beside(&[(35_000, Some(39_000))], false, &all).len(), lines, "{left_ms}");
     }
 }
