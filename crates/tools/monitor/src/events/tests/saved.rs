@@ -131,9 +131,10 @@ fn a_clock_that_was_wrong_for_a_moment_leaves_the_times_of_a_later_outage_alone(
 fn a_clock_that_has_been_put_right_but_for_some_milliseconds_hides_no_later_outage() {
     let step = |at, by_ms| (at, Fact::Notice(Notice::ClockStepped { by_ms }));
     for (left_ms, lines) in [(1, 1), (-200, 1), (3_000, 0)] {
+        let later = (30_000, Fact::Command(Command::plain("prune")));
         let mut west =
-            written_by("west", &[step(10_000, -600_000), step(15_000, 600_000 + left_ms)]);
-        for (it, ahead_ms) in west.iter_mut().rev().zip([left_ms, -600_000]) {
+            written_by("west", &[step(10_000, -600_000), step(15_000, 600_000 + left_ms), later]);
+        for (it, ahead_ms) in west.iter_mut().rev().zip([left_ms, left_ms, -600_000]) {
             it.time_ms = it.time_ms.saturating_add_signed(ahead_ms);
             it.stamp.as_mut().unwrap().ahead_ms = ahead_ms;
         }
