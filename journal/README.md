@@ -92,6 +92,7 @@ outdated, with the test that keeps its scenario.
 | [gate](gate.md), [gate-trial](gate-trial.md) | How is a value used as soon as it is committed, and what did a trial of that find? |
 | [gap-at-the-lamp](gap-at-the-lamp.md) | Where does the time go between a host's death and a lamp's next value? |
 | [links-and-areas](links-and-areas.md) | How does a lost station stop only itself? |
+| [planned-ages-of-links](planned-ages-of-links.md) | How does one area learn the ages of its links? |
 | [who-speaks-for-an-area](who-speaks-for-an-area.md) | How does a link know its own area's present hosts from all others? |
 | [slewed-clocks](slewed-clocks.md) | How do ages stay true while a time service slews a clock? |
 | [frozen-clocks](frozen-clocks.md) | How do ages count an early or a short freeze? |

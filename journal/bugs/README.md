@@ -506,6 +506,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K22: flags passed trains round](k22-flags-pass-trains-round.md)
 - [A constant blocked a rename](r-constant-blocks-a-rename.md)
 - [A link's planned age left out its trunk](r-trunk-hides-a-lamps-age.md)
+- [A link was later than its reader had planned](s-link-is-later-than-its-reader-has-planned.md)
+- [A new flag alone escaped the refusal of a loop of flags](s-new-flag-closes-a-loop.md)
 - [A trunk throttled a late sensor](r-trunk-throttles-a-late-sensor.md)
 - [The root barred the way back](r-root-bars-the-way-back.md)
 - [A replaced host lost its link at the upgrade](r-replaced-host-loses-its-link.md)

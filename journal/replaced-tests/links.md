@@ -21,3 +21,8 @@ trade of roles where the home is silent, and adds an assertion for every control
 | `Sandbox::store_checkpoint` | It waits until a reader finds the checkpoint, and stores the properties' memories as the checker does. |
 
 [A second reading](before-0.5.md) has a verdict on each row of the last table.
+
+## With the rule that no link is later than planned
+
+`a_lamps_planned_age_counts_the_last_link_of_its_trunk_whichever_area_has_changed` bundled the output's area with a longer path, and then the reader's. Between the two, the reader's plan was 200 ms short, which is now refused.
+The test demands that refusal, bundles the reader first, and makes its old check of the lamp's age.

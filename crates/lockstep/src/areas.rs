@@ -4,6 +4,7 @@ use crate::arguments::{ModelArgs, PlacementArgs};
 use crate::commands::plan::place;
 use crate::declarations::{FieldArgs, Surroundings};
 use crate::exit::{BadInput, refuse};
+use crate::links::neighbours::{Neighbour, Neighbours};
 use crate::links::{self, repurposed::Editions};
 use anyhow::Result;
 use deploy::links::Links;
@@ -83,6 +84,7 @@ impl Railway<'_> {
                 source.and_then(|it| it.1.as_ref()?.settings.field.links.by_input.get(input));
             link.learn(planned);
         }
+        let dialect = stored.as_ref().map(|it| it.dialect).unwrap_or_default();
         let old = stored.map(of_whole_railway);
         let is_edited =
             old.as_ref().is_none_or(|it| !it.is_same(&ModelText::of(&model, it.dialect)));
@@ -116,6 +118,7 @@ impl Railway<'_> {
             let surroundings = Surroundings {
                 links: Links { peers, network_ms, ..links },
                 patterns: Arc::clone(&patterns),
+                neighbours: None,
             };
             let variables = model
                 .main()
@@ -133,7 +136,17 @@ impl Railway<'_> {
                 deployment,
             }
         };
-        Ok(names.into_iter().zip(deployments).map(area).collect())
+        let mut divided = Vec::from_iter(names.into_iter().zip(deployments).map(area));
+        if only.is_some() {
+            let others = others.into_iter().map(|(name, running)| {
+                let drafted = self.deployment.of_area(name).map(|it| area((name, it)));
+                Neighbour { name: name.into(), running, drafted: drafted.map_err(Into::into) }
+            });
+            let (others, earlier) = (others.collect(), earlier.cloned());
+            let neighbours = Neighbours { others, earlier, dialect };
+            divided[0].field.surroundings.neighbours = Some(Arc::new(neighbours));
+        }
+        Ok(divided)
     }
 
     /// An area, as its last change has left it.

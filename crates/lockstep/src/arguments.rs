@@ -72,8 +72,8 @@ impl ModelArgs {
         warned(kept.unwrap_or_else(|| self.read(stored.dialect.reading.into())))
     }
 
-    /// A prover that is named replaces the dialect's.
-    fn read(&self, Dialect { reading, rules }: Dialect) -> Result<(ModelText, Model), Error> {
+    /// Shows no warning. A prover that is named replaces the dialect's.
+    pub fn read(&self, Dialect { reading, rules }: Dialect) -> Result<(ModelText, Model), Error> {
         let dialect =
             Dialect { reading: self.how.verified_with.map_or(reading, Reading::Of), rules };
         let model = dialect.load(&self.model, self.how.main.as_deref())?;

@@ -1,7 +1,7 @@
 //! The arguments that declare the field, which `run`, `bundle` and `plan` share.
 
 use crate::exit::refuse;
-use crate::links::{self, timing};
+use crate::links::{self, neighbours::Neighbours, timing};
 use anyhow::Result;
 use deploy::FieldSettings;
 use deploy::links::{Link, LinkRow, Links};
@@ -50,6 +50,8 @@ pub struct Surroundings {
     pub links: Links,
     /// All that name an input or an output of any area.
     pub patterns: Arc<HashSet<String>>,
+    /// None unless one area gets a plan by itself.
+    pub neighbours: Option<Arc<Neighbours>>,
 }
 
 impl FieldArgs {
@@ -102,27 +104,47 @@ impl FieldArgs {
     }
 
     /// Refuses `links` that could [pass trains round](links::echoes) in the whole railway's `graph`. `running` has the
-    /// settings of its areas, and `is_edited` says whether the model is a new one. What runs already may go on.
+    /// settings of its areas, and `is_edited` says whether the model is a new one. What runs already may go on, with the same
+    /// links, safe values and flags.
     pub fn check_echoes(
         &self,
         (links, graph): (&BTreeMap<String, Link>, &Graph),
         running: &[&FieldSettings],
         is_edited: bool,
     ) -> Result<()> {
-        let is_new = |input| running.iter().all(|it| !it.links.by_input.contains_key(input));
-        if links.is_empty() || !is_edited && !links.keys().any(is_new) {
-            return Ok(());
+        let mut given = FieldSettings::default();
+        given.links.by_input = links.clone();
+        // Without that file, a command knows only its own area's links.
+        let stored = running.iter().flat_map(|it| it.links.incoming());
+        for link in stored.filter(|_| self.links.is_none()) {
+            given.links.by_input.entry(link.input.signal.clone()).or_insert_with(|| link.clone());
         }
-        let mut field = FieldSettings::default();
-        field.links.by_input = links.clone();
-        for area in running {
-            field.safe.extend(area.safe.clone());
-            field.valid.extend(area.valid.clone());
+        if let Some(path) = self.safe.as_ref().filter(|_| !links.is_empty()) {
+            links::read_rows(&mut given, path, graph)?;
         }
-        if let Some(path) = &self.safe {
-            links::read_safe(&mut field, path, graph)?;
+        let (mut field, mut is_new) = (FieldSettings::default(), is_edited);
+        for (input, link) in &given.links.by_input {
+            let row = |it: &FieldSettings| {
+                Some((it.safe_row(input)?.1.clone(), it.flag_of(input).cloned()))
+            };
+            let has_link = |it: &&FieldSettings| {
+                it.links
+                    .by_input
+                    .get(input)
+                    .is_some_and(|it| it.output.signal == link.output.signal)
+            };
+            let reader = running.iter().find(|it| it.links.area == link.input.area);
+            let next = row(&given).or_else(|| row(reader?));
+            is_new |= match reader {
+                Some(reader) => !has_link(reader) || row(reader) != next,
+                None => !running.iter().any(has_link),
+            };
+            if let Some((safe, flag)) = next {
+                field.safe.insert(input.clone(), safe);
+                field.valid.extend(flag.map(|it| (input.clone(), it)));
+            }
         }
-        links::echoes::check(links, graph, &field)
+        if is_new { links::echoes::check(&given.links.by_input, graph, &field) } else { Ok(()) }
     }
 
     /// This area's, or the whole railway's if that is not divided.

@@ -5,12 +5,13 @@ use crate::arguments::{ModelArgs, PlacementArgs, TimingArgs, duration};
 use crate::commands::plan;
 use crate::declarations::{self, FieldArgs};
 use crate::exit::{BadInput, refuse};
-use anyhow::Result;
-use deploy::{FieldSettings, ModelText};
-use flatten::Graph;
+use anyhow::{Context, Result};
+use deploy::{Cluster, FieldSettings, ModelText};
+use flatten::{Begins, Graph};
 use planner::Placement;
-use provision::{Deployment, Planned, RunOptions};
+use provision::{Arrangement, Deployment, Planned, RunOptions};
 use std::path::{Path, PathBuf};
+use trace::PlacementRow;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct LaunchArgs {
@@ -70,6 +71,9 @@ impl LaunchArgs {
     pub fn run_options(&self, field: FieldSettings, planned: &Planned) -> Result<RunOptions> {
         let Planned { model, graph, placement, .. } = planned;
         let mut run_options = self.options_to_resume(field, (model, graph), placement)?;
+        if let Some(neighbours) = &self.field.surroundings.neighbours {
+            neighbours.agree(self, &mut run_options.field, planned)?;
+        }
         plan_ages(&mut run_options, planned)?;
         Ok(run_options)
     }
@@ -131,13 +135,13 @@ impl LaunchArgs {
         &self,
         (model, mut graph): (ModelText, Graph),
         deployment: Option<&Deployment>,
-        earlier: Option<&deploy::Cluster>,
+        earlier: Option<&Cluster>,
     ) -> Result<Planned> {
         let placement = self.place(&graph)?;
         let links = earlier.map(|it| it.settings.field.links.clone()).unwrap_or_default();
         let links = self.field.resolve_links(&links, &graph, &placement)?;
         if links.area.is_none() && !links.by_input.is_empty() {
-            let stored = earlier.map(deploy::Cluster::model).transpose()?;
+            let stored = earlier.map(Cluster::model).transpose()?;
             let running = Vec::from_iter(earlier.map(|it| &it.settings.field));
             let is_edited = stored.is_none_or(|it| !it.is_same(&model));
             self.field.check_echoes((&links.by_input, &graph), &running, is_edited)?;
@@ -146,6 +150,20 @@ impl LaunchArgs {
         let (options, plan) = plan::plan(&graph, &placement, &self.timing, deployment)?;
         Ok(Planned { model, graph, placement, options, plan })
     }
+}
+
+/// Plans a cluster's own model and placement again. It gives the placement's rows too.
+pub fn plan_as_stored(
+    cluster: &Cluster,
+    (text, model, memories): (ModelText, &lustre::Model, &[Begins]),
+    arrangement: &Arrangement,
+) -> Result<(Planned, Vec<PlacementRow>)> {
+    let file = cluster.manifest.placement.as_ref().context("the plan has no stored placement")?;
+    let rows = trace::read_placement(file.as_bytes(), "the stored placement".as_ref())?;
+    let mut graph = flatten::flatten_for(model, memories, &rows)?;
+    crate::links::mark(&mut graph, &cluster.settings.field.links);
+    let placement = Placement::from_rows(&graph, &rows)?;
+    Ok((arrangement.plan((text, graph), placement)?, rows))
 }
 
 /// Works out the ages of the outputs and the links, if anything has a safe value.

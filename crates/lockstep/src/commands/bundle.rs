@@ -85,14 +85,8 @@ fn open_stopped(from: &Path) -> Result<Cluster> {
 
 /// Each area's ages so far have left out what its links bring from the others.
 fn settle_links(drafts: &mut [Draft]) -> Result<()> {
-    let parts = drafts.iter_mut().map(
-        |Draft { planned: Planned { graph, plan, options, .. }, run_options, .. }| timing::Part {
-            field: &mut run_options.field,
-            graph,
-            plan,
-            conditions: &options.conditions,
-        },
-    );
+    let parts =
+        drafts.iter_mut().map(|it| timing::Part::new(&mut it.run_options.field, &it.planned));
     timing::settle(&mut Vec::from_iter(parts))?;
     drafts
         .iter_mut()

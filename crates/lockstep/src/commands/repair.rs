@@ -1,10 +1,10 @@
 use crate::arguments::duration;
 use crate::declarations::ages_ms_to_repair;
+use crate::launch::plan_as_stored;
 use crate::takeover::{blame, tell};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use deploy::{Cluster, InputMode};
 use monitor::Surveyor;
-use planner::Placement;
 use provision::repair::{Repair, Warden};
 use provision::{Arrangement, NextPlan, RunOptions, bundles};
 use service::{Change, Course};
@@ -198,12 +198,7 @@ fn change(
         bail!("{} has ended, and a change might let it go on", stream.name);
     }
 
-    let file = cluster.manifest.placement.as_ref().context("the plan has no stored placement")?;
-    let rows = trace::read_placement(file.as_bytes(), "the stored placement".as_ref())?;
-    let mut graph = flatten::flatten_for(&model, &change.begins(), &rows)?;
-    crate::links::mark(&mut graph, &settings.field.links);
-    let placement = Placement::from_rows(&graph, &rows)?;
-    let planned = arrangement.plan((text, graph), placement)?;
+    let (planned, rows) = plan_as_stored(cluster, (text, &model, &change.begins()), arrangement)?;
     let mut run_options = RunOptions::of(settings, planned.options.conditions);
     if !settings.ages_ms.is_empty() {
         let (graph, conditions) = (&planned.graph, &planned.options.conditions);

@@ -168,6 +168,8 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                     "a resume keeps its plan, and so its links; resume, and give the new --links to `change`"
                 );
             }
+            let links = (&run_options.field.links.by_input, &model.1);
+            launch.field.check_echoes(links, &[&cluster.settings.field], false)?;
             service::check_scans_of_0_4(&cluster).map_err(takeover::blame)?;
             service::check_ties_to_resume(&cluster, &run_options.field).map_err(takeover::blame)?;
             run_options.ages_ms =

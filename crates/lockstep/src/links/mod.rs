@@ -3,6 +3,7 @@
 pub mod closed;
 pub mod echoes;
 mod interim;
+pub mod neighbours;
 pub mod readers;
 pub mod report;
 pub mod repurposed;
@@ -64,12 +65,18 @@ fn pairs_of<'a>(rows: &'a [LinkRow], graph: &Graph) -> Result<Vec<Pair<'a>>> {
 
 /// Takes the rows of a file for `--safe` that are for the inputs of the links in `field`.
 pub fn read_safe(field: &mut FieldSettings, path: &Path, graph: &Graph) -> Result<()> {
+    read_rows(field, path, graph)?;
+    let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
+    Ok(field.check(&inputs, &Vec::from_iter(graph.outputs.iter().map(|it| &it.column)))?)
+}
+
+/// The same, where a link may lack its row.
+pub fn read_rows(field: &mut FieldSettings, path: &Path, graph: &Graph) -> Result<()> {
     let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
     let outputs = Vec::from_iter(graph.outputs.iter().map(|it| &it.column));
     let linked = field.links.by_input.keys().flat_map(|it| trace::patterns_of(it));
     let linked = HashSet::<_>::from_iter(linked);
-    field.read_safe((path, &|pattern| !linked.contains(pattern)), &inputs, &outputs)?;
-    Ok(field.check(&inputs, &outputs)?)
+    Ok(field.read_safe((path, &|pattern| !linked.contains(pattern)), &inputs, &outputs)?)
 }
 
 /// Tells the planner which outputs the links carry.

@@ -25,12 +25,12 @@ pub fn check_new_trunks(
         let launch = launch.of_area(&area);
         let check = || {
             let model = launch.load(Some(&earlier.model()?))?;
-            let Planned { graph, placement, options, plan, .. } =
+            let planned @ Planned { graph, placement, .. } =
                 &launch.plan(model, Some(&area.deployment), Some(&earlier))?;
             let field =
                 &mut launch.field.amend(earlier.settings.field.clone(), graph, placement)?;
             let is_held = |it: &Link| is_one_trunk(it, after, &earlier.settings.field.links);
-            Part { field, graph, plan, conditions: &options.conditions }.check_trunks(is_held)
+            Part::new(field, planned).check_trunks(is_held)
         };
         area.explain(check())?;
     }
@@ -40,8 +40,7 @@ pub fn check_new_trunks(
 /// Whether the plan that the outputs' area is `running` gives one reader to all that it has of a link's trunk. It will
 /// hold any other link from the change that adds that.
 fn is_one_trunk(link: &Link, after: &Links, running: &Links) -> bool {
-    let ends = |it: &Link| [&it.output, &it.input].map(|it| it.controller.clone());
-    let known = after.incoming().filter(|it| ends(it) == ends(link)).filter_map(|it| {
+    let known = after.incoming().filter(|it| it.trunk() == link.trunk()).filter_map(|it| {
         running.by_input.get(&it.input.signal).filter(|old| old.output.signal == it.output.signal)
     });
     BTreeSet::from_iter(known.map(|it| &it.input.controller)).len() <= 1
@@ -54,7 +53,7 @@ fn areas_of_new_trunks<'a>(before: &Links, after: &'a Links) -> BTreeSet<&'a str
         let reader = before.by_input.get(&link.input.signal);
         let reader = reader.filter(|it| it.output.signal == link.output.signal);
         let reader = reader.map(|it| &it.input.controller);
-        let other = readers.insert((&link.output.controller, &link.input.controller), reader);
+        let other = readers.insert(link.trunk(), reader);
         link.output.area != after.area && other.is_some_and(|it| it.is_none() || it != reader)
     });
     joining.filter_map(|it| it.output.area.as_deref()).collect()

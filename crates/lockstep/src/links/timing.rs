@@ -8,7 +8,9 @@ use deploy::links::Link;
 use flatten::{Def, Graph};
 use petgraph::unionfind::UnionFind;
 use planner::{Conditions, Plan, Reading};
-use std::collections::{HashMap, HashSet};
+use provision::Planned;
+use rayon::prelude::*;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// What the two linkers add to a value's age, by their periods and by rounding.
 const LINKERS_MS: f64 = 12.0;
@@ -39,13 +41,22 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
 
 /// Gives each part its age limit, and each link between them its planned age.
 pub fn work_out(parts: &mut [Part]) {
+    if parts.iter().any(|it| !it.field.links.by_input.is_empty()) {
+        spread_ages(parts, &BTreeMap::new());
+        parts.iter_mut().for_each(Part::set_limit);
+    }
+}
+
+/// Gives each link between the parts its planned age, which is no less than that of its input's link in `least`.
+pub fn spread_ages(parts: &mut [Part], least: &BTreeMap<String, Link>) {
     let links = parts.iter().flat_map(|it| it.field.links.by_input.values());
     let Some(depth) = links.map(|it| it.depth).max() else { return };
     let lateness = HashMap::from_iter(parts.iter().flat_map(Part::lateness));
     parts.iter_mut().for_each(|it| it.set_waits(&lateness));
     // An age reaches back through any links of one tick, and through one more behind a `pre`.
     for _ in 0..depth + 2 {
-        let ages = HashMap::<_, _>::from_iter(parts.iter().flat_map(|it| it.ages(None)));
+        let ages =
+            HashMap::<_, _>::from_par_iter(parts.par_iter().flat_map_iter(|it| it.ages(None)));
         for Part { field, conditions, .. } in &mut *parts {
             let network_ms = conditions.network_ms.max(field.links.network_ms as f64);
             for link in field.links.by_input.values_mut() {
@@ -54,13 +65,18 @@ pub fn work_out(parts: &mut [Part]) {
                     link.age_ms = (age_ms + lag_ms + 2.0 * network_ms + LINKERS_MS) as u64;
                     link.lag_ms = *lag_ms as u32;
                 }
+                least.get(&link.input.signal).inspect(|it| link.raise_to(it));
             }
         }
     }
-    parts.iter_mut().for_each(Part::set_limit);
 }
 
 impl<'a> Part<'a> {
+    pub fn new(field: &'a mut FieldSettings, planned: &'a Planned) -> Self {
+        let Planned { graph, plan, options, .. } = planned;
+        Self { field, graph, plan, conditions: &options.conditions }
+    }
+
     /// Each output's, if links' values are so old, or else as old as planned.
     ///
     /// A link's two times stay apart, or each lap of a cycle of links would add to its age.
@@ -87,7 +103,7 @@ impl<'a> Part<'a> {
 
     /// A trunk shows one tick, which is that of its last output.
     fn set_waits(&mut self, lateness: &HashMap<&str, u32>) {
-        let trunk = |it: &Link| [&it.output, &it.input].map(|it| it.controller.clone());
+        let trunk = |it: &Link| it.trunk().map(String::from);
         let (links, mut latest) = (&mut self.field.links.by_input, HashMap::new());
         for link in links.values_mut() {
             link.lateness = lateness.get(&*link.output.signal).map_or(link.lateness, |&it| it);
@@ -182,8 +198,7 @@ impl<'a> Part<'a> {
             if constants.contains(&link.output.signal) && is_held(link) {
                 continue;
             }
-            let first =
-                *trunks.entry((&link.output.controller, &link.input.controller)).or_insert(link);
+            let first = *trunks.entry(link.trunk()).or_insert(link);
             let [one, other] = [first, link].map(|it| joined.find(of_output[&it.output.signal]));
             if one != other && homes[&one].and(homes[&other]).is_none() {
                 refuse!(

@@ -1,5 +1,6 @@
 //! Links and areas, on real processes.
 
+mod ages;
 mod areas;
 mod refusals;
 mod sources;

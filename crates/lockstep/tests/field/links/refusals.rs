@@ -212,6 +212,30 @@ fn such_a_loop_through_two_areas_is_refused_at_a_change_too_unless_a_flag_has_no
 }
 
 #[test]
+fn so_is_a_loop_that_a_new_flag_alone_closes() {
+    let site = sandbox();
+    let model = MODEL
+        .replace("key_w, beyond_w:", "key_w, beyond_w, is_up_w:")
+        .replace("busy_w = key_w", "busy_w = key_w or (true -> pre (not is_up_w))")
+        .replace("busy_e = key_e", "busy_e = key_e or (true -> pre beyond_e)");
+    site.write("model.lus", &model);
+    site.write("placement.csv", &format!("{PLACEMENT}is_up_w,west\n"));
+    site.write("flagged.csv", &format!("{SAFE}beyond_w,true,is_up_w\n"));
+    let files = format!("{FILES} {DECLARED} --max-age-ms 2000");
+    site.ok(&format!("bundle {files} {AREAS} --out bundles"));
+    site.ok(&format!("run {files} --dir run --ticks 1"));
+    let hosts = std::fs::read_to_string(site.path("hosts.toml")).unwrap();
+    site.write("whole.toml", &hosts.replace("area =", "# area ="));
+    for command in [
+        format!("change {FILES} {AREAS} --bundles bundles --area west"),
+        format!("run {FILES} --dir run --ticks 2"),
+        format!("bundle {FILES} --hosts whole.toml --from run --out restored"),
+    ] {
+        site.expect(2, "could flicker for good", &format!("{command} --safe flagged.csv"));
+    }
+}
+
+#[test]
 fn links_that_a_declared_network_cannot_carry_are_refused() {
     let site = sandbox();
     let model = "node main(key: int; heard: int^100) returns (said: int^100; first: int);
@@ -263,8 +287,10 @@ fn a_lamps_planned_age_counts_the_last_link_of_its_trunk_whichever_area_has_chan
     bundle("--out long");
     // Each hop takes up to a tick.
     assert!(green_ms("long") >= green_ms("short") + 200);
-    for area in ["west", "east"] {
-        std::fs::remove_dir_all(site.path(&format!("short/areas/{area}"))).unwrap();
+    std::fs::remove_dir_all(site.path("short/areas/west")).unwrap();
+    site.expect(2, "Change that area first", &format!("bundle {files} --area west --out short"));
+    std::fs::remove_dir_all(site.path("short/areas/east")).unwrap();
+    for area in ["east", "west"] {
         bundle(&format!("--area {area} --out short"));
     }
     assert_eq!(green_ms("short"), green_ms("long"));

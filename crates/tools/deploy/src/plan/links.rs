@@ -35,7 +35,8 @@ pub struct Link {
     pub place: String,
     /// How many links in a row lead to its output with no `pre`.
     pub depth: u32,
-    /// How old its value gets in calm running, by its output's plan. Zero if that is not known.
+    /// How old its value gets in calm running, by its output's plan or a later one that its reader expects. Zero until
+    /// that is worked out.
     pub age_ms: u64,
     /// How much of that age is only of readings from behind a `pre`.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -52,6 +53,19 @@ impl Link {
     /// How old the value that its input latches gets in calm running.
     pub fn latched_age_ms(&self) -> u64 {
         self.age_ms + u64::from(self.wait) * trace::TICK_MS as u64
+    }
+
+    /// Its output's controller and its input's. The links that have the same show one tick.
+    pub fn trunk(&self) -> [&str; 2] {
+        [&self.output.controller, &self.input.controller]
+    }
+
+    /// Makes each of its two times at least as old at the latch as `other`'s.
+    pub fn raise_to(&mut self, other: &Self) {
+        let own_tick_ms = |it: &Self| it.latched_age_ms().saturating_sub(it.lag_ms.into());
+        let own_tick_ms = own_tick_ms(self).max(own_tick_ms(other));
+        self.age_ms += other.latched_age_ms().saturating_sub(self.latched_age_ms());
+        self.lag_ms = (self.latched_age_ms() - own_tick_ms) as u32;
     }
 
     /// Takes what a plan has worked out of it, if that is all that is known.
@@ -112,9 +126,7 @@ impl Links {
     /// last of those in calm running, which is the one whose values are oldest, and the most by which it may be.
     pub fn trunks(&self) -> BTreeMap<[&str; 2], BTreeMap<&str, [u32; 2]>> {
         let mut trunks = BTreeMap::<_, Vec<_>>::new();
-        for link @ Link { output, input, .. } in self.outgoing() {
-            trunks.entry([&*output.controller, &*input.controller]).or_default().push(link);
-        }
+        self.outgoing().for_each(|it| trunks.entry(it.trunk()).or_default().push(it));
         fn leads(links: Vec<&Link>) -> BTreeMap<&str, [u32; 2]> {
             let oldest = links.iter().map(|it| it.age_ms).fold(0, u64::max);
             let latest = links.iter().map(|it| it.lateness).fold(0, u32::max);
