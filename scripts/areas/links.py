@@ -3,6 +3,7 @@
 import csv
 from bisect import bisect_left
 from dataclasses import dataclass, replace
+from itertools import accumulate
 from pathlib import Path
 
 from .record import Record, trunk, twins
@@ -14,34 +15,44 @@ Values = tuple[str, ...]
 class Row:
     """One tick of a trunk's inputs."""
 
-    # The reader's own stamp, or when the tick was stored if that is earlier or there is no stamp.
+    # A time at which it had not been latched yet.
     at: int
-    is_stamped: bool
     stored: int
     values: Values
     valid: tuple[bool, ...]
 
 
 def read(record: Record, section: int, suffix: str, columns: list[str]) -> list[Values]:
-    """A restored history follows the abandoned history, without the ticks that they share."""
+    """A restored history follows the abandoned history, without the ticks that they share.
+
+    So the columns must be of one scan. Two histories may date a tick that they share differently.
+    """
     whole: list[Values] = []
+    compared = [at for at, it in enumerate(columns) if not it.endswith("@ms")]
     for path in sorted(Path("exports").glob(f"{record.area_of(section)}.*.{suffix}")):
         with path.open() as file:
             rows = [tuple(row[it] for it in columns) for row in csv.DictReader(file)]
         pairs = enumerate(zip(whole, rows, strict=False))
-        whole += filter(all, rows[next((at for at, (a, b) in pairs if a != b), len(whole)) :])
+        others = (tick for tick, (a, b) in pairs if any(a[at] != b[at] for at in compared))
+        whole += filter(all, rows[next(others, len(whole)) :])
     return whole
 
 
 def read_trunk(record: Record, reader: int, source: int) -> tuple[list[Values], list[Row]]:
+    """Dates each row by the reader's last stamp that was stored before it.
+
+    Both are in one controller's log, so that stamp was latched first. The stamp of the same tick
+    may be later, since a trunk is a scan of its own.
+    """
     outputs, inputs, flags, _ = map(list, zip(*trunk(reader, source), strict=True))
-    rows, columns = [], [f"stamp_{reader}", f"{inputs[0]}@ms", *inputs, *flags]
-    for stamp, stored, *rest in read(record, reader, "in", columns):
-        at = min(int(stamp) or int(stored) - record.epoch, int(stored) - record.epoch)
+    stamps = read(record, reader, "in", [f"stamp_{reader}", f"stamp_{reader}@ms"])
+    made, dates = ([0, *accumulate((int(it[at]) for it in stamps), max)] for at in (0, 1))
+    rows = []
+    for stored, *rest in read(record, reader, "in", [f"{inputs[0]}@ms", *inputs, *flags]):
+        at = made[bisect_left(dates, int(stored)) - 1]
         valid = tuple(it == "true" for it in rest[len(inputs) :])
-        values = tuple(rest[: len(inputs)])
-        rows.append(Row(at, stamp != "0", int(stored) - record.epoch, values, valid))
-    return read(record, source, "out", outputs), [it for it in rows if it.at < record.ended]
+        rows.append(Row(at, int(stored) - record.epoch, tuple(rest[: len(inputs)]), valid))
+    return read(record, source, "out", outputs), [it for it in rows if it.stored < record.ended]
 
 
 def crossed_twins(record: Record, reader: int, source: int) -> list[str]:
@@ -55,7 +66,7 @@ def crossed_twins(record: Record, reader: int, source: int) -> list[str]:
 
 def age(record: Record, row: Row) -> int:
     """The least that its stamp's age can have been. A stamp is true until the next is made."""
-    if not (row.is_stamped and row.valid[0] and int(row.values[0]) > 0):
+    if not (row.valid[0] and int(row.values[0]) > 0):
         return 0
     following = bisect_left(record.stamps, int(row.values[0]) + 1)
     return row.at - record.stamps[min(following, len(record.stamps) - 1)]
@@ -83,7 +94,7 @@ def violations(record: Record, limit_ms: int, saved: list[Values], rows: list[Ro
 
 def missed_forgeries(record: Record, saved: list[Values], rows: list[Row]) -> list[str]:
     """Alters a sound stretch in each way that the judge must find."""
-    sound = [it for it in rows if all(it.valid) and it.is_stamped and int(it.values[0]) > 0]
+    sound = [it for it in rows if all(it.valid) and it.at and int(it.values[0]) > 0]
     first, last = sound[0], sound[100]
     forged = {
         "a value that was never saved": [replace(last, values=(*last.values[:3], "-7"))],
