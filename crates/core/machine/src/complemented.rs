@@ -70,11 +70,11 @@ impl Complemented {
             Op::WordNot(word) => wrap(word, cpu::sub(black_box(ZERO), a)),
             Op::WordAdd(word) => wrap(word, cpu::sub(a, plain(b))),
             Op::WordSub(word) => wrap(word, cpu::add(a, plain(b))),
-            Op::WordMul(word) => wrap(word, product(a, !b)),
+            Op::WordMul(word) => wrap(word, product(a, !b)?),
             Op::WordDiv(word) if word.signed => wrap(word, truncated_division(word, a, b)?.0),
             Op::WordDiv(word) => truncated_division(word, a, b)?.0,
             Op::WordRem(word) => truncated_division(word, a, b)?.1,
-            Op::WordShl(word) => wrap(word, doubled(a, power_of_two(!b))),
+            Op::WordShl(word) => wrap(word, multiplied(a, power_of_two(!b))),
             Op::WordShr(word) if word.signed && (a as i64) >= 0 => halved(a, !b),
             Op::WordShr(_) => !halved(!a, !b),
 
@@ -110,31 +110,36 @@ fn compare(test: Test, a: u64, b: u64) -> u64 {
 /// any two products alike.
 #[inline(always)]
 fn whole_product(x: u64, y: u64) -> u128 {
-    let (mut bits, larger, mut sum) = (x.min(y), u128::from(x.max(y)), 0);
+    let (mut bits, larger, mut high, mut low) = (x.min(y), x.max(y), 0, 0);
     while bits != 0 {
-        sum += larger << bits.trailing_zeros();
+        let by = u64::from(bits.trailing_zeros());
+        let part = cpu::shl(larger, by);
+        low = cpu::add(low, part);
+        high = cpu::add(cpu::add(high, cpu::shr(larger, 64 - by)), (low < part).into());
         bits &= bits - 1;
     }
-    sum
+    u128::from(high) << 64 | u128::from(low)
 }
 
+/// Channel A multiplies words, and then cuts the product to size by shifts. So this has one way without either unit.
 #[inline(always)]
-fn product(a: u64, y: u64) -> u64 {
-    !(whole_product(!a, y) as u64)
+fn product(a: u64, y: u64) -> Option<u64> {
+    Some(!(whole_product(!a, y) as u64)).filter(|&it| it == multiplied(a, y))
 }
 
-/// A product for a shift, which must not use channel A's shifter. `-xy - 1` is `(-x - 1)y + y - 1`.
+/// A product that does not pass through the shifter. `-xy - 1` is `(-x - 1)y + y - 1`.
 #[inline(always)]
-fn doubled(a: u64, y: u64) -> u64 {
-    let rest = (y & (a & 1).wrapping_neg()).wrapping_add(y).wrapping_sub(1);
-    cpu::add(cpu::mul(a >> 1, y) << 1, rest)
+fn multiplied(a: u64, y: u64) -> u64 {
+    cpu::add(black_box(cpu::mul(a, y)), y.wrapping_sub(1))
 }
 
 #[inline(always)]
 fn checked_product(a: u64, y: u64) -> Option<u64> {
     let (x, y) = (!a as i64, y as i64);
     let size = whole_product(x.unsigned_abs(), y.unsigned_abs()) as i128;
-    i64::try_from(if (x < 0) == (y < 0) { size } else { -size }).ok().map(|it| !it as u64)
+    i64::try_from(if (x < 0) == (y < 0) { size } else { size.wrapping_neg() })
+        .ok()
+        .map(|it| !it as u64)
 }
 
 #[inline(always)]
