@@ -193,7 +193,10 @@ impl Area<'_> {
                     tokio::time::sleep(PAUSE).await;
                     let mut look = surveyor.look().await.redundancy(&self.cluster.settings);
                     if args.stop {
-                        let asked = look.hosts.keys().map(|&it| self.missing_drivers(it, &look));
+                        // A host holds on to the doubts that it has told of, so none is asked before its restart.
+                        let hosts = look.hosts.iter();
+                        let done = hosts.filter(|(host, it)| it.build == builds[host].installed);
+                        let asked = done.map(|(&host, _)| self.missing_drivers(host, &look));
                         let missing = join_all(asked).await;
                         look.troubles.splice(0..0, missing.into_iter().flatten());
                     }

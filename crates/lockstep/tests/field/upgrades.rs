@@ -323,18 +323,28 @@ fn a_stop_that_is_given_again_restarts_the_drivers_and_succeeds_only_if_they_hav
     });
 }
 
-/// A stop that lacks a driver of these `signals` fails however often it is given, and succeeds once they are named.
-fn assert_stop_misses(railway: &Railway, hook: &str, signals: &[&str], past: &str) {
-    for _ in 0..2 {
-        let mut upgrade = railway.site.command("upgrade --dir b/client --stop --timeout 3");
-        upgrade.args(["--restart-drivers", hook]);
-        let words = format!("host main has no driver for {}, which it {past}", signals.join(", "));
-        finish(Background::spawn(upgrade)).expect(1, "the upgrade has halted");
+/// A stop that lacks a driver of these `signals` fails however often it is given, also if the hosts restart on each of
+/// these `builds` in turn. It succeeds once the signals are named.
+fn assert_stop_misses(
+    railway: &Railway,
+    (hook, builds): (&str, &[&str]),
+    signals: &[&str],
+    past: &str,
+) {
+    let words = format!("host main has no driver for {}, which it {past}", signals.join(", "));
+    let fail = |options: &[&str]| {
         crate::support::until_met("nothing else is in trouble", || {
-            let output = railway.site.output("upgrade --dir b/client --stop --timeout 2");
-            assert_eq!(output.status.code(), Some(1));
-            String::from_utf8_lossy(&output.stderr).contains(&words)
-        });
+            let mut upgrade = railway.site.command("upgrade --dir b/client --stop --timeout");
+            let output = upgrade.args(options).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert_eq!(output.status.code(), Some(1), "{said}");
+            said.contains("the upgrade has halted") && said.contains(&words)
+        })
+    };
+    for build in builds {
+        railway.install(build);
+        fail(&["3", "--restart-drivers", hook]);
+        fail(&["2"]);
     }
     let unwired = String::from_iter(signals.iter().map(|it| format!(" --unwired {it}")));
     finish(railway.site.spawn(&format!("{UPGRADE} --stop{unwired}"))).expect(0, "its installed");
@@ -352,9 +362,8 @@ fn a_stop_fails_each_time_if_one_driver_of_several_has_not_come_back() {
                 drivers[1].scan(r#"{"train.speed": 10, "train.place": 5}"#);
                 drivers[2].until(is_live("Green"));
                 railway.await_redundancy();
-                railway.install("new");
                 let hook = format!("mkdir done && kill {}; true", drivers[lost].process.pid());
-                assert_stop_misses(&railway, &hook, &[signal], "had");
+                assert_stop_misses(&railway, (&hook, &["new", "new", "old"]), &[signal], "had");
             });
         }
     });
@@ -367,7 +376,8 @@ fn a_stop_passes_over_sensors_that_are_known_to_have_been_dead_and_over_no_other
     driver.scan(r#"{"track": false}"#);
     driver.until(is_live("Green"));
     // The host has just booted, and so cannot tell them from those of a driver that has not started.
-    assert_stop_misses(&railway, "true", &["train.speed", "train.place"], "may have had");
+    let dead = ["train.speed", "train.place"];
+    assert_stop_misses(&railway, ("true", &["old", "old", "new", "old"]), &dead, "may have had");
 
     let stop = |railway: &Railway| {
         let passed = finish(railway.site.spawn(&format!("{UPGRADE} --stop")));
@@ -380,6 +390,17 @@ fn a_stop_passes_over_sensors_that_are_known_to_have_been_dead_and_over_no_other
     stop(&railway);
     railway.install("new");
     (0..2).for_each(|_| stop(&railway));
+}
+
+#[test]
+fn a_stop_passes_over_sensors_that_were_dead_before_its_first_restart_of_their_host() {
+    let railway = Railway::start("controllers = ['hut', 'post']");
+    let driver = Field::start_in(&railway.site, "b/hosts/main/data", "aspect");
+    driver.scan(r#"{"track": false}"#);
+    driver.until(is_live("Green"));
+    railway.install("new");
+    let passed = finish(railway.site.spawn(&format!("{UPGRADE} --stop")));
+    passed.expect(0, "hut on host main has no reading of ");
 }
 
 #[test]

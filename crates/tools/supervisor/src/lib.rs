@@ -117,7 +117,7 @@ impl Launch {
             origin: Origin::Boot,
             prestart: Prestart::default(),
             bequest: Bequest::default(),
-            wired: Wired::Unknown,
+            wired: Wired::default(),
         }
     }
 

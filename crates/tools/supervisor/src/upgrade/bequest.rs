@@ -3,7 +3,7 @@
 //! It goes by the environment, so no disk and no backup has it. It counts only in the same process, and only for the
 //! first start there.
 
-use super::drivers::{self, Wired};
+use super::drivers::Wired;
 use crate::Host;
 use control::host::{Origin, PlanStatus};
 use deploy::HostBundle;
@@ -54,7 +54,7 @@ impl Bequest {
             was_current,
             footprints,
             switched: (0..processes.len()).filter(is_switched).collect(),
-            wired: drivers::note(&bundle.data),
+            wired: host.wired.note(&bundle.data),
         }
     }
 
@@ -75,7 +75,7 @@ impl Bequest {
     }
 
     pub(crate) fn wired(&self, bundle: &HostBundle) -> Wired {
-        self.wired.clone().map_or_else(|| Wired::left_in(&bundle.data), Wired::Noted)
+        Wired::new(self.wired.clone(), &bundle.data)
     }
 
     pub(crate) fn origin(&self) -> Origin {

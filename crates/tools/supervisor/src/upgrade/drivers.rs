@@ -3,47 +3,75 @@
 //! The host keeps this, since `upgrade` may be interrupted, and cannot ask a host of another protocol.
 
 use deploy::upgrade::Unserved;
-use field::served::signals;
+use field::served::{Signal, signals};
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// What the environment has room for.
 const MOST_SIGNALS: usize = 100_000;
 
 #[derive(Default)]
-pub enum Wired {
+pub struct Wired {
+    before: Before,
+    /// Whether a stop has asked what is missing, which it does only after the host's restart.
+    is_asked: AtomicBool,
+}
+
+#[derive(Default)]
+enum Before {
     #[default]
     Unknown,
-    /// As the last process has [noted](note) it.
+    /// As the last process has [noted](Wired::note) it.
     Noted(String),
     /// Whether a driver owned each sensor. Lamps are unknown.
     Owned(BTreeMap<String, bool>),
 }
 
-/// A digit for each signal of the host that runs on this directory, which is 1 if it has a driver.
-pub fn note(data: &Path) -> Option<String> {
-    let signals = signals(data).ok().filter(|it| it.len() <= MOST_SIGNALS)?;
-    Some(signals.iter().map(|it| if it.has_driver { '1' } else { '0' }).collect())
-}
-
 impl Wired {
-    /// For a process that has yet to give its drivers a catalogue. Those that have outlived the last process still own
-    /// their sensors. If none has, all may have ended with it.
-    pub fn left_in(data: &Path) -> Self {
-        let owned = field::owners::owned(data).ok();
-        owned.filter(|it| it.values().any(|&it| it)).map_or(Self::Unknown, Self::Owned)
+    /// For a process that has yet to give its drivers a catalogue. With no `note`, those that have outlived the last
+    /// process still own their sensors. If none has, all may have ended with it.
+    pub fn new(note: Option<String>, data: &Path) -> Self {
+        let owned = || field::owners::owned(data).ok().filter(|it| it.values().any(|&it| it));
+        let before = note.map(Before::Noted).or_else(|| owned().map(Before::Owned));
+        Self { before: before.unwrap_or_default(), ..Self::default() }
+    }
+
+    /// Each signal of the host that runs on this directory, with whether it had a driver, if that is known.
+    fn compare(&self, data: &Path) -> Result<Vec<(Signal, Option<bool>)>, field::Error> {
+        let all = signals(data)?;
+        let count = all.len();
+        let with_past = |(at, it): (usize, Signal)| {
+            let had_driver = match &self.before {
+                Before::Noted(marks) if marks.len() == count => {
+                    Some(marks.as_bytes()[at]).filter(|&it| it != b'?').map(|it| it == b'1')
+                }
+                Before::Owned(owned) => owned.get(&it.name).copied(),
+                _ => None,
+            };
+            (it, had_driver)
+        };
+        Ok(all.into_iter().enumerate().map(with_past).collect())
+    }
+
+    /// For the next process: `1` for each signal that has a driver or has lost one, `?` for each that may have lost one,
+    /// and otherwise `0`. So no further restart makes a stop pass over what it has missed.
+    pub fn note(&self, data: &Path) -> Option<String> {
+        let all = self.compare(data).ok().filter(|it| it.len() <= MOST_SIGNALS)?;
+        let keeps_doubts = self.is_asked.load(Relaxed) || matches!(self.before, Before::Noted(_));
+        let mark = |(it, had_driver): (Signal, _)| match had_driver {
+            _ if it.has_driver => '1',
+            Some(true) => '1',
+            None if keeps_doubts => '?',
+            _ => '0',
+        };
+        Some(all.into_iter().map(mark).collect())
     }
 
     pub fn unserved(&self, data: &Path) -> Result<Vec<Unserved>, field::Error> {
-        let all = signals(data)?;
-        let count = all.len();
-        let bare = all.into_iter().enumerate().filter(|it| !it.1.has_driver);
-        let unserved = bare.filter_map(|(at, it)| {
-            let had_driver = match self {
-                Self::Noted(digits) if digits.len() == count => Some(digits.as_bytes()[at] == b'1'),
-                Self::Owned(owned) => owned.get(&it.name).copied(),
-                _ => None,
-            };
+        self.is_asked.store(true, Relaxed);
+        let bare = self.compare(data)?.into_iter().filter(|it| !it.0.has_driver);
+        let unserved = bare.filter_map(|(it, had_driver)| {
             let unserved =
                 Unserved { signal: it.name, node: it.node, is_lost: had_driver.is_some() };
             had_driver.unwrap_or(it.is_declared).then_some(unserved)

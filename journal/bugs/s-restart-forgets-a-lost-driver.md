@@ -1,0 +1,11 @@
+# A further restart made `upgrade --stop` forget a missing driver
+
+Found by a model-run second reading of [the last fix](r-stop-passes-over-a-missing-driver.md).
+
+- **How it showed.** A stop exited 1 for a missing driver. Another binary was installed, and the next stop exited 0 with that driver still missing.
+- **Cause.** A host's note to its next process said only which signals had a driver just then.
+- **Fix.** The note keeps a signal that has lost its driver. It also keeps a doubt, as after 0.5.0, once a stop has asked about it. For that, the command asks a host only after its restart. What it had heard before was never used.
+- **What we did not do.** The reading proposed to keep only what is known to be lost. That leaves the likeliest case open, since after 0.5.0 no lamp is known. Keeping every doubt would be simpler, but then the first stop after any boot would halt for each dead sensor and each unused lamp.
+- **Tests.** `a_stop_fails_each_time_if_one_driver_of_several_has_not_come_back` for a loss, and `a_stop_passes_over_sensors_that_are_known_to_have_been_dead_and_over_no_others` for a doubt. Both now restart the hosts again. `a_stop_passes_over_sensors_that_were_dead_before_its_first_restart_of_their_host` holds the other side.
+- **Cost.** A sensor that had a driver at one upgrade, and has died since, halts each later stop until `--unwired` names it. A host cannot tell that from a driver which a stop has lost.
+- **What remains.** A reboot or a `change` ends the note. A driver that is missing from then until the next upgrade counts as one that was never there. The command still lists unread sensors at its end.
