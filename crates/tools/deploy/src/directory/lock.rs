@@ -54,8 +54,13 @@ impl DirLock {
     }
 
     pub fn is_held(path: &Path) -> bool {
-        File::open(path)
-            .is_ok_and(|dir| matches!(dir.try_lock_shared(), Err(TryLockError::WouldBlock)))
+        File::open(path).is_ok_and(Self::is_refused)
+    }
+
+    /// Any shared lock that it gets ends when it is dropped, as a holder's does.
+    fn is_refused(dir: File) -> bool {
+        let probe = Self { dir };
+        matches!(probe.dir.try_lock_shared(), Err(TryLockError::WouldBlock))
     }
 }
 
@@ -70,6 +75,14 @@ mod tests {
         let _inherited = lock.dir.try_clone().unwrap();
         drop(lock);
         assert!(!DirLock::is_held(dir.path()));
+    }
+
+    #[test]
+    fn a_probe_leaves_no_lock_although_a_child_has_its_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let inherited = File::open(dir.path()).unwrap();
+        assert!(!DirLock::is_refused(inherited.try_clone().unwrap()));
+        File::open(dir.path()).unwrap().try_lock().unwrap();
     }
 
     #[test]
