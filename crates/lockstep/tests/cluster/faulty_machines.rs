@@ -178,13 +178,12 @@ fn a_medium_that_has_lost_the_way_to_a_port_starts_again() {
     site.ok("verify --dir run");
 }
 
-#[test]
-fn a_node_starts_again_although_its_file_in_shared_memory_has_a_bad_bit() {
+fn assert_starts_again_with_a_bad_bit_in_its_file(place: usize) {
     let site = sandbox();
     let _run = start(&site, "");
     let file = &node_file(site.pid("run", "c1").unwrap()).unwrap();
     let mut bytes = fs::read(file).unwrap();
-    bytes[40] ^= 1;
+    bytes[place] ^= 1;
     fs::write(file, bytes).unwrap();
     site.signal("c1", Signal::KILL);
     site.await_more("run", 100);
@@ -192,15 +191,13 @@ fn a_node_starts_again_although_its_file_in_shared_memory_has_a_bad_bit() {
 }
 
 #[test]
+fn a_node_starts_again_although_its_file_in_shared_memory_has_a_bad_bit() {
+    assert_starts_again_with_a_bad_bit_in_its_file(40);
+}
+
+#[test]
 fn a_node_starts_again_although_the_number_of_its_files_format_has_a_bad_bit() {
-    let site = sandbox();
-    let _run = start(&site, "");
-    let file = &node_file(site.pid("run", "c1").unwrap()).unwrap();
-    let mut bytes = fs::read(file).unwrap();
-    bytes[2] ^= 1;
-    fs::write(file, bytes).unwrap();
-    site.signal("c1", Signal::KILL);
-    site.await_more("run", 100);
+    assert_starts_again_with_a_bad_bit_in_its_file(2);
 }
 
 #[test]
@@ -420,7 +417,8 @@ fn a_host_that_computes_wrongly_twice_is_named_and_leads_only_where_it_must_unti
         let output = site.output(&format!("switch --dir b/client {other}"));
         let said = String::from_utf8_lossy(&output.stderr);
         let is_refused = said.contains("is on a faulty host");
-        assert!(!output.status.success() || !is_refused && said.contains(away), "{said}");
+        assert!(!output.status.success() || said.contains(away), "{said}");
+        assert!(!is_refused || output.status.code() == Some(1), "{said}");
         is_refused
     });
     let sound = eventually("the sound instance leads", || {
