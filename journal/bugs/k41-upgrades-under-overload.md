@@ -8,4 +8,4 @@ Open, and not reproduced. Found by [the outside check](../outside-check-0.5.md),
   Later 20 small deployments with drivers shared four cores, at a load of 400. Several then had no live lamp for a minute before any upgrade had begun, so at that load a fall says nothing about the upgrade.
 - **What may have caused it.** Two ways in which an upgrade dropped lamps with no fault have been closed since: [one slow disk](q-upgrade-beside-a-slow-disk.md), and [leads that went home during a slow step](k162-slow-drivers-restart-under-a-leader.md).
   An overloaded machine has both. But a gap of seconds drops lamps with or without an upgrade, and the check did not tell these apart.
-- **Test.** There is none, since we have no case that fails.
+- **Test.** There is none, since we have no case that fails. One that starves the hosts until a lamp falls would fail with no upgrade too, and so would not show this bug.

@@ -1,6 +1,6 @@
 # K6: a site's return once paused the streams for 3 s
 
-Open. It was seen once, [on 63 one-core machines](../three-sites.md), and has no test, since we have no case that fails.
+Open. It was seen once, [on 63 one-core machines](../three-sites.md), and has no test, since we have no case that fails. A test that is expected to fail must fail. This pause came in one of ten returns, only on a full machine, where a limit on the gap would measure that machine.
 
 We cut one of three sites off for 7 s, with `line`, standbys, nine hosts and three zones on one machine.
 

@@ -200,6 +200,10 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
             tell("a stream has come to stand still, so the change begins again", 0, 0);
             self::change(args, hosts, false)
         }
+        Err(error @ service::Error::NotTakenUp { .. }) => {
+            args.migration.write_for_prover(&change);
+            Err(error.into())
+        }
         Err(error) => Err(blame(error)),
         Ok(tick) => {
             args.migration.write_for_prover(&change);

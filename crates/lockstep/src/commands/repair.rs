@@ -208,5 +208,9 @@ fn change(
     let mut next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
     next.required.clone_from(spares);
     crate::operator::OperatorArgs::default().announce_change(cluster, next.manifest.run)?;
-    change.make((&planned, &rows), next, &tell).map_err(blame)
+    match change.make((&planned, &rows), next, &tell) {
+        // The service goes on looking whether it takes effect.
+        Err(service::Error::NotTakenUp { tick, .. }) => Ok(tick),
+        outcome => outcome.map_err(blame),
+    }
 }

@@ -157,11 +157,7 @@ fn a_command_gets_a_later_tick_than_the_last_one_to_an_input_that_has_left_its_c
         site.write("m.csv", "signal,controller\nx,west\nahead,north\nz,north\ny,east\n");
         for change in 1..=changes {
             site.ok("change --dir run m.lus --placement m.csv --yes");
-            if change < changes {
-                // The last plan's server may still take a connection, and then close it.
-                eventually("the new plan's server answers", || site.pid("run", "north"));
-                site.order("run", Action::Hold, "east");
-            }
+            (change < changes).then(|| site.order("run", Action::Hold, "east"));
         }
         assert!(earlier < set("x"), "after {changes} changes");
     }

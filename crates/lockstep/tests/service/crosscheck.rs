@@ -8,8 +8,12 @@ use service::{Change, Course};
 
 const MODEL: &str = "node m(x: bool) returns (n: int); let n = 0 -> pre n + 1; tel";
 
-/// Changes a run to the same model, but plans `planned_text` and carries the state as `rows` would.
 fn change_wrongly(planned_text: &str, rows: &str) -> Result<u64, String> {
+    change_and(planned_text, rows, |_| {})
+}
+
+/// Changes a run to the same model, but plans `planned_text` and carries the state as `rows` would.
+fn change_and(planned_text: &str, rows: &str, at_once: fn(&Sandbox)) -> Result<u64, String> {
     let site = Sandbox::new();
     site.write("model.lus", MODEL);
     site.write("wrong.csv", &format!("signal,from\n{rows}"));
@@ -36,6 +40,7 @@ fn change_wrongly(planned_text: &str, rows: &str) -> Result<u64, String> {
     change.course = Course::Even(Carry::new(&model, &model, &wrong_rows, &now).unwrap().into());
 
     let outcome = change.make((&planned, &[]), next, &tell).map_err(|it| it.to_string());
+    at_once(&site);
     site.await_more("run", 20);
     let saved = site.ok("export --dir run");
     assert!(
@@ -48,6 +53,13 @@ fn change_wrongly(planned_text: &str, rows: &str) -> Result<u64, String> {
 #[test]
 fn a_change_is_made_if_both_machines_agree() {
     change_wrongly(MODEL, "").unwrap();
+}
+
+/// No process has to end or to start between the two, as it would for two commands.
+#[test]
+fn an_order_that_follows_a_change_at_once_is_carried_out() {
+    let order = |site: &Sandbox| site.order("run", deploy::api::Action::Restart, "c000");
+    change_and(MODEL, "", order).unwrap();
 }
 
 #[test]

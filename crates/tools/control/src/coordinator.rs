@@ -51,6 +51,28 @@ pub struct Proposal {
     pub controllers: Vec<(String, Vec<u32>)>,
 }
 
+impl Proposal {
+    /// The next plan needs two recorders of each zone, and an instance of each controller.
+    pub fn shortage(&self, down: &Down) -> Option<Outcome> {
+        let lacks = |hosts: &[u32], needed: usize| {
+            let mut lost = hosts.iter().filter_map(|host| down.get_key_value(host));
+            (hosts.len() - lost.clone().count() < needed).then(|| lost.next()).flatten()
+        };
+        let Proposal { zones, controllers, .. } = self;
+        let zones = zones.iter().enumerate().filter_map(|(zone, seats)| {
+            let hosts = seats.each_ref().map(|it| it.endpoint.host);
+            lacks(&hosts, 2).map(|it| (format!("zone {zone}"), it))
+        });
+        let controllers = controllers.iter().filter_map(|(name, hosts)| {
+            lacks(hosts, 1).map(|it| (format!("controller {name}"), it))
+        });
+        let required = down.iter().filter(|it| self.required.contains(it.0));
+        let required = required.map(|it| (THE_PLAN.into(), it));
+        let (what, (&host, cause)) = required.chain(zones).chain(controllers).next()?;
+        (!without!(EnoughHosts)).then(|| Outcome::Needs { what, host, cause: cause.clone() })
+    }
+}
+
 /// The hosts that have failed a step, and why. They are asked no more.
 pub type Down = BTreeMap<u32, String>;
 
@@ -381,7 +403,8 @@ impl Coordinator {
     }
 
     fn end_phase(&mut self) {
-        match (core::mem::replace(&mut self.phase, Phase::Finished), self.shortage()) {
+        let shortage = self.proposal.shortage(&self.down);
+        match (core::mem::replace(&mut self.phase, Phase::Finished), shortage) {
             (Phase::Inquire(cause), _) => self.finish(Outcome::Undecided(cause)),
             (Phase::Announce, _) => self.finish(Outcome::Made),
             (Phase::Release(outcome), _) => self.finish(outcome),
@@ -415,26 +438,6 @@ impl Coordinator {
                 unreachable!("only a reply or a task ends these")
             }
         }
-    }
-
-    /// The next plan needs two recorders of each zone, and an instance of each controller.
-    fn shortage(&self) -> Option<Outcome> {
-        let lacks = |hosts: &[u32], needed: usize| {
-            let mut down = hosts.iter().filter_map(|host| self.down.get_key_value(host));
-            (hosts.len() - down.clone().count() < needed).then(|| down.next()).flatten()
-        };
-        let Proposal { zones, controllers, .. } = &self.proposal;
-        let zones = zones.iter().enumerate().filter_map(|(zone, seats)| {
-            let hosts = seats.each_ref().map(|it| it.endpoint.host);
-            lacks(&hosts, 2).map(|it| (format!("zone {zone}"), it))
-        });
-        let controllers = controllers.iter().filter_map(|(name, hosts)| {
-            lacks(hosts, 1).map(|it| (format!("controller {name}"), it))
-        });
-        let required = self.down.iter().filter(|it| self.proposal.required.contains(it.0));
-        let required = required.map(|it| (THE_PLAN.into(), it));
-        let (what, (&host, cause)) = required.chain(zones).chain(controllers).next()?;
-        (!without!(EnoughHosts)).then(|| Outcome::Needs { what, host, cause: cause.clone() })
     }
 
     fn run(&mut self, task: Task) {

@@ -144,6 +144,11 @@ pub enum Error {
         "the recorders have yet to decide whether the new plan takes over at tick {tick} ({cause}); they will do that by themselves, and `status` shows which plan runs"
     )]
     Undecided { tick: u64, cause: String },
+    #[error(
+        "the change has been made at tick {tick}, but streams stand still there until these hosts take the new plan: {}. Mend what holds them up, or restart them",
+        behind.join(", ")
+    )]
+    NotTakenUp { tick: u64, behind: Vec<String> },
     #[error(transparent)]
     Carry(#[from] carry::Refusal),
     #[error(transparent)]

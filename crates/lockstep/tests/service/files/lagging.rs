@@ -3,7 +3,7 @@
 use super::{PLAN, change, copy, cut_power, deployment, site};
 use crate::change::await_step;
 use crate::hosts::{CHANGE, Deployment};
-use crate::support::{eventually, signal};
+use crate::support::{eventually, signal, until_met};
 use rustix::process::Signal;
 use std::fs;
 
@@ -52,6 +52,53 @@ fn a_replacement_follows_a_change_whose_files_name_the_machine_before_it() {
     (1..=3).for_each(|host| it.start(host));
     let _new = it.spawn("host unchanged/hosts/h4@1");
     it.await_more(10);
+}
+
+#[test]
+fn a_host_that_is_put_back_follows_a_change_whose_new_host_has_since_been_replaced() {
+    let mut it = Deployment::new(3, true);
+    cut_power(&mut it, [1]);
+    copy(&it, "data-h1", "backup");
+    it.start(1);
+    it.await_more(50);
+    let hosts = fs::read_to_string(it.path("hosts.toml")).unwrap().replace("'h3'", "'h4'");
+    it.write("hosts.toml", &hosts.replace(".3'", ".4'"));
+    let change = it.spawn(CHANGE);
+    eventually("it waits", || change.stderr().contains("waiting for host h4").then_some(()));
+    it.install(4);
+    change.expect(0, "");
+    it.await_health();
+    cut_power(&mut it, [4]);
+    it.ok(&format!("replace h4 --bundles bundles --address {}.40", it.subnet()));
+    let _new = it.spawn("host bundles/hosts/h4@1");
+    it.await_health();
+    cut_power(&mut it, [1]);
+    copy(&it, "backup", "data-h1");
+    it.start(1);
+    it.await_health();
+    assert!(it.path("data-h1/opening.bin").exists());
+    it.await_more(10);
+}
+
+#[test]
+fn a_change_fails_if_the_only_host_of_a_controller_lives_and_cannot_take_the_new_plan() {
+    until_met("the obstacle is in time", || {
+        let it = deployment();
+        let mut change =
+            it.spawn(&format!("change --bundles bundles {PLAN} --hosts hosts.toml --yes"));
+        await_step(&it, &change, "data-h4/next/share.bin");
+        let obstacle = it.path("data-h4/next/opening.bin");
+        let is_made = fs::create_dir(&obstacle).is_ok();
+        // A further attempt makes `next` anew.
+        if change.exit_code() == Some(0) && !(is_made && obstacle.is_dir()) {
+            return false;
+        }
+        assert!(change.stderr().contains("warning: host h4 has yet to take the new plan: "));
+        change.expect(1, "until these hosts take the new plan: h4.");
+        fs::remove_dir(obstacle).unwrap();
+        crate::await_more(&it, "bundles/client", "sum", 10);
+        true
+    });
 }
 
 #[test]

@@ -140,11 +140,17 @@ impl Attempts<'_, '_> {
         let work = |hosts: &Hosts, task| {
             self.work(hosts, task).map_err(|it| failure = Some(it)).unwrap_or(Event::TaskFailed)
         };
-        let cause = match Hosts::new(next)?.coordinate((cluster, number), work, tell) {
+        let mut hosts = Hosts::new(next)?;
+        let cause = match hosts.coordinate((cluster, number), work, tell) {
             Outcome::Made => {
                 self.publish();
                 self.tell_of_groups();
-                return Ok(self.tick);
+                let (tick, behind) = (self.tick, hosts.await_start(cluster, tell)?);
+                return if behind.is_empty() {
+                    Ok(tick)
+                } else {
+                    Err(Error::NotTakenUp { tick, behind })
+                };
             }
             Outcome::Undecided(cause) => return Err(Error::Undecided { tick: self.tick, cause }),
             Outcome::Displaced => return Err(Error::Displaced),

@@ -20,12 +20,16 @@ use tokio::time::{sleep, timeout};
 
 /// Two volumes, the opening, and the question whether it lives.
 const REQUESTS_AT_ONCE: usize = 4;
+/// Between two questions whether a host runs the new plan.
+const POLL: Duration = Duration::from_millis(20);
 
 pub struct Hosts<'a> {
     next: &'a NextPlan,
     network: Network,
     /// As the coordinator knew them when it gave its last task.
     pub down: Down,
+    /// Why some hosts have not switched when they were told to.
+    hindered: Down,
     /// To the coordinator, while there is one.
     events: Option<UnboundedSender<Event>>,
     runtime: Runtime,
@@ -110,7 +114,7 @@ impl<'a> Hosts<'a> {
             Arc::new(next.sites.iter().map(|(&host, it)| (host, it.token.clone())).collect());
         let (network, runtime) =
             (Network { client, tokens }, runtime.map_err(client::Error::from)?);
-        Ok(Self { next, network, down: Down::new(), events: None, runtime })
+        Ok(Self { next, network, down: Down::new(), hindered: Down::new(), events: None, runtime })
     }
 
     fn proposal(&self, cluster: &Cluster, attempt: u32) -> Proposal {
@@ -157,10 +161,59 @@ impl<'a> Hosts<'a> {
                     // It may have finished meanwhile.
                     let _ = events.send(work(self, task));
                 }
+                Action::Tell(host, Notice::NotSwitched(cause)) => {
+                    self.hindered.insert(host, cause);
+                }
                 Action::Tell(host, notice) => self.tell(host, notice, tell),
                 Action::Finish(outcome) => return outcome,
                 Action::Send { .. } => unreachable!("it has been sent"),
             }
+        }
+    }
+
+    /// For a change that has been made. Waits until the hosts answer under the new plan, so that the next command
+    /// meets no server of the old plan, and tells of each that does not.
+    ///
+    /// One that is silent may just have died, as it may at any later time. Returns the names of those that live and keep
+    /// the old plan, if the new plan cannot run without them.
+    pub fn await_start(&self, cluster: &Cluster, tell: Tell) -> Result<Vec<String>, Error> {
+        let mut network = self.next.network.clone();
+        network.directory.plan = self.next.manifest.run;
+        let client = net::Client::new(&network).map_err(deploy::Error::from)?;
+        let (proposal, began) = (self.proposal(cluster, 0), Instant::now());
+        // The host with whether it keeps the old plan, and the cause, unless it has come this far.
+        let ask = async |host| match client.get(api::supervisor(host), api::MOVES, PROMPTLY).await {
+            Ok(_) => None,
+            Err(net::Error::Refused { status: net::OTHER_PLAN, .. }) => {
+                match self.network.send(host, Step::Ask, PROMPTLY).await {
+                    Ok(latest) if ![proposal.plan, proposal.next].contains(&latest) => None,
+                    answer => Some((host, answer.is_ok(), "it still runs the old plan".into())),
+                }
+            }
+            Err(error) => Some((host, false, client.explain(host, &error))),
+        };
+        let up = self.next.hosts.keys().copied().filter(|it| !self.down.contains_key(it));
+        let mut awaited = Vec::from_iter(up);
+        loop {
+            let late = self.runtime.block_on(join_all(awaited.into_iter().map(&ask)));
+            let late = Vec::from_iter(late.into_iter().flatten());
+            if late.is_empty() || cluster.manifest.local && cluster.is_stopped() {
+                return Ok(Vec::new());
+            }
+            let behind = late.iter().filter(|it| it.1).map(|it| it.0);
+            let mut lacking = self.down.clone();
+            lacking.extend(behind.clone().map(|host| (host, String::new())));
+            let is_stuck = proposal.shortage(&lacking).is_some();
+            if began.elapsed() > if is_stuck { 2 * LEASE } else { PROMPTLY } {
+                for (host, _, cause) in &late {
+                    let cause = self.hindered.get(host).unwrap_or(cause).clone();
+                    self.tell(*host, Notice::NotSwitched(cause), tell);
+                }
+                let names = behind.map(|host| self.next.sites[&host].name.clone());
+                return Ok(names.filter(|_| is_stuck).collect());
+            }
+            awaited = late.into_iter().map(|it| it.0).collect();
+            std::thread::sleep(POLL);
         }
     }
 
