@@ -63,15 +63,21 @@ fn a_bad_bit_in_the_checkers_state_reaches_no_checkpoint_no_base_and_no_controll
     assert_count_is_true(&site);
 }
 
-/// As release 0.5.0 would, after a bit of the count has flipped in its checker. Gives its tick.
-fn store_wrong_checkpoint(site: &Sandbox) -> u64 {
+/// A tick, and its state as a checker would have it in which a bit of the count has flipped.
+fn wrong_state(site: &Sandbox) -> (u64, Envelope) {
     site.ok("set --dir run axles 77777 --pulse");
     let (cluster, tick) = (site.as_host(), crate::await_more(site, "run", "shown", 20) + 5);
     let mut timeline = Timeline::new(&cluster);
     let mut replay = Replay::with_properties_before(&mut timeline, tick).unwrap();
     let mut state = replay.checkpoint(&mut timeline).unwrap();
     *state.memories.iter_mut().find(|it| **it == Ok(COUNT)).unwrap() = Ok(COUNT ^ 1);
-    let envelope = Envelope { state: state.to_bytes(&replay.model), ..Envelope::default() };
+    (tick, Envelope { state: state.to_bytes(&replay.model), ..Envelope::default() })
+}
+
+/// As release 0.5.0 would. Gives its tick.
+fn store_wrong_checkpoint(site: &Sandbox) -> u64 {
+    let ((tick, envelope), cluster) = (wrong_state(site), site.as_host());
+    let mut timeline = Timeline::new(&cluster);
     eventually("it is stored", || {
         timeline.archive.seal(0..1, &Seal::Checkpoint(tick, envelope.bytes())).unwrap();
         last_stored(&mut timeline, tick).unwrap()
@@ -166,13 +172,7 @@ fn a_wrong_base_of_an_earlier_release_reaches_no_controller() {
     let site = Sandbox::new();
     site.write("model.lus", MODEL);
     let _run = site.start("model.lus --controllers 1");
-    site.ok("set --dir run axles 77777 --pulse");
-    let (cluster, tick) = (site.as_host(), crate::await_more(&site, "run", "shown", 20) + 5);
-    let mut timeline = Timeline::new(&cluster);
-    let mut replay = Replay::with_properties_before(&mut timeline, tick).unwrap();
-    let mut state = replay.checkpoint(&mut timeline).unwrap();
-    *state.memories.iter_mut().find(|it| **it == Ok(COUNT)).unwrap() = Ok(COUNT ^ 1);
-    let envelope = Envelope { state: state.to_bytes(&replay.model), ..Envelope::default() };
+    let (tick, envelope) = wrong_state(&site);
     site.set_base(&envelope.into_base(tick));
     assert_count_is_true(&site);
 }
