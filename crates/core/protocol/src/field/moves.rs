@@ -48,7 +48,7 @@ pub struct Move {
 struct Meeting {
     new: Watch,
     old: Watch,
-    /// The trains that the new source has counted until then, and the old has missed.
+    /// The trains that the new source has counted until then, and no old source is known to have.
     extra: u64,
     /// Whether the new source has since been quiet with the other old source only.
     is_outdated: bool,
@@ -75,7 +75,7 @@ impl Move {
             let Some((new, since, scanned)) = new else { continue };
             let quiet =
                 steady[0].map(|it| it.filter(|it| scanned.min(it.2) > since.max(it.1) + SKEW));
-            for ((old, meeting), first) in quiet.into_iter().zip(meetings).zip(self.first) {
+            for ((old, meeting), first) in quiet.into_iter().zip(&mut *meetings).zip(self.first) {
                 let Some((old, ..)) = old else {
                     meeting.iter_mut().for_each(|it| it.is_outdated |= quiet != [None; SOURCES]);
                     continue;
@@ -87,6 +87,10 @@ impl Move {
                     .map_or(0, |it| gained.saturating_sub(it.tally(old)));
                 let extra = meeting.map_or(0, |it| it.extra) + missed;
                 *meeting = Some(Meeting { new, old, extra, is_outdated: false });
+            }
+            // The leader has counted each train that only one old source has missed.
+            if let ([Some(_), Some(_)], [Some(one), Some(other)]) = (quiet, meetings) {
+                [one.extra, other.extra] = [one.extra.min(other.extra); SOURCES];
             }
         }
     }
@@ -230,6 +234,32 @@ mod tests {
             let carried = heard(&[[0; 3], [0; 3], counts, counts]).carry(aligned(counts), ORIGINS);
             assert_eq!(carried.tally(0, watch(2, counts[2])), Some(1), "{counts:?}");
         }
+    }
+
+    #[test]
+    fn any_three_trains_that_some_drivers_miss_during_a_move_are_three_to_the_new_source() {
+        for witnesses in (0..7 * 7 * 7).map(|it| [1, 7, 49].map(|digit| 1 + it / digit % 7)) {
+            let (mut rounds, mut counts) = (vec![[0; 3]; 2], [0; 3]);
+            let mut old = aligned(counts);
+            for seen_by in witnesses {
+                counts = [0, 1, 2].map(|it| counts[it] + (seen_by >> it & 1));
+                rounds.extend([counts; 2]);
+                old.total += u64::from(seen_by & 3 != 0);
+                old.marks = [0, 1].map(|it| Some(Mark::new(watch(it, counts[it]), old.total)));
+            }
+            let carried = heard(&rounds).carry(old, ORIGINS);
+            assert_eq!(carried.tally(0, watch(2, counts[2])), Some(3), "{witnesses:?}");
+        }
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/s-move-repeats-what-each-old-driver-missed.md"]
+    fn two_trains_that_each_old_source_sees_one_of_with_no_rest_between_are_two_to_the_new_source()
+    {
+        let (counts, marks) = ([1, 1, 2], [0, 1].map(|it| Some(Mark::new(watch(it, 1), 2))));
+        let old = Ledger { total: 2, marks, ..Ledger::unwatched(1) };
+        let carried = heard(&[[0; 3], [0; 3], counts, counts]).carry(old, ORIGINS);
+        assert_eq!(carried.tally(0, watch(2, 2)), Some(2));
     }
 
     #[test]
