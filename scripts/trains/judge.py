@@ -8,7 +8,7 @@ from itertools import accumulate
 from pathlib import Path
 
 from .promise import LEASE, Watches, overlap
-from .record import FOREVER, Record, Span, Track, scan_of
+from .record import FOREVER, HOSTS, Record, Span, Track, scan_of
 
 # For so long a standby's report shows that its driver is live.
 REPORT_LEASE = 250
@@ -112,6 +112,7 @@ class Judge:
         """
         counts, needed = self.verdict.counts, []
         causes = [self.ticks(it) for it in self.breaks]
+        returns = [self.watches.returns(self.track, it) for it in range(HOSTS)]
         # The first train that may share the last one's pulse. No pulse stands for three.
         may_share = 1
         for n, span in enumerate(self.trains):
@@ -128,6 +129,8 @@ class Judge:
                     self.blame("missed, with no break for it", ticks.start)
             elif not is_seen:
                 counts["trains between two scans"] += 1
+            elif all(any(a < span[0] < b for a, b in returns[it]) for it in counters):
+                counts["trains that only a returning driver saw"] += 1
             elif n >= may_share and self.watches.looks_like_last(
                 self.track, n, self.trains[n - 1], span
             ):

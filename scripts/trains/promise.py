@@ -97,10 +97,16 @@ class Watches:
         return max([span[1], *(it[1] for it in waits if overlap([it], [span]))])
 
     def looks_like_last(self, track: Track, train: int, last: Span, span: Span) -> bool:
-        """Whether each of two drivers counted only one of two trains, with no rest between those."""
+        """Whether no driver counted both of two trains, which had no rest between them."""
         first, second = self.counters(track, train - 1, last), self.counters(track, train, span)
-        is_split = len(first) == len(second) == 1 and first != second
+        is_split = bool(first and second) and not first & second
         return is_split and self.rejoined(track, [*first, *second], last[1]) > span[0]
+
+    def returns(self, track: Track, host: int) -> list[Span]:
+        """From each lapse in which a train passed until the next rest. Its tally is then behind."""
+        trains = track.trains() if self.has_standby else []
+        missed = (it for it in self.lapses[host] if overlap([it], trains))
+        return [(a, self.rejoined(track, [], b)) for a, b in missed]
 
     def has_counted(self, host: int, track: Track, train: int) -> bool:
         """Whether this driver read the gap before a train, and then the train."""
