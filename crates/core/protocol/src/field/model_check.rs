@@ -75,7 +75,7 @@ struct World {
     pulses: u8,
     /// Pulses that the promise allows beside the trains. One on which sensors disagree may show again.
     spare: u8,
-    /// How often that has raised the total. A search ends at the third time.
+    /// How often that has raised the total.
     repeats: u8,
     /// Whether a train has begun since the last tick with the safe value.
     is_unshown: bool,
@@ -440,6 +440,16 @@ impl World {
         self
     }
 
+    /// Repeats can go on for ever. The rules read only differences of totals, so a search takes a third back out of them all.
+    fn with_few_repeats(mut self) -> Self {
+        if self.repeats > 2 {
+            (self.repeats, self.ledger.total) = (self.repeats - 1, self.ledger.total - 1);
+            let marks = self.ledger.marks.iter_mut().flatten();
+            marks.for_each(|it| it.total = it.total.saturating_sub(1));
+        }
+        self
+    }
+
     /// Runs on with no more faults, until nothing changes. Dead drivers stay dead, unless all are.
     fn settled(mut self) -> Option<Self> {
         self.moving = None;
@@ -526,9 +536,10 @@ fn explore(first: World) {
             let history = std::iter::successors(parents[index], |it| parents[it.0]).map(|it| it.1);
             panic!("{promise}, after {:?}", Vec::from_iter(Vec::from_iter(history).iter().rev()));
         }
+        let world = world.with_few_repeats();
         for event in world.events() {
             let next = world.after(event);
-            if next == world || next.repeats > 2 {
+            if next == world {
                 continue;
             }
             bytes.0.clear();

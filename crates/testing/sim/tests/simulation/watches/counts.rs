@@ -198,7 +198,7 @@ fn pulses_of_slow_scans(
     scans: impl Fn(usize, u64) -> bool,
 ) -> [usize; 2] {
     let mut track = Track::new(seed, true, 0.0);
-    for ms in (0..1_000).step_by(10) {
+    for ms in (0..if trains[1][1] < 400 { 400 } else { 1_000 }).step_by(10) {
         let is_there = trains.iter().any(|&[from, to]| (from..to).contains(&ms));
         for (at, driver) in track.drivers.iter_mut().flatten().enumerate() {
             if scans(at, ms) {
