@@ -9,7 +9,7 @@ So they began tied columns at different ticks, and those ahead stood still for t
 
 Two columns share a tick if a chain of *wires* and *ties* leads from one to the other. Wires are the plan's rows (`planner::regions`). Ties follow from the placement and the field's declarations (`deploy::Ties`):
 
-1. a controller's inputs that drivers supply
+1. a controller's inputs that drivers supply, but for those that an earlier release has left apart
 2. a controller's inputs that links from one other controller supply
 3. a `valid` flag and its input
 4. the outputs that are linked from one controller to another, which their controller [holds within 8 ticks](bugs/k87-trunk-drifts-apart.md)
@@ -43,5 +43,5 @@ Both are only forecasts, for the checks before the change. The state at the chan
 
 ## Not done
 
-- One driver's inputs that a mix of safe values has parted [still wait](bugs/k14-wait-after-an-outage.md). Those that an earlier release has parted [are refused at the upgrade](bugs/k84-upgrade-stalls-the-input-ahead.md).
+- One driver's inputs that a mix of safe values has parted [still wait](bugs/k14-wait-after-an-outage.md). Those that an earlier release has parted [stay separate scans until the next change](bugs/k84-upgrade-stalls-the-input-ahead.md).
 - The refusal of unjoined links does not read `Ties`. It still takes all links of a controller to be joined, since a stricter check would refuse railways that run, and the hold on a trunk's outputs keeps those together anyway.

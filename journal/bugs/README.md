@@ -405,6 +405,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [Open: two inputs of one driver slow a model that has no cycle](r-one-driver-halves-the-rate.md)
 - [A move repeated a train that one old driver had missed](q-move-repeats-a-train-beside-a-slow-driver.md)
 - [An outage of the recorders spent the wait for a takeover](p-outage-spends-the-wait-for-a-takeover.md)
+- [A move repeated a train if each old driver had missed one](s-move-repeats-what-each-old-driver-missed.md)
 
 ### Regions
 
@@ -421,6 +422,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [K87 and K88: a trunk's outputs drifted apart, and a link stayed down](k87-trunk-drifts-apart.md)
 - [K27: `verify` did not check the state that was carried in later regions](k27-verify-skips-later-regions.md)
 - [K14, open: after a driver's outage, streams stall for as long again](k14-wait-after-an-outage.md)
+- [K15, open: an input that has fallen behind takes no command](n-lagging-input-takes-no-command.md)
+- K33, open: `--keep` [waits for the slowest region](a4-checker-stands-still.md#why---keep-still-counts-by-the-slowest-stream), and [keeps earlier models](h24-earlier-plans-never-dropped.md)
 - [K90: a change of the reader's area joins links that `plan` refuses](k90-readers-change-joins-links.md)
 - [K91: an input file that ends too soon stops the region that is ahead](k91-short-file-ends-a-region.md)
 - [K92: an ended stream blocks every change](k92-ended-stream-blocks-changes.md)

@@ -4,14 +4,19 @@ Found by model-run outside testing of 0.5.0.
 
 - **How it showed.** `18f93c1f` let one driver's inputs drift apart. After the upgrade, the lamp of the one ahead stood at Red for 30 s, the sum of that driver's past outages, and there was no way back.
 - **Cause.** Inputs that are ahead wait for the rest of their scan, however far ahead they are. Nothing looked at a stored run for that.
-- **Fix.** `run`, `host` and `bundle --from` refuse a store of format 5 in which a controller's field inputs are over 3 s apart, before they change it. The remedy is a `change` to the same model under the old release,
-  which runs the part ahead at half its rate until all are level. That release does not keep such a scan whole in any case. With a lead of 7 s, that took it 17 s, and this version then resumed the run.
-- **Cost.** A store does not say which driver had which input, so two drivers that are apart are refused too, although they would not wait for each other. Going on at once with whole scans is [not possible](k14-wait-after-an-outage.md).
-- **Left.** A backup is restored without that check, since it may be all that there is, and the old release can still read it. The input ahead then waits, and `status` names the remedy of a second driver.
-- **A fault of that fix.** Model-run outside testing found that hosts of a second zone could not start at all, since they have no manifest to check against. And where one zone refused, the others had gone on, so neither release could run.
-  A host now checks only if the deployment has one zone. An input that was not wired barred the upgrade too, since no `change` can move it.
-  So one with no tick is left out, and the refusal names a backup as the way past a dead sensor.
-- **Test.** `inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_back`, on files that `18f93c1f` wrote.
+- **Fix.** A stored plan keeps its old ties. `run`, `bundle --from` and `backup` sort each controller's driven inputs by their ends, and begin a new *part* at each gap of over 3 s. The parts go into the field's settings.
+  The engine latches each part as a scan of its own, as it does a trunk, and `Ties` has a tie for each. So no tick that was whole before is torn, and an outage after the upgrade parts nothing.
+- **When.** A resume does that only on a store of format 5. A new plan does it if a release before 0.5.0 wrote the old plan or the backup. Later resumes, restores and repairs keep the parts, except in a scan that gains an input, since a wire may join that to any part.
+- **Their end.** A `change` drops the parts. That adds a tie, so it levels them at 86% of their rate, like any regions that it joins. Keeping them would let a later model compare two readings of different scans.
+- **Cost.** Until then, one tick of two parts comes from two scans, as under the release that parted them. No equation joins them. That change takes seven times the lead, also where two drivers made it needless.
+- **Left.** Hosts that start on their old bundles cannot agree on parts: a host with no recorder knows no ends, and the bundles from which a repair is planned are on another machine. With one zone they refuse, and name `bundle --from`.
+  With several they stall, since a refusal in one zone left neither release able to run. `bundle --from` ends that stall too. `hosts_go_on_with_them_at_once_on_their_own_bundles` is expected to fail.
+- **Tests.** `crates/lockstep/tests/upgrade/inputs_apart.rs`, on files that `18f93c1f` wrote.
+
+## A refusal that was taken back
+
+For a while, `run` and `bundle --from` refused such a store too, and the remedy was a `change` under the old release. But stored data must open in every later release, with no other binary.
+Model-run outside testing also found three faults in it: hosts of a second zone could not start, zones refused one by one, and an input that was not wired barred the upgrade. An input with no tick is therefore in no part.
 
 ## A fix that was taken back
 

@@ -2,6 +2,8 @@
 //!
 //! `scripts/record-release` made the archives. Each run in them ended as in a power cut.
 
+#[path = "upgrade/inputs_apart.rs"]
+mod inputs_apart;
 #[path = "upgrade/same_plan.rs"]
 mod same_plan;
 mod support;

@@ -116,7 +116,6 @@ fn join(railway: &Path, drafts: &mut [Draft]) -> Result<()> {
 impl Draft {
     fn new(launch: &LaunchArgs, area: Area, earlier: Option<&Cluster>) -> Result<Self> {
         let (launch, hosts) = (launch.of_area(&area), Some(&area.deployment));
-        area.explain(earlier.map_or(Ok(()), service::check_scans_of_0_4).map_err(takeover::blame))?;
         let (planned, past) = area.explain(match earlier {
             None => {
                 launch.load(None).and_then(|it| launch.plan(it, hosts, None)).map(|it| (it, None))
@@ -130,9 +129,9 @@ impl Draft {
             eprintln!("note: the new deployment goes on from tick {tick}");
         }
         let field = earlier.map(|it| it.settings.field.clone()).unwrap_or_default();
-        let run_options = area.explain(launch.run_options(field, &planned))?;
+        let mut run_options = area.explain(launch.run_options(field, &planned))?;
         if let Some((_, ended)) = &past {
-            let tied = service::check_ties(ended, &planned, &run_options.field);
+            let tied = service::tie_to_restore(ended, &planned, &mut run_options.field);
             area.explain(tied.map_err(takeover::blame))?;
         }
         Ok(Self { area, planned, run_options, past })

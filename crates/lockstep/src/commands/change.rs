@@ -142,7 +142,8 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     let keeps_state = change.keeps_state;
     let graph = launch.placement.flatten(&model, &change.begins())?;
     let planned = launch.plan((text, graph), deployment.as_ref(), Some(&cluster))?;
-    let run_options = run_options(launch, &cluster, &planned)?;
+    let mut run_options = run_options(launch, &cluster, &planned)?;
+    change.join_parts(&planned, &mut run_options.field);
     change.tie(&planned, &run_options.field).map_err(blame)?;
     change.check_ticks(&planned).map_err(blame)?;
     if let (Course::Even(carry), None) = (&change.course, &run_options.file) {

@@ -142,8 +142,9 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
             let (planned, handover, ended) = takeover::plan(launch, &cluster, None)?;
             let field = cluster.settings.field.clone();
             let run_options = launch.run_options(field, &planned)?;
-            let run_options = RunOptions { standby: args.standby, ..run_options };
-            service::check_ties(&ended, &planned, &run_options.field).map_err(takeover::blame)?;
+            let mut run_options = RunOptions { standby: args.standby, ..run_options };
+            service::tie_to_restore(&ended, &planned, &mut run_options.field)
+                .map_err(takeover::blame)?;
             ("resuming", dir.take_over(&planned, automatic, &run_options, (&handover, &ended))?)
         }
         Some((cluster, Some(origin))) => {
@@ -170,10 +171,9 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
             }
             let links = (&run_options.field.links.by_input, &model.1);
             launch.field.check_echoes(links, &[&cluster.settings.field], false)?;
-            service::check_scans_of_0_4(&cluster).map_err(takeover::blame)?;
-            service::check_ties_to_resume(&cluster, &run_options.field).map_err(takeover::blame)?;
             run_options.ages_ms =
                 ages_ms(&cluster.settings, (&origin, &model.1), &mut run_options)?;
+            service::tie_to_resume(&cluster, &mut run_options.field).map_err(takeover::blame)?;
             ("resuming", dir.resume(&cluster, &run_options)?)
         }
     };

@@ -257,30 +257,3 @@ fn assert_hears_both_drivers(site: Sandbox) {
             .then_some(())
     });
 }
-
-#[test]
-fn inputs_that_a_release_has_let_drift_apart_are_refused_while_there_is_a_way_back() {
-    let site = unpack("inputs-apart");
-    let label = || fs::read(site.path("run/recorders/rec-0a/store/identity")).unwrap();
-    let (before, model) = (label(), "model.lus --controllers 1");
-    let mut starts = Vec::from(HOSTS.map(|it| format!("host bundles/hosts/{it}")));
-    starts.push(format!("run {model} --dir run"));
-    starts.push(format!("bundle {model} --hosts hosts.toml --from bundles --out new"));
-    for start in starts {
-        site.expect(2, "s ahead of `yard`. This version latches", &start);
-    }
-    assert_eq!(label(), before);
-    assert!(site.ok("export --dir run a").lines().count() > 300);
-}
-
-#[test]
-fn an_unwired_input_and_a_second_zone_bar_no_upgrade_and_a_backup_gets_past_a_dead_sensor() {
-    let site = unpack("inputs-apart");
-    site.ok("backup --dir run --out backup");
-    for dir in ["unwired", "backup"] {
-        let _run = site.spawn(&format!("run model.lus --controllers 1 --dir {dir}"));
-        eventually("it runs", || site.status_of(dir)?["nodes"][0]["pid"].as_u64());
-    }
-    let _hosts = Vec::from_iter((0..6).map(|it| site.spawn(&format!("host zones/hosts/h{it}"))));
-    site.await_more("zones/client", 20);
-}

@@ -41,6 +41,7 @@ pub fn backup(cluster: &Cluster, out: &Path, tell: Tell) -> Result<u64, Error> {
         Some(_) => crate::salvage::resumption(cluster, tell)?,
         None => Resumption::for_backup(cluster, tell)?,
     };
+    resumption.cluster.settings.field.apart = crate::ties::parts::of_cluster(cluster)?;
     if let Some(earlier) = &earlier {
         keep_starts(earlier, &mut resumption.cluster, out)?;
     }

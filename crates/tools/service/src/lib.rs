@@ -27,9 +27,7 @@ pub use checker::{Checker, Seconder};
 pub use ends::WrongValue;
 pub use rehearsal::{Tried, rehearse};
 pub use resume::Resumption;
-pub use ties::{
-    check_hosts_scans_of_0_4, check_level, check_scans_of_0_4, check_ties, check_ties_to_resume,
-};
+pub use ties::{check_hosts_scans_of_0_4, check_level, tie_to_restore, tie_to_resume};
 
 /// Hears what is being done, how far that is, and where it will end.
 pub type Tell<'a> = &'a (dyn Fn(&str, u64, u64) + Sync);
@@ -99,10 +97,9 @@ pub enum Error {
     )]
     TiedApart { ahead: String, behind: String, lead: u64 },
     #[error(
-        "an earlier release has let `{ahead}` run {} s ahead of `{behind}`. This version latches a driver's inputs together, so `{ahead}` could stand still for that long. Start the earlier release again, give its `change` the same model, which brings them together, and then upgrade. If `{behind}` has no driver, make a `backup` and go on from that",
-        lead / trace::TICK_HZ as u64
+        "an earlier release has let `{ahead}` run far ahead of other field inputs of its controller, and under this plan it could stand still for that long; stop all hosts, and make new bundles with this version's `lockstep bundle --from`, under which it goes on at once"
     )]
-    LeftApart { ahead: String, behind: String, lead: u64 },
+    LeftApart { ahead: String },
     #[error("the recorders of zone {0} have started again")]
     Reopened(usize),
     #[error(

@@ -57,7 +57,7 @@ pub struct Sensor {
     pub(super) must_be_read: bool,
     /// For a field input, its driver's seat. Those of one seat latch together.
     pub seat: Option<u8>,
-    /// For a link. Those of one seat latch together only if they have one trunk.
+    /// For a link, or a part of a scan. Those of one seat latch together only if they have one trunk.
     pub trunk: Option<Trunk>,
     /// Another buffer of its seat, which keeps it from latching.
     pub(super) waits_for: Option<usize>,

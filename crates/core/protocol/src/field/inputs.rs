@@ -267,7 +267,7 @@ impl Inputs {
             let borrowed = borrowed.map(|it| (it.bits, it.scanned));
             let sensor = engine.sensor(line.buffer).0;
             sensor.offer_reading(seat, reading.or(borrowed));
-            sensor.trunk = line.trunk;
+            sensor.trunk = line.trunk.filter(|_| line.link_limit.is_some() || seat != NO_SEAT);
             if let Some(safe) = line.safe {
                 self.judge_trains((at, safe), engine, log, (is_outdone, now));
             }

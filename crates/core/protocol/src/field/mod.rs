@@ -86,7 +86,7 @@ pub struct Declared {
     pub continues: bool,
     /// For a field input whose source is a [link](Linker): no older value is latched.
     pub link_limit: Option<LinkLimit>,
-    /// The trunk of such an input, until its values name another.
+    /// The trunk of such an input, until its values name another. For any other input, its part of its driver's scan.
     pub trunk: Option<Trunk>,
 }
 

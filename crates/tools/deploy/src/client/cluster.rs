@@ -178,6 +178,12 @@ impl Cluster {
         }
     }
 
+    /// Whether a release before 0.5.0 wrote its plan, or made this backup.
+    pub fn is_planned_by_0_4(&self) -> Result<bool, Error> {
+        Ok(self.form == Form::Released
+            || stored::format_of(&self.dir.join(names::MANIFEST))? == stored::EARLIER_FORMAT)
+    }
+
     fn read_files(dir: &Path, network: Option<Network>) -> Result<Self, Error> {
         if !dir.join(names::MANIFEST).exists() {
             crate::areas::refuse_several(dir)?;

@@ -63,6 +63,10 @@ fn read_with<T>(
     })
 }
 
+pub(crate) fn format_of(path: &Path) -> Result<u32, Error> {
+    read_up_to(path, FORMAT, |format, _| Ok(format))
+}
+
 pub(crate) fn read_or_default<T: DeserializeOwned + Default>(path: &Path) -> Result<T, Error> {
     if path.try_exists().at(path)? { read(path) } else { Ok(T::default()) }
 }

@@ -9,7 +9,7 @@ use crate::share::Job;
 use crate::{HostBundle, InputMode};
 use field::catalogue::{self, Catalogue, Signal};
 use field::owners;
-use protocol::field::{Declared, FieldImage, FieldInput, Shape, feeder_lease};
+use protocol::field::{Declared, FieldImage, FieldInput, Shape, Trunk, feeder_lease};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -33,12 +33,16 @@ pub struct FieldSettings {
     /// Their inputs are field inputs too, whose driver is the host's linker.
     #[serde(default, skip_serializing_if = "Links::is_default")]
     pub links: Links,
+    /// The driven inputs that an earlier release has left far ahead of others on their controller. Each has the number of
+    /// its *part*, and only the inputs of one part are latched together.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub apart: BTreeMap<String, u16>,
 }
 
 impl Default for FieldSettings {
     fn default() -> Self {
-        let (inputs, safe, valid, undriven, links) = Default::default();
-        Self { inputs, safe, valid, undriven, max_age_ms: 500, links }
+        let (inputs, safe, valid, undriven, links, apart) = Default::default();
+        Self { inputs, safe, valid, undriven, max_age_ms: 500, links, apart }
     }
 }
 
@@ -49,6 +53,11 @@ impl FieldSettings {
 
     pub fn is_linked(&self, input: &str) -> bool {
         self.links.by_input.contains_key(input)
+    }
+
+    fn trunk_of(&self, input: &str) -> Option<Trunk> {
+        let part = || self.apart.get(input).copied().map(Trunk::of_part);
+        self.links.by_input.get(input).map(|it| it.output.trunk()).or_else(part)
     }
 
     pub fn has_driver(&self, input: &str) -> bool {
@@ -258,7 +267,7 @@ impl HostBundle {
             valid: field.flag_of(&inputs[&input].name).and_then(|it| positions.get(it).copied()),
             continues: false,
             link_limit: field.is_linked(&inputs[&input].name).then_some(field.links.limit),
-            trunk: field.links.by_input.get(&inputs[&input].name).map(|it| it.output.trunk()),
+            trunk: field.trunk_of(&inputs[&input].name),
         });
         image.linked = field.links.places(outputs);
         image.trunks = field.links.trunks_of(outputs);

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Tie<'a> {
-    /// A controller's inputs that drivers supply. No plan says which driver has which, so one may have all.
-    Scan(u32),
+    /// A controller's inputs that drivers supply. No plan says which driver has which, so one may have all
+    /// that are of one [part](FieldSettings::apart).
+    Scan(u32, Option<u16>),
     /// A controller's inputs that links from one other controller supply.
     Links(u32, &'a str),
     /// A `valid` flag and its input.
@@ -24,7 +25,8 @@ impl<'a> Ties<'a> {
         let mut ties = BTreeMap::<_, BTreeSet<_>>::new();
         for (name, controller) in inputs.filter(|it| field.is_field(it.0)) {
             let source = field.links.by_input.get(name).map(|it| &*it.output.controller);
-            let scan = source.map_or(Tie::Scan(controller), |it| Tie::Links(controller, it));
+            let driven = Tie::Scan(controller, field.apart.get(name).copied());
+            let scan = source.map_or(driven, |it| Tie::Links(controller, it));
             ties.entry(scan).or_default().insert(name);
             if let Some(flag) = field.flag_of(name) {
                 ties.entry(Tie::Flag(flag)).or_default().extend([name, flag]);
@@ -38,6 +40,11 @@ impl<'a> Ties<'a> {
 
     pub fn sets(&self) -> impl Iterator<Item = &BTreeSet<&'a str>> {
         self.0.values()
+    }
+
+    /// Those of drivers' inputs.
+    pub fn scans(&self) -> impl Iterator<Item = &BTreeSet<&'a str>> {
+        self.0.iter().filter(|it| matches!(it.0, Tie::Scan(..))).map(|it| it.1)
     }
 
     /// Each set again, with the most ticks that each column can be ahead of the last of that set.

@@ -254,6 +254,17 @@ impl<'a> Change<'a> {
         }
     }
 
+    /// Ends the [parts](FieldSettings::apart) of scans, so that the change levels them. An uneven course cannot.
+    pub fn join_parts(&self, planned: &Planned, field: &mut FieldSettings) {
+        let Cluster { manifest, settings, .. } = self.timeline.cluster;
+        match self.course {
+            Course::Even(_) => field.apart.clear(),
+            Course::Uneven { .. } => {
+                ties::parts::inherit((manifest, &settings.field), ties::inputs_of(planned), field);
+            }
+        }
+    }
+
     /// Has the columns change at one tick that will take their ticks together under these settings. An uneven course
     /// cannot, so it is refused if they are far apart.
     pub fn tie(&mut self, planned: &Planned, field: &FieldSettings) -> Result<(), Error> {

@@ -57,6 +57,13 @@ pub struct Producer(u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Trunk(pub(super) u16);
 
+impl Trunk {
+    /// For a driver's inputs that are a scan of their own, as a trunk's are.
+    pub fn of_part(part: u16) -> Self {
+        Self(part)
+    }
+}
+
 impl Producer {
     pub fn trunk(self) -> Trunk {
         Trunk(self.0 as u16)

@@ -1,5 +1,7 @@
 //! The [ties](Ties) that hold in a plan, and those that it adds to the plan before it.
 
+pub mod parts;
+
 use crate::Error;
 use crate::draft::sensors;
 use crate::ends::Ends;
@@ -12,22 +14,30 @@ use volumes::Column;
 /// A start takes about as long as a wait for so many ticks.
 const SHORT_WAIT: u64 = 150;
 
-/// Refuses a plan that goes on from an `ended` cluster, if it ties columns that have ended far apart.
-pub fn check_ties(ended: &Cluster, planned: &Planned, field: &FieldSettings) -> Result<(), Error> {
+/// Gives `field` the parts of a plan that goes on from an `ended` cluster. Refuses that plan if it ties columns that have
+/// ended far apart.
+pub fn tie_to_restore(
+    ended: &Cluster,
+    planned: &Planned,
+    field: &mut FieldSettings,
+) -> Result<(), Error> {
     let last = ended.past.chapters.last().into_iter();
     let kept =
         last.flat_map(|it| it.inputs.iter().chain(&it.streams)).filter(|it| it.stop.is_none());
-    check(
-        added(ended, (planned, field), []),
-        kept.map(|it| (&it.column.name, it.ticks.end)).collect(),
-    )
+    let ends = HashMap::from_iter(kept.map(|it| (&it.column.name, it.ticks.end)));
+    let mut before = ended.settings.field.clone();
+    if ended.is_planned_by_0_4()? {
+        before.apart = parts::find(&ended.manifest, &before, &ends);
+    }
+    check(parts::inherit((&ended.manifest, &before), inputs_of(planned), field), ends)
 }
 
 /// The same for a `stopped` run that goes on with its plan, and with other declarations.
-pub fn check_ties_to_resume(stopped: &Cluster, field: &FieldSettings) -> Result<(), Error> {
-    let added = of(&stopped.manifest, field)
-        .since(&of(&stopped.manifest, &stopped.settings.field), |name| name);
-    check_level(stopped, added)
+pub fn tie_to_resume(stopped: &Cluster, field: &mut FieldSettings) -> Result<(), Error> {
+    let manifest = &stopped.manifest;
+    let before =
+        FieldSettings { apart: parts::of_cluster(stopped)?, ..stopped.settings.field.clone() };
+    check_level(stopped, parts::inherit((manifest, &before), inputs_in(manifest), field))
 }
 
 /// Fails if the columns of any of these sets are far apart now.
@@ -38,14 +48,9 @@ pub fn check_level(cluster: &Cluster, sets: Vec<Vec<String>>) -> Result<(), Erro
     check_ends(sets, &Ends::ask(&mut Timeline::new(cluster))?)
 }
 
-/// Refuses a stopped cluster in which 0.4.0 has let one controller's field inputs drift far apart. That release can
-/// bring them together with no stall, since it does not keep scans whole meanwhile.
-pub fn check_scans_of_0_4(cluster: &Cluster) -> Result<(), Error> {
-    check_scans((&cluster.manifest, &cluster.settings.field), cluster.ends_left_by_0_4()?)
-}
-
-/// The same for a host of a deployment with one zone. With several, the other zones' hosts would go on, and the
-/// earlier release could then not start again.
+/// Refuses a host whose plan needs [parts]. No host can give them to the others, or to the bundles on other machines.
+///
+/// With several zones it checks nothing, since the other zones' hosts would go on and leave no way back.
 pub fn check_hosts_scans_of_0_4(bundle: &HostBundle) -> Result<(), Error> {
     // Only the first zone's hosts have the manifest.
     let recorders = bundle.recorders().filter(|it| it.0.zone == Some(0));
@@ -54,25 +59,16 @@ pub fn check_hosts_scans_of_0_4(bundle: &HostBundle) -> Result<(), Error> {
         return Ok(());
     }
     let manifest: Manifest = deploy::read(&bundle.client_dir().join(deploy::names::MANIFEST))?;
-    match manifest.zones.len() {
-        1 => check_scans((&manifest, &bundle.settings.field), ends),
+    let parts = parts::find(&manifest, &bundle.settings.field, &by_name(&manifest, &ends));
+    match parts.into_keys().next() {
+        Some(ahead) if manifest.zones.len() == 1 => Err(Error::LeftApart { ahead }),
         _ => Ok(()),
     }
 }
 
-fn check_scans(
-    (manifest, field): (&Manifest, &FieldSettings),
-    ends: BTreeMap<Column, u64>,
-) -> Result<(), Error> {
+fn by_name<'a>(manifest: &'a Manifest, ends: &BTreeMap<Column, u64>) -> HashMap<&'a String, u64> {
     let inputs = (0..).zip(&manifest.inputs);
-    let ends =
-        inputs.filter_map(|(at, it)| Some((&it.column.name, *ends.get(&Column::Input(at))?)));
-    let scans = of(manifest, field).since(&Ties::new(field, [].into_iter()), |name| name);
-    // One with no tick has had no driver, and no input waits for it.
-    check(scans, ends.filter(|it| it.1 > 0).collect()).map_err(|error| match error {
-        Error::TiedApart { ahead, behind, lead } => Error::LeftApart { ahead, behind, lead },
-        error => error,
-    })
+    inputs.filter_map(|(at, it)| Some((&it.column.name, *ends.get(&Column::Input(at))?))).collect()
 }
 
 pub fn check_ends(sets: Vec<Vec<String>>, ends: &Ends) -> Result<(), Error> {
@@ -108,20 +104,29 @@ pub fn in_step(cluster: &Cluster, ends: &Ends) -> Vec<[usize; 2]> {
 }
 
 fn of<'a>(manifest: &'a Manifest, field: &'a FieldSettings) -> Ties<'a> {
-    Ties::new(field, manifest.inputs.iter().map(|it| (&*it.column.name, it.controller)))
+    Ties::new(field, inputs_in(manifest))
+}
+
+/// Each input's name and controller.
+fn inputs_in(manifest: &Manifest) -> impl Iterator<Item = (&str, u32)> {
+    manifest.inputs.iter().map(|it| (&*it.column.name, it.controller))
+}
+
+pub fn inputs_of(Planned { graph, plan, .. }: &Planned) -> impl Iterator<Item = (&str, u32)> {
+    plan.programs.iter().zip(0..).flat_map(move |(program, at)| {
+        sensors(program).map(move |(_, input)| (&*graph.inputs[input].column.name, at))
+    })
 }
 
 /// `carried` has the position of the old input that each new input is. Any other input goes by its name.
 pub fn added(
     old: &Cluster,
-    (Planned { graph, plan, .. }, field): (&Planned, &FieldSettings),
+    (planned @ Planned { graph, .. }, field): (&Planned, &FieldSettings),
     carried: impl IntoIterator<Item = Option<usize>>,
 ) -> Vec<Vec<String>> {
     let (inputs, name) = (&old.manifest.inputs, |input: usize| &*graph.inputs[input].column.name);
-    let after = (plan.programs.iter().zip(0..))
-        .flat_map(|(program, at)| sensors(program).map(move |(_, input)| (name(input), at)));
     let renamed = |(new, old): (_, Option<usize>)| Some((name(new), &*inputs[old?].column.name));
     let former = HashMap::<_, _>::from_iter(carried.into_iter().enumerate().filter_map(renamed));
-    Ties::new(field, after)
+    Ties::new(field, inputs_of(planned))
         .since(&of(&old.manifest, &old.settings.field), |it| former.get(it).unwrap_or(&it))
 }
