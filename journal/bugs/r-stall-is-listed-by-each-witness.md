@@ -3,6 +3,6 @@
 Found by model-run outside testing, after a power cut from which the hosts came back over a second apart.
 
 - **Cause:** Each witness dates the stall from its own start, and the lines joined only those that began together. No saved time decides across a stop of all hosts.
-- **Fix:** Witnessed stalls of one controller, plan and leader's host that overlap are one.
+- **Fix:** Witnessed stalls of one controller, plan and leader's host that overlap or touch are one. Overlap alone was not enough: a witness took the old ticks of a recorder that had just started for progress, and began its stall anew.
 - **Left:** The outside script also wants one line for a controller whose own host is 2 s late, and which then waits for a later host. It has two: a witness's, for both its streams until its host was back, and that host's own, for the one stream that then waited. Both are true, and they overlap only by the witness's half second, so we did not join them. `a_stall_that_goes_on_after_its_host_is_back_has_one_line` is expected to fail.
 - **Test:** `a_stall_that_several_hosts_have_witnessed_from_different_times_has_one_line`.

@@ -4,7 +4,7 @@
 //! A host sees a spell in any instance that takes itself for the leader. An instance that is cut off does so long
 //! after it has been replaced. So a spell counts only up to the next takeover from that instance.
 
-use super::groups::{End, LOOK_MS, Likeness, Span};
+use super::groups::{End, LOOK_MS, Likeness, Span, TOGETHER_MS};
 use super::places::Places;
 use super::timeline::{Life, Seen, Timeline};
 use super::vacancies::{Leads, Vacancy};
@@ -119,7 +119,8 @@ pub(super) fn all<'a>(
     (without_echoes(stalls), substitutions)
 }
 
-/// Each recorder's host may witness one stall, and one that starts later dates it later.
+/// Each recorder's host may witness one stall, and one that starts later dates it later. One that hears of old ticks
+/// from a recorder that has just started ends the stall, and begins it again at once.
 fn without_echoes(mut spells: Vec<Spell>) -> Vec<Spell> {
     let is_witnessed = |&at: &usize| matches!(spells[at].subject, Subject::Unsaved(_));
     let mut order = Vec::from_iter((0..spells.len()).filter(is_witnessed));
@@ -128,7 +129,7 @@ fn without_echoes(mut spells: Vec<Spell>) -> Vec<Spell> {
     for at in order {
         let Spell { subject, term, host, span, is_doubtful, .. } = spells[at];
         let first = firsts.entry((subject, term.plan, host)).or_insert(at);
-        if *first != at && span.began() < spells[*first].span.ended {
+        if *first != at && span.began() < spells[*first].span.ended.saturating_add(TOGETHER_MS) {
             let first = &mut spells[*first];
             (first.span.ended, first.span.end) =
                 (first.span.ended, first.span.end).max((span.ended, span.end));

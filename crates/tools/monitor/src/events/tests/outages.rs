@@ -300,12 +300,13 @@ fn a_stall_under_a_new_plan_does_not_begin_with_a_silence_that_is_older() {
 
 #[test]
 fn a_stall_that_several_hosts_have_witnessed_from_different_times_has_one_line() {
-    let witness = |name, from| {
+    let spell = |from, to| {
         let (term, host) = (term(1), "east".into());
         let unsaved = Fact::Unsaved { controller: 0, term, host, streams: 2, is_sure: true };
-        written_by(name, &[(from, unsaved), (16_000, Fact::Saved { controller: 0 })])
+        [(from, unsaved), (to, Fact::Saved { controller: 0 })]
     };
-    let all = [witness("west", 10_000), witness("north", 12_000)].concat();
+    let west = written_by("west", &[spell(10_000, 12_000), spell(12_000, 16_000)].concat());
+    let all = [west, written_by("north", &spell(12_400, 16_000))].concat();
     for grouping in [Grouping::Together, Grouping::Apart] {
         let stalls =
             events(&["west", "north"], &all, grouping).into_iter().filter(|it| it.kind == "stall");
