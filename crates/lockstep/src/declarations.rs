@@ -421,18 +421,8 @@ pub fn ages_ms(
     Ok(ages(settings, graph, plan, conditions)?.iter().map(|it| it.age_ms).collect())
 }
 
-/// The same for a repair. It refuses nothing, since the railway runs with these links and limits already.
-pub fn ages_ms_to_repair(
-    settings: &mut FieldSettings,
-    graph: &Graph,
-    plan: &Plan,
-    conditions: &Conditions,
-) -> Vec<u64> {
-    timing::work_out(&mut [timing::Part { field: settings, graph, plan, conditions }]);
-    planned_ms(settings, graph, plan, conditions)
-}
-
-fn planned_ms(
+/// The same by the ages that the links have, with no refusal.
+pub fn planned_ms(
     settings: &FieldSettings,
     graph: &Graph,
     plan: &Plan,

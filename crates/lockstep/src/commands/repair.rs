@@ -1,6 +1,7 @@
 use crate::arguments::duration;
-use crate::declarations::ages_ms_to_repair;
+use crate::declarations::planned_ms;
 use crate::launch::plan_as_stored;
+use crate::links::timing;
 use crate::takeover::{blame, tell};
 use anyhow::{Result, bail, ensure};
 use deploy::{Cluster, InputMode};
@@ -137,7 +138,7 @@ impl Service<'_> {
 
     fn repair(&mut self, cluster: &Cluster, repair: &Repair) {
         repair.moves.iter().for_each(|it| self.say(&format!("moving {it}")));
-        let outcome = change(self.root, cluster, repair);
+        let outcome = change(self.root, cluster, repair, false);
         let rest = self.warden.note_outcome(outcome.is_ok(), self.began.elapsed()).as_secs();
         match outcome {
             Ok(tick) => {
@@ -179,7 +180,8 @@ fn culprit(error: &anyhow::Error) -> Option<&String> {
 fn change(
     root: &Path,
     cluster: &Cluster,
-    Repair { arrangement, spares, .. }: &Repair,
+    repair @ Repair { arrangement, spares, .. }: &Repair,
+    keeps_link_ages: bool,
 ) -> Result<u64> {
     let (text, settings) = (cluster.model()?, &cluster.settings);
     ensure!(
@@ -202,8 +204,12 @@ fn change(
     let mut run_options = RunOptions::of(settings, planned.options.conditions);
     if !settings.ages_ms.is_empty() {
         let (graph, conditions) = (&planned.graph, &planned.options.conditions);
-        run_options.ages_ms =
-            ages_ms_to_repair(&mut run_options.field, graph, &planned.plan, conditions);
+        let (field, plan) = (&mut run_options.field, &planned.plan);
+        // It refuses nothing, since the railway runs with these links and limits already.
+        if !keeps_link_ages {
+            timing::work_out(&mut [timing::Part { field, graph, plan, conditions }]);
+        }
+        run_options.ages_ms = planned_ms(field, graph, plan, conditions);
     }
     let mut next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
     next.required.clone_from(spares);
@@ -211,6 +217,15 @@ fn change(
     match change.make((&planned, &rows), next, &tell) {
         // The service goes on looking whether it takes effect.
         Err(service::Error::NotTakenUp { tick, .. }) => Ok(tick),
+        // An earlier release may have given the links lower ages, by which a gateway has accepted its map.
+        Err(service::Error::Abandoned(cause))
+            if matches!(*cause, service::Error::Unfit { .. })
+                && !keeps_link_ages
+                && run_options.field.links != settings.field.links =>
+        {
+            tell(&format!("keeping the links' planned ages, since {cause}"), 0, 0);
+            self::change(root, cluster, repair, true)
+        }
         outcome => outcome.map_err(blame),
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::change::{NEW, OLD, assert_sums, site_with_new_model};
 use crate::hosts::{CHANGE, Deployment};
-use crate::support::{Background, eventually, signal};
+use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -18,13 +18,16 @@ fn with_spares(model: &str, spares: usize) -> Deployment {
     let site = site_with_new_model();
     let keys = ["controllers = ['west']", "controllers = ['east']", ""];
     let keys = keys.into_iter().chain(std::iter::repeat_n("spare = true", spares));
+    write_hosts(&site, "standby = true\n", keys);
+    site.write("safe.csv", "signal,value\nsum,0\n");
+    Deployment::begin(site, 3 + spares, &format!("{model} --random-inputs"))
+}
+
+fn write_hosts<'a>(site: &Sandbox, top: &str, keys: impl IntoIterator<Item = &'a str>) {
     let host = |(number, keys)| {
         format!("[[host]]\nname = 'h{number}'\naddress = '{}.{number}'\n{keys}\n", site.subnet())
     };
-    let hosts = String::from_iter((1..).zip(keys).map(host));
-    site.write("hosts.toml", &format!("standby = true\n{hosts}"));
-    site.write("safe.csv", "signal,value\nsum,0\n");
-    Deployment::begin(site, 3 + spares, &format!("{model} --random-inputs"))
+    site.write("hosts.toml", &format!("{top}{}", String::from_iter((1..).zip(keys).map(host))));
 }
 
 fn await_line(service: &Background, words: &str) {
@@ -49,17 +52,57 @@ fn await_lost_redundancy(it: &Deployment, words: Option<&str>) {
     });
 }
 
+fn await_redundancy(it: &Deployment) {
+    eventually("all recorders serve", || {
+        let status = it.status_of("client")?;
+        let serves = |it: &&serde_json::Value| it["disk"].is_object() && it["starting"].is_null();
+        (status["nodes"].as_array()?.iter().filter(serves).count() == 3).then_some(())
+    });
+}
+
+/// Those by which a repair plans.
+fn forge_settings(it: &Deployment, forge: fn(&mut deploy::FieldSettings)) {
+    let dir = it.path("bundles/client");
+    let deploy::Cluster { mut settings, network, .. } = deploy::Cluster::read(&dir).unwrap();
+    forge(&mut settings.field);
+    deploy::inventory::draft(&dir, &settings, &network).unwrap();
+    deploy::inventory::tie(&dir).unwrap();
+}
+
 /// The stored limit stands for any that an earlier release has accepted, and that this one would refuse.
 #[test]
 fn a_repair_refuses_no_age_limit_that_the_railway_runs_with_already() {
     let mut it = deployment(&format!("{NEW} --safe safe.csv"));
-    let dir = it.path("bundles/client");
-    let deploy::Cluster { mut settings, network, .. } = deploy::Cluster::read(&dir).unwrap();
-    settings.field.max_age_ms = 10;
-    deploy::inventory::draft(&dir, &settings, &network).unwrap();
-    deploy::inventory::tie(&dir).unwrap();
+    forge_settings(&it, |it| it.max_age_ms = 10);
     it.wipe(1);
     await_line(&it.spawn(REPAIR), "repaired at tick");
+}
+
+/// The stored time of the network stands for all that makes this release plan a link older than an earlier one did.
+#[test]
+fn a_gateway_that_has_accepted_the_stored_ages_of_links_bars_no_repair() {
+    let site = Sandbox::new();
+    let keys = ["controllers = ['a']", "controllers = ['b']", "controllers = []", "spare = true"];
+    write_hosts(&site, "", keys);
+    let model = "node m(track, beyond: bool) returns (busy, green: bool);
+        let busy = track; green = not beyond; tel";
+    site.write("m.lus", model);
+    site.write("m.csv", "signal,controller\ntrack,a\nbusy,a\nbeyond,b\ngreen,b\n");
+    site.write("safe.csv", "signal,value\nbeyond,true\ngreen,false\n");
+    site.write("links.csv", "output,input\nbusy,beyond\n");
+    let header = "signal,device,table,address,answer_ms,timeout_ms,watchdog_ms";
+    site.write("io.csv", &format!("{header}\ngreen,{}.99:5020,coil,0,10,40,4000\n", site.subnet()));
+    let files = "m.lus --placement m.csv --safe safe.csv --links links.csv --max-age-ms 5000";
+    let mut it = Deployment::launch(site, 4, files);
+    crate::await_more(&it, "client", "green", 25);
+    let gateway = it.spawn("modbus --dir data-h2 --map io.csv");
+    eventually("it runs", || gateway.stderr().contains("cannot connect").then_some(()));
+    forge_settings(&it, |it| it.links.network_ms = 1_000);
+    await_redundancy(&it);
+    it.wipe(3);
+    let service = it.spawn(REPAIR);
+    await_line(&service, "repaired at tick");
+    assert!(service.stderr().contains("keeping the links' planned ages"));
 }
 
 #[test]
