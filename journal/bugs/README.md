@@ -633,4 +633,6 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [Tests that failed once in CI](r-two-failures-in-ci.md)
 - [A further restart made `upgrade --stop` forget a missing driver](s-restart-forgets-a-lost-driver.md)
 - [`change` exited 0 before any host was known to run the new plan](s-change-ends-before-the-switch.md)
+- [After the upgrade, a Modbus gateway barred every repair](s-gateway-bars-a-repair.md)
+- [`upgrade --stop` exited 0 with a link down for good](s-stop-passes-over-a-fallen-link.md)
 

@@ -47,8 +47,8 @@ pub struct Args {
     /// Restart all hosts of an area at once, as another protocol needs. Its lamps fall for a moment.
     #[arg(long)]
     stop: bool,
-    /// With --stop: a sensor that is known to be dead, or a lamp that is known to have no driver, or a prefix and `*`. May
-    /// be repeated.
+    /// With --stop: a sensor that is known to be dead, a lamp that is known to have no driver, the input of a link that
+    /// is known to be down, or a prefix and `*`. May be repeated.
     #[arg(long, value_name = "SIGNAL", requires = "stop")]
     unwired: Vec<String>,
     /// Only say what would be done.
@@ -81,18 +81,19 @@ pub fn run(args: Args) -> Result<()> {
             .inspect_err(tell_of_next)
             .with_context(|| format!("in area `{name}`"))
     })?;
+    crate::areas::ensure_none_is_missed(&args.run.dir)?;
     for (name, dir) in areas.iter().filter(|_| args.stop && !args.dry_run) {
-        in_area(&args, dir, domains.as_ref(), Task::CheckLamps)
+        in_area(&args, dir, domains.as_ref(), Task::CheckRest)
             .with_context(|| format!("every area has restarted, but in area `{name}`"))?;
     }
-    crate::areas::ensure_none_is_missed(&args.run.dir)
+    Ok(())
 }
 
-/// Links are down while areas run two protocols, so lamps that may never have had a driver are left until last.
+/// Links are down while areas run two protocols, so they and the lamps that may never have had a driver are left until last.
 #[derive(Clone, Copy, PartialEq)]
 enum Task {
     Upgrade,
-    CheckLamps,
+    CheckRest,
     Both,
 }
 
@@ -112,7 +113,7 @@ fn in_area(
     let runtime = net::runtime_for(layout.hosts.len())?;
     let area = Area { args, cluster: &cluster, client, layout, task };
     let outcome = match task {
-        Task::CheckLamps => runtime.block_on(area.await_drivers()),
+        Task::CheckRest => runtime.block_on(area.await_rest()),
         Task::Upgrade | Task::Both => runtime.block_on(area.upgrade()),
     };
     // A name look-up that hangs must not hold up the end.
@@ -144,6 +145,16 @@ fn layout(cluster: &Cluster, domains: Option<&BTreeMap<&str, &str>>) -> Result<L
     layout.zones =
         manifest.zones.iter().map(|it| it.each_ref().map(|it| it.endpoint.host)).collect();
     Ok(layout)
+}
+
+/// The first few of some signals, if there are any.
+fn list(mut names: Vec<&str>) -> Option<String> {
+    const NAMED: usize = 20;
+    let rest = match names.split_off(NAMED.min(names.len())).len() {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    (!names.is_empty()).then(|| names.join(", ") + &rest)
 }
 
 struct Area<'a> {
@@ -199,6 +210,9 @@ impl Area<'_> {
                         let asked = done.map(|(&host, _)| self.missing_drivers(host, &look));
                         let missing = join_all(asked).await;
                         look.troubles.splice(0..0, missing.into_iter().flatten());
+                        // A neighbour may be on another protocol, so these are only listed.
+                        let links = self.missing_links(&look).filter(|_| self.task == Task::Both);
+                        look.troubles.extend(links);
                     }
                     Event::Looked(look)
                 }
@@ -235,23 +249,33 @@ impl Area<'_> {
         }
     }
 
-    async fn await_drivers(&self) -> Result<()> {
+    async fn await_rest(&self) -> Result<()> {
         let (mut surveyor, began) = (Surveyor::new(self.cluster)?.patient(), Instant::now());
         loop {
             let look = surveyor.look().await.redundancy(&self.cluster.settings);
             let asked = self.layout.hosts.keys().map(|&it| self.missing_drivers(it, &look));
-            let Some(trouble) = join_all(asked).await.into_iter().flatten().next() else {
-                return Ok(());
-            };
-            ensure!(began.elapsed() < Duration::from_secs(self.args.timeout), trouble.text);
+            let drivers = join_all(asked).await.into_iter().flatten().map(|it| it.text);
+            let links = self.missing_links(&look).map(|it| {
+                it.text + "; `status` has the cause. To pass over a link, name its input with `--unwired`"
+            });
+            let Some(trouble) = drivers.chain(links).next() else { return Ok(()) };
+            ensure!(began.elapsed() < Duration::from_secs(self.args.timeout), trouble);
             tokio::time::sleep(PAUSE).await;
         }
     }
 
+    fn is_unwired(&self, signal: &str) -> bool {
+        self.args.unwired.iter().any(|wish| trace::matches(wish, signal))
+    }
+
+    fn missing_links(&self, look: &Look) -> Option<Trouble> {
+        let inputs = look.unlinked.iter().map(String::as_str).filter(|it| !self.is_unwired(it));
+        let text = format!("no link is live to {}", list(inputs.collect())?);
+        Some(Trouble { hosts: BTreeSet::new(), nodes: BTreeSet::new(), loss: Loss::Sensors, text })
+    }
+
     /// After a stop, no instance can be compared with another that has kept its drivers. A standby need not be wired.
     async fn missing_drivers(&self, host: u32, look: &Look) -> Option<Trouble> {
-        /// So many are named.
-        const NAMED: usize = 20;
         let name = self.layout.name(host);
         let idle = BTreeSet::from_iter(self.layout.pairs.keys().map(|it| {
             let idle = if look.away.contains(it) { Instance::Home } else { Instance::Standby };
@@ -265,22 +289,16 @@ impl Area<'_> {
                 let put_off = BTreeSet::from_iter(streams.filter(|_| self.task == Task::Upgrade));
                 let is_missed = |it: &Unserved| {
                     (it.is_lost || !idle.contains(&it.node) && !put_off.contains(&it.signal))
-                        && !self.args.unwired.iter().any(|wish| trace::matches(wish, &it.signal))
+                        && !self.is_unwired(&it.signal)
                 };
                 let missed = Vec::from_iter(Vec::into_iter(all).filter(is_missed));
                 let past = match missed.iter().all(|it| it.is_lost) {
                     true => "had",
                     false => "may have had",
                 };
-                let mut names = missed.iter().map(|it| it.signal.as_str());
-                let first = Vec::from_iter(names.by_ref().take(NAMED)).join(", ");
-                let rest = match names.len() {
-                    _ if missed.is_empty() => return None,
-                    0 => String::new(),
-                    count => format!(" and {count} more"),
-                };
+                let names = list(missed.iter().map(|it| it.signal.as_str()).collect())?;
                 format!(
-                    "host {name} has no driver for {first}{rest}, which it {past} before its restart; start the drivers, or name each dead sensor and each unused lamp with `--unwired`"
+                    "host {name} has no driver for {names}, which it {past} before its restart; start the drivers, or name each dead sensor and each unused lamp with `--unwired`"
                 )
             }
         };

@@ -110,6 +110,8 @@ pub struct Look {
     pub marks: BTreeMap<u32, Away>,
     /// While the deployment is fully redundant, all of these are [of the field](Loss::is_of_field).
     pub troubles: Vec<Trouble>,
+    /// The inputs whose links are not known to be live.
+    pub unlinked: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

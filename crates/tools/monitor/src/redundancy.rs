@@ -3,6 +3,7 @@
 //! That is less than health. A dead sensor, a slow stream or a full disk is no reason to keep a security fix out.
 
 use crate::diagnosis::{Cause, Diagnosis, Faults, StreamState};
+use crate::links::LinkState;
 use crate::survey::Survey;
 use deploy::Settings;
 use deploy::upgrade::{Look, Loss, Trouble, Vitals, laggard};
@@ -102,7 +103,9 @@ impl Survey {
             loss: Loss::Service,
             text: it.text,
         }));
-        Look { hosts, away: self.away.clone(), marks: self.marks(), troubles }
+        let links = self.link_statuses().into_iter().filter(|it| it.state != LinkState::Live);
+        let unlinked = links.map(|it| it.input.signal).collect();
+        Look { hosts, away: self.away.clone(), marks: self.marks(), troubles, unlinked }
     }
 
     /// What keeps a node of these hosts, or a live host's recorder in one of their zones, from doing its part.

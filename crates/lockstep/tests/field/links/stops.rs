@@ -1,14 +1,20 @@
 //! `upgrade --stop` of a railway of areas.
 
 use super::{DECLARED, FILES, sandbox};
+use crate::support::{Background, Sandbox};
+
+fn start(options: &str) -> (Sandbox, [Background; 2]) {
+    let site = sandbox();
+    site.ok(&format!("bundle {FILES} {DECLARED} {options} --hosts hosts.toml --out b"));
+    let hosts = [("west", 1), ("east", 2)]
+        .map(|(area, number)| site.spawn(&format!("host b/areas/{area}/hosts/h{number}")));
+    site.ok("begin --bundles b");
+    (site, hosts)
+}
 
 #[test]
 fn a_lamp_that_may_never_have_had_a_driver_fails_a_stop_only_after_the_last_area() {
-    let site = sandbox();
-    site.ok(&format!("bundle {FILES} {DECLARED} --hosts hosts.toml --out b"));
-    let _hosts = [("west", 1), ("east", 2)]
-        .map(|(area, number)| site.spawn(&format!("host b/areas/{area}/hosts/h{number}")));
-    site.ok("begin --bundles b");
+    let (site, _hosts) = start("");
     let stop = "upgrade --dir b/client --stop --timeout";
     site.spawn(&format!("{stop} 300 --unwired aspect_w --unwired aspect_e"))
         .expect(0, "area west:");
@@ -21,4 +27,19 @@ fn a_lamp_that_may_never_have_had_a_driver_fails_a_stop_only_after_the_last_area
             "every area has restarted, but in area `east`: host h2 has no driver for aspect_e",
         )
     });
+}
+
+#[test]
+fn a_link_that_is_down_after_the_last_area_fails_a_stop_until_it_is_named() {
+    // With no reading of its key, `west` gives its links no values.
+    let (site, _hosts) = start("--field key_w");
+    let stop =
+        "upgrade --dir b/client --stop --unwired aspect_* --unwired key_w --unwired beyond_w";
+    crate::support::until_met("nothing else is in trouble", || {
+        let said = site.stderr(1, &format!("{stop} --timeout 2"));
+        said.contains("every area has restarted, but in area `east`: no link is live to beyond_e, ")
+    });
+    site.ok(&format!("{stop} --timeout 300 --unwired beyond_e --unwired heard_e"));
+    let alone = stop.replace("b/client", "b/client/areas/east");
+    site.expect(0, "no link is live to beyond_e, heard_e", &format!("{alone} --timeout 300"));
 }

@@ -136,6 +136,7 @@ impl World {
             away: self.away.clone(),
             marks: self.marks.clone(),
             troubles: unsound.map(trouble).chain(self.troubles.clone()).collect(),
+            unlinked: Vec::new(),
         };
         if look.troubles.len() > self.troubles.len() && !self.restarted.is_empty() {
             self.troubled_at = Some(self.now);
