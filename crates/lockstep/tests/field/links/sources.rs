@@ -172,6 +172,18 @@ fn a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way() {
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/k121-traded-names-cross-links.md"]
+fn a_link_whose_meaning_is_inverted_only_after_many_ticks_is_not_read_in_the_old_way() {
+    let site = sandbox();
+    let _hosts = start(&site, 1_500);
+    let model = MODEL
+        .replace("busy_w = key_w", "busy_w = key_w xor (count_w > 1000)")
+        .replace("if beyond_e then", "if beyond_e xor (heard_e > 1000) then");
+    site.write("model.lus", &model);
+    site.expect(2, "`aspect_e`", &change("west"));
+}
+
+#[test]
 fn an_edit_that_the_outputs_area_has_taken_long_ago_does_not_hold_up_its_reader() {
     let site = sandbox();
     let _hosts = start(&site, 1_500);

@@ -1,6 +1,7 @@
 //! Which links wait for each other, and what `plan --down` says of that.
 
-use crate::support::{Sandbox, eventually};
+use super::areas::{EAST, WEST, start_host};
+use crate::support::{Background, Sandbox, eventually};
 use deploy::api::Action;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -152,31 +153,71 @@ fn so_may_an_output_whose_trunk_has_a_copy_of_a_sensor_that_is_latched_late() {
     assert!(links.by_input["in_1"].latched_age_ms() >= 24 * 20);
 }
 
-#[test]
-fn links_join_one_trunk_only_once_their_readers_area_has_brought_their_inputs_together() {
-    use super::areas::{EAST, change, start_host};
-    let site = two_readers(&[("c1", "s out_s"), ("c3", "t out_t")]);
-    let hosts = super::host(&site, "west", 1, "c1 c3") + &super::host(&site, "east", 2, "c2 c4");
+/// Runs [`two_readers`] in two areas.
+fn start_areas(site: &Sandbox, west: &str) -> [Background; 2] {
+    let hosts = super::host(site, "west", 1, west) + &super::host(site, "east", 2, "c2 c4");
     site.write("hosts.toml", &hosts);
     site.ok(&format!("bundle {FILES} --max-age-ms 1500 --hosts hosts.toml --out bundles"));
-    let _hosts = [start_host(&site, "west", 1), start_host(&site, "east", 2)];
+    let hosts = [start_host(site, "west", 1), start_host(site, "east", 2)];
     site.ok("begin --bundles bundles");
-    let lead = || {
-        let status = site.status_of(EAST)?;
-        let saved = |name: &str| {
-            status["streams"].as_array()?.iter().find(|it| it["name"] == name)?["saved"].as_i64()
-        };
-        Some(saved("main_line")? - saved("branch")?)
-    };
     site.await_more(EAST, 10);
-    site.order(EAST, Action::Pause, "c4");
-    eventually("they are far apart", || lead().filter(|&it| it > 180));
-    site.order(EAST, Action::Resume, "c4");
+    hosts
+}
 
+fn change(area: &str) -> String {
+    format!("{} {}", super::areas::change(area), super::DECLARED)
+}
+
+fn move_signals(site: &Sandbox, signals: &[&str], [from, to]: [&str; 2]) {
     let placement = std::fs::read_to_string(site.path("placement.csv")).unwrap();
-    site.write("placement.csv", &placement.replace("out_t,c3", "out_t,c1"));
-    let change = |area| format!("{} {}", change(area), super::DECLARED);
+    let edit = |text: String, it| text.replace(&format!("{it},{from}"), &format!("{it},{to}"));
+    site.write("placement.csv", &signals.iter().fold(placement, edit));
+}
+
+fn readers_lead(site: &Sandbox) -> Option<i64> {
+    let status = site.status_of(EAST)?;
+    let saved = |name: &str| {
+        status["streams"].as_array()?.iter().find(|it| it["name"] == name)?["saved"].as_i64()
+    };
+    Some(saved("main_line")? - saved("branch")?)
+}
+
+fn part_readers(site: &Sandbox) {
+    site.order(EAST, Action::Pause, "c4");
+    eventually("they are far apart", || readers_lead(site).filter(|&it| it > 180));
+    site.order(EAST, Action::Resume, "c4");
+}
+
+#[test]
+fn links_join_one_trunk_only_once_their_readers_area_has_brought_their_inputs_together() {
+    let site = two_readers(&[("c1", "s out_s"), ("c3", "t out_t")]);
+    let _hosts = start_areas(&site, "c1 c3");
+    part_readers(&site);
+    move_signals(&site, &["out_t"], ["c3", "c1"]);
     site.expect(2, "s ahead of `in_t` in area east", &change("west"));
     ["east", "west"].into_iter().for_each(|area| _ = site.ok(&change(area)));
-    eventually("they are level", || lead().filter(|it| it.abs() < 25));
+    eventually("they are level", || readers_lead(&site).filter(|it| it.abs() < 25));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/r-merged-trunk-stalls-a-reader.md"]
+fn nor_do_they_join_if_their_inputs_have_parted_again_since_that_change() {
+    let site = two_readers(&[("c1", "s out_s"), ("c3", "t out_t")]);
+    let _hosts = start_areas(&site, "c1 c3");
+    move_signals(&site, &["out_t"], ["c3", "c1"]);
+    site.ok(&change("east"));
+    part_readers(&site);
+    site.expect(2, "s ahead of `in_t` in area east", &change("west"));
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k87-trunk-drifts-apart.md"]
+fn the_outputs_of_a_trunk_that_its_readers_change_has_made_wait_for_each_other() {
+    let site = two_readers(&[("c1", "s t out_s out_t")]);
+    move_signals(&site, &["in_t"], ["c2", "c4"]);
+    let _hosts = start_areas(&site, "c1");
+    move_signals(&site, &["in_t"], ["c4", "c2"]);
+    site.ok(&change("east"));
+    let links = deploy::Cluster::read(&site.path(WEST)).unwrap().settings.field.links;
+    assert_eq!(links.trunks()[&["c1", "c2"]].len(), 2);
 }
