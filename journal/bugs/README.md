@@ -406,6 +406,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A move repeated a train that one old driver had missed](q-move-repeats-a-train-beside-a-slow-driver.md)
 - [An outage of the recorders spent the wait for a takeover](p-outage-spends-the-wait-for-a-takeover.md)
 - [A move repeated a train if each old driver had missed one](s-move-repeats-what-each-old-driver-missed.md)
+- [A pause of the new host's driver repeated trains in a move](s-paused-new-driver-repeats-trains.md)
 
 ### Regions
 

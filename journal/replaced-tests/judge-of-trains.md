@@ -1,4 +1,4 @@
-# Two demands of `scripts/check-trains` that the guide does not make
+# Three demands of `scripts/check-trains` that the guide does not make
 
 [An overloaded trial](../bugs/r-checks-under-overload.md) had three trains "missed or merged". We traced each in the drivers' scans.
 
@@ -11,3 +11,8 @@ In that record, 3,594 trains are still demanded, where 3,601 were. Of 480 forged
 
 The product could count a returning driver sooner: one that scans 100 ms after the other's last change has seen all that the other has. That would have saved the second train, and not the first, whose driver had only its untrusted first scan before it.
 It is a further rule that needs a further time in the model check, and it matters only if the other driver has a gap as long as a train. It was not built.
+
+## A new host may be heard after `change` has ended
+
+In a later overloaded trial, a train passed at 48.34 s, between two plans. Of the new drivers only the home's saw it, and the standby took over at once because the home was out of touch. The train was latched at 49.45 s, once, and `status` was healthy at 49.70 s.
+The judge wanted it within 250 ms of the end of `change`, at 48.52 s, and so found one train missed and one invented. The promise has no deadline. The judge now waits until `status` is healthy, as it does for a host that was absent. The train still needs a pulse of its own.

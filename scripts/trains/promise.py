@@ -90,10 +90,10 @@ class Watches:
         return {it for it in hosts if self.has_counted(it, track, train)}
 
     def heard_by(self, host: int, span: Span) -> int:
-        """A leader hears of an absent host's scans when it is back, and of a new host's after the move."""
-        waits = self.absences(host) + [
-            (new[0][0], old[0][1]) for old, new in pairwise(self.plans) if host not in old[1]
-        ]
+        """A leader hears of an absent host's scans when it is back, and of a new host's when all is well."""
+        moves = [(new[0][0], old[0][1]) for old, new in pairwise(self.plans) if host not in old[1]]
+        faults = [(it.began, it.ended) for it in self.faults]
+        waits = self.absences(host) + moves + [it for it in faults if overlap([it], moves)]
         return max([span[1], *(it[1] for it in waits if overlap([it], [span]))])
 
     def looks_like_last(self, track: Track, train: int, last: Span, span: Span) -> bool:

@@ -325,6 +325,42 @@ fn a_train_that_waits_in_the_pipe_of_a_paused_driver_that_retires_is_latched() {
     until_met("it is paused before the switch", || move_from_a_paused_driver(true));
 }
 
+/// The standby comes to h2, whose `lockstep field` is paused with trains from before the change in its pipe.
+fn move_to_a_paused_driver(is_paused_throughout: bool) {
+    let site = Sandbox::new();
+    let _hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let sensors = ["h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let new = crate::Field::start_in(&site, "b/hosts/h2/data", "");
+    let scan = |is_busy: bool| new.scan(&format!(r#"{{"busy": {is_busy}, "quiet": false}}"#));
+    scan(false);
+    new.await_refusal("busy");
+    signal(new.process.pid(), Signal::STOP);
+    [false, false, true, false, true, false].into_iter().for_each(scan);
+    let first = tracks::await_clear(&site);
+
+    list_hosts(&site, &STANDBY_MOVES.1);
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    let prospect = site.path("b/hosts/h2/data").join(field::catalogue::PROSPECT);
+    let is_staged = || !is_paused_throughout && prospect.exists();
+    eventually("it is time", || (is_staged() || !is_alive(change.pid())).then_some(()));
+    signal(new.process.pid(), Signal::CONT);
+    change.expect(0, "");
+    eventually("it is read", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
+    let occupied = tracks::occupied_since(&site, first);
+    let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
+    assert!(occupied == [0, 0] || longest > LEASE, "{occupied:?}");
+}
+
+#[test]
+fn old_trains_in_the_pipe_of_a_new_driver_that_runs_on_during_the_change_are_not_repeated() {
+    move_to_a_paused_driver(false);
+}
+
+#[test]
+fn old_trains_in_the_pipe_of_a_new_driver_that_runs_on_after_the_change_are_not_repeated() {
+    move_to_a_paused_driver(true);
+}
+
 #[test]
 fn a_move_does_not_wait_for_a_retiring_driver_whose_scans_are_refused() {
     let site = Sandbox::new();

@@ -46,7 +46,8 @@ impl Mark {
     pub fn tally(self, watch: Watch) -> u64 {
         let before = match self.boot {
             boot if boot == watch.boot => self.count,
-            boot if boot == 0 || watch.shares_site_with(boot) => 0,
+            0 => watch.count - watch.count_since_boot(),
+            boot if watch.shares_site_with(boot) => 0,
             _ => watch.count,
         };
         (self.total + watch.count).saturating_sub(before)

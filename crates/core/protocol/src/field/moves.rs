@@ -80,7 +80,8 @@ impl Move {
                     meeting.iter_mut().for_each(|it| it.is_outdated |= quiet != [None; SOURCES]);
                     continue;
                 };
-                let gained = meeting.map_or(new.count, |it| Mark::new(it.new, 0).tally(new));
+                let gained =
+                    meeting.map_or(new.count_since_boot(), |it| Mark::new(it.new, 0).tally(new));
                 let before = meeting.map(|it| it.old).or(first).map(|it| Mark::new(it, 0));
                 let missed = before
                     .filter(|it| it.is_of(old))
@@ -125,8 +126,8 @@ impl Move {
             old.marks[source].filter(|mark| mark.is_of(watch)).map(|mark| mark.tally(watch))
         };
         let first = (0..SOURCES).filter_map(|it| total_at(it, self.first[it]?)).min();
-        // Any train that it has counted came after the first round.
-        let least = |watch: Watch| first.map(|total| total + watch.count);
+        // Its boot began after the first round.
+        let least = |watch: Watch| first.map(|total| total + watch.count_since_boot());
         let Some((latest, _)) = self.known[1][source] else { return first.map(Mark::before_boot) };
         let meetings =
             self.meetings[source].into_iter().enumerate().filter_map(|(other, meeting)| {

@@ -1,7 +1,7 @@
 //! A driver's scans of one controller's inputs. This is where trains and lapses are counted.
 
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, take_time};
-use super::{LEASE, Relayed, TICK, Watch, patience};
+use super::{LEASE, Relayed, SKEW, TICK, Watch, patience};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -44,6 +44,8 @@ struct Line {
     passed: Option<(bool, Watch)>,
     /// The watch that this driver has kept in other cells, until its first scan in these.
     resumed: Option<Watch>,
+    /// Whether this driver has begun the watch, and has had only old scans since.
+    is_catching_up: bool,
     /// For a link, whose linker has done the counting.
     relayed: Option<Relayed>,
 }
@@ -141,11 +143,18 @@ impl Scanner {
                 (Some(watch), _) => (watch, has_lapsed),
                 (_, Some(own)) if line.is_own() => (own.watch, has_lapsed),
                 (_, Some(inherited)) => (inherited.watch, next.at >= inherited.taken + LEASE),
-                (None, None) => (Watch::begin(self.boot, first), false),
+                (None, None) => {
+                    line.is_catching_up = true;
+                    (Watch::begin(self.boot, first), false)
+                }
             };
             watch.lapses += u64::from(has_lapsed && line.safe.is_some());
             watch.scan(first);
             (watch.count, watch.reads_safe) = (watch.count + since.count, reads_safe);
+            line.is_catching_up &= taken + SKEW / 2 < next.at;
+            if line.is_catching_up && watch.count > 0 {
+                watch.backdate();
+            }
             line.point = Some(Point {
                 bits: Some(bits),
                 watch,
