@@ -21,6 +21,24 @@ So the rule adds falls only for a stream that goes on, but stays over 180 ms old
 
 A lamp that has fallen needs no extra time in hand for the watchdog, as it does for the margin. A map may be accepted with no time to spare, and its lamp might then never be lit again.
 
+## Measurements
+
+We ran generated railways of 16 controllers with standbys, two gateways, and a device with a real watchdog of 300 ms and the lamps of four controllers. Each trial switched or killed one of those controllers' leaders.
+The runs had four cores of a busy machine, some beside processes that only spin. No lamp fell in the calm 8 s before the trials of any run.
+
+| Railway, and planned age | Device's times, ms | Spinning | Trials with a fall, before | With the rule |
+|---|---|---|---|---|
+| `line`, 128 | 20 and 60 | 0 | not run | 0 of 24 |
+| `junctions`, 146 | 20 and 60 | 0 | 0 of 64 | 0 of 64 |
+| | | 8 or 12 | 0 of 40 | 2 of 160 |
+| | four units of 5 and 30 | 0 | 0 of 40 | 2 of 64, in a run in which the machine's load leapt to 226 and requests timed out |
+| | | 8 or 20 | 0 of 100 | 7 of 220 |
+
+So an overloaded machine pays for the rule with a few more falls. We traced two. In both, values stayed over the watchdog's age after the takeover, so the new leader's first write came later, and the old leader's gateway put the lamp out at its margin.
+Letting that first write pass would spare them, but a death just after it would leave a Green too long, so we did not.
+
+`chaos` declares the longest watchdog that is accepted, and so leaves its oldest lamps no time above their planned age. Its calm trial on 16 controllers had no blink in 40 s.
+
 ## Cost
 
 A neighbour's new value waits while a lamp is late, which is for up to about 200 ms in a takeover, and stays within its limit.

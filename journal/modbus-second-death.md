@@ -29,3 +29,20 @@ Only the last was built.
 - A living gateway's heartbeat can be 80 ms old when it is read. With a shorter threshold than the lease, a lamp that falls in a stall would take the other host's lamps along.
 - A gateway vouched only if a write of its own had lately got through. Two that waited would then have stopped vouching, and waited for each other. So a write that is put off counts too, and a gateway whose writes fail does not wait.
 - A new leader's lamp may show the dead gateway's Green, so its first write waits no longer than that lamp's own rescue would.
+
+## Real ages
+
+Once a gateway [held its own lamps to their real ages](modbus-real-ages.md), we built the same for a shared unit, with no planned age in the rule. A gateway vouches only while the lamps that it leads last for an answer, the watchdog and a fixed *slack*.
+The other writes only within that slack of a heartbeat, less 20 ms for its way, and otherwise waits or rescues. We ran it with split leads on a device of 20 ms, with four controllers' lamps of `junctions`, a watchdog of 300 ms and the default limit.
+
+| Lamps | Slack, ms | Falls in 8 calm seconds | Takeovers with a fall |
+|---|---|---|---|
+| The railway's aspects, 90 to 140 ms old | 60 | 100 | 15 of 16 |
+| | 100 | 168 | 15 of 16 |
+| Beside their sensors | 60 | 0 | 0 of 16, and 1 of 20 on overloaded cores |
+| | 100 | 89 | 15 of 16 |
+
+The value's age and the slack must share 180 ms, and a heartbeat was 20 to 55 ms old when it was read, on one machine. So there is a narrow window for lamps beside their sensors, and none for the railway's own.
+We took it out again. Using it only for young lamps would need the planned age once more, and any slower network would blink them. A limit that has the time for a second death remains the remedy.
+
+For the same reason, the rescue still waits by the planned age. A gateway that stopped vouching for a lamp that is older would have all its lamps put out whenever one of its streams stalls.

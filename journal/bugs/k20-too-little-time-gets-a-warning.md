@@ -21,6 +21,8 @@ So the refusal still takes both ordinary devices off both railways. It would spa
 
 We then took one connection's time out of the margin, to make room. Four simulations failed, two of them random ones in which a sound unit's lamp must be safe in time.
 
+Both devices get the warning on `junctions`, and [dropped no lamp there](../modbus-real-ages.md#measurements) at ordinary takeovers, unless the machine was overloaded. So the refusal would take away maps that work.
+
 ## Test
 
 `a_map_whose_lamp_would_fall_at_a_slow_takeover_is_refused` in `crates/lockstep/tests/field/modbus` is expected to fail.
