@@ -6,7 +6,7 @@ use super::places::Places;
 use super::timeline::{Seen, Timeline};
 use super::{AFTER_MS, BEFORE_MS, Context, Event};
 use super::{controller_of, first_and_more, near, other_than, sorted};
-use deploy::events::{Command, Fact, Failing, Mishap, Notice, STALL_MS};
+use deploy::events::{Command, Fact, Failing, Mishap, Notice, STALL_MS, Term};
 use std::collections::{HashMap, HashSet};
 
 /// Why a leader was replaced.
@@ -77,7 +77,7 @@ pub(super) fn events(
 ) -> Vec<Event> {
     // An instance that runs on soon finds that it is deposed, and says why.
     let mut depositions = HashMap::<&str, Vec<(u64, &str, Option<Failing>)>>::new();
-    let mut returns = HashMap::<&str, Vec<u64>>::new();
+    let mut returns = HashMap::<&str, Vec<(u64, Term)>>::new();
     let mut standstills = HashMap::<&str, Vec<_>>::new();
     for &Seen { at, host, fact, .. } in &timeline.all {
         match fact {
@@ -88,7 +88,7 @@ pub(super) fn events(
             Fact::Deposed { node, failing } => {
                 depositions.entry(node).or_default().push((at, host, *failing))
             }
-            Fact::Takeover { node, .. } => returns.entry(node).or_default().push(at),
+            Fact::Takeover { node, term } => returns.entry(node).or_default().push((at, *term)),
             _ => {}
         }
     }
@@ -96,8 +96,9 @@ pub(super) fn events(
     let deposition = |node: &str, at: u64| {
         let all = depositions.get(node)?;
         let next = *all.get(all.partition_point(|it| it.0 + AFTER_MS < at))?;
-        let has_returned =
-            || returns.get(node).is_some_and(|all| all.iter().any(|it| (at..next.0).contains(it)));
+        let has_returned = || {
+            returns.get(node).is_some_and(|all| all.iter().any(|it| (at..next.0).contains(&it.0)))
+        };
         let was_away = next.2 == Some(Failing::StoodStill) && !has_returned();
         (next.0 <= at + BEFORE_MS || was_away).then_some((next.1, next.2))
     };
@@ -129,7 +130,7 @@ pub(super) fn events(
             let boot = |it: &Seen| it.observation.id().map(|it| it.boot);
             let life =
                 timeline.lives_of(began.host).iter().find(|it| it.boot.number() == boot(&began));
-            let is_told = |it: &Vec<u64>| it.iter().any(|it| it.abs_diff(at) <= BEFORE_MS);
+            let is_told = |all: &Vec<(u64, Term)>| all.iter().any(|it| old < it.1 && it.1 <= *term);
             node != new_name
                 && old.plan == term.plan
                 && old < *term

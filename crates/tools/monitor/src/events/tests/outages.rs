@@ -222,6 +222,19 @@ fn a_lead_that_moves_while_the_recorders_are_away_is_a_takeover() {
 }
 
 #[test]
+fn such_a_takeover_is_listed_although_its_instance_takes_over_just_before_or_after() {
+    let told = |node, at, epoch| [(at, leading(node, epoch)), (at, takeover(node, epoch))];
+    let east = [&[(500, leading("c0", 1))][..], &told("c0", 11_000, 3)].concat();
+    let untold = |at, epoch| [(at, leading("c0+standby", epoch))];
+    for west in [
+        [&untold(10_000, 2)[..], &told("c0+standby", 12_000, 4)].concat(),
+        [&told("c0+standby", 10_000, 2)[..], &untold(12_000, 4)].concat(),
+    ] {
+        assert_eq!(texts("takeover", &ALL, &east, &west).len(), 3);
+    }
+}
+
+#[test]
 fn the_stall_of_a_host_that_is_late_for_a_change_ends_when_the_new_plan_runs() {
     let mut models = Models::default();
     models.plans = vec![(0, 0), (5, 0)];

@@ -1,0 +1,8 @@
+# A later takeover erased one that `events` had listed
+
+Found by model-run outside testing, and in one of our own recorded runs.
+
+- **How it showed:** A home got its lead back as its zone started again. After two `switch`es within 5 s, `events` no longer had that takeover, and exited 0.
+- **Cause:** A host notes most takeovers twice, as a lead and as a takeover. The reader dropped a lead if its instance had any takeover within 5 s.
+- **Fix:** It drops a lead only for a takeover whose term is after the other instance's last, and no later than that lead's.
+- **Test:** `such_a_takeover_is_listed_although_its_instance_takes_over_just_before_or_after`.
