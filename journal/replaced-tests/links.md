@@ -25,7 +25,7 @@ trade of roles where the home is silent, and adds an assertion for every control
 ## With the rule that no link is later than planned
 
 `a_lamps_planned_age_counts_the_last_link_of_its_trunk_whichever_area_has_changed` bundled the output's area with a longer path, and then the reader's. Between the two, the reader's plan was 200 ms short, which is now refused.
-The test demands that refusal, bundles the reader first, and makes its old check of the lamp's age.
+The test demands that refusal, bundles the reader first, and makes its old check of the lamp's age. It repeats that check beside the output's stored plan, as a second reading asked.
 
 `scripts/check-areas` dated a link's latch by the reader's stamp of the same tick, which [may be later than the latch](../bugs/r-checks-under-overload.md). It now takes the last stamp that the log has before the latch, which is about one tick earlier.
-It also judges the rows that have no stamp of their own. Its limits, faults and seeds are the same.
+It also judges the rows that have no stamp of their own, and fails itself unless it would find a value that is stored 60 ms after its end. Its limits, faults and seeds are the same.

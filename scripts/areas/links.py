@@ -103,6 +103,10 @@ def missed_forgeries(record: Record, saved: list[Values], rows: list[Row]) -> li
         "an expired value": [replace(first, at=last.at)],
         "a value with a false flag": [replace(last, valid=(False,) * 4)],
     }
-    return [
-        f"missed {name}" for name, it in forged.items() if not violations(record, 500, saved, it)
-    ]
+    missed = [name for name, it in forged.items() if not violations(record, 500, saved, it)]
+    # A tenth of the ticks must be dated so closely that such a value would show.
+    calm = sorted(sound, key=lambda it: it.stored - it.at)[len(sound) // 10]
+    stamp = record.stamps[bisect_left(record.stamps, calm.stored - 560) - 2]
+    if stamp < calm.stored and age(record, replace(calm, values=(str(stamp),))) <= 500:
+        missed.append("a value that is stored 60 ms after it has expired")
+    return [f"missed {name}" for name in missed]

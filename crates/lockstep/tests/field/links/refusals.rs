@@ -289,9 +289,12 @@ fn a_lamps_planned_age_counts_the_last_link_of_its_trunk_whichever_area_has_chan
     assert!(green_ms("long") >= green_ms("short") + 200);
     std::fs::remove_dir_all(site.path("short/areas/west")).unwrap();
     site.expect(2, "Change that area first", &format!("bundle {files} --area west --out short"));
-    std::fs::remove_dir_all(site.path("short/areas/east")).unwrap();
-    for area in ["east", "west"] {
-        bundle(&format!("--area {area} --out short"));
-    }
-    assert_eq!(green_ms("short"), green_ms("long"));
+    let renew_east = || {
+        std::fs::remove_dir_all(site.path("short/areas/east")).unwrap();
+        bundle("--area east --out short");
+        assert_eq!(green_ms("short"), green_ms("long"));
+    };
+    renew_east();
+    bundle("--area west --out short");
+    renew_east();
 }
