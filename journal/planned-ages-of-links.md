@@ -19,13 +19,13 @@ One rule is checked whenever one area gets a plan: no link is later than its rea
 | Option | Why not |
 |---|---|
 | Take the greater of the source's stored figure and its plan from the files | It was worked through on paper. A stored figure mixes what runs with what its area expects, so on a ring of three areas each change waits for another. And it misses a link that passes through a neighbour. |
-| The link falls, or the gateway holds a lamp safe, when values are older than planned | It needs no plan, but each slow moment would then stop trains. |
+| Only the gateway's rule that [a late lamp falls](modbus-real-ages.md) | It was built at the same time, and keeps the limit with no plan. But a link that is planned too young would then stop trains, and a rescue with split leads still goes by the plan. |
 | The source's change also changes its readers | It would pause areas that the operator has not named, and need them to be up. |
 | An option that gives an area new ages and keeps its plan | It would spare the steps for two areas that both become later. It is a new feature, and two ways exist without it. |
 | No tolerance | Any new plan moves ages by a few milliseconds, so nearly every edit would need its neighbours changed first. |
 
 The tolerance is 60 ms against the reader's stored figure, so it does not add up over changes. We began with 40 ms. That refused the edit of two existing tests, which puts one link before an output (138 to 189 ms).
-A planned age has such room in calm running: outside testing saw a lamp that was planned at 154 ms arrive 35 ms old. That is one measurement, and no proof.
+A planned age has such room in calm running: outside testing saw a lamp that was planned at 154 ms arrive 35 ms old. That is one measurement, and no proof: a lamp two hops from its sensor was later seen near its planned age after a few restarts. The gateway's rule covers the rest.
 
 ## Cost
 

@@ -17,7 +17,7 @@ use provision::{Arrangement, Planned};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, HashMap};
 
-/// One more hop or link on an output's path. A planned age takes every step to be slow, and so has room for that.
+/// One more hop or link on an output's path. With less, most edits would need the neighbours changed first.
 const TOLERANCE_MS: u64 = 3 * trace::TICK_MS as u64;
 
 /// The railway round the one area that gets a new plan.
@@ -116,7 +116,7 @@ impl Neighbours {
             let before_ms = before.get(&input.signal).map_or(0, Link::latched_age_ms);
             if before_ms <= planned_ms + TOLERANCE_MS || age_ms > before_ms + TOLERANCE_MS {
                 refuse!(
-                    "{place}: under this plan {cause}, so a dead gateway's lamp could outlast the age limit there. Change \
+                    "{place}: under this plan {cause}, so lamps there could miss their deadlines. Change \
                      that area first, with the same files and options. If that is refused in the same way, make the two \
                      areas' edits one after the other, or leave this area's late links out of --links until both have changed"
                 );
