@@ -117,7 +117,7 @@ class Judge:
         may_share = 1
         for n, span in enumerate(self.trains):
             counters = self.watches.counters(self.track, n, span)
-            heard = min((self.watches.heard_by(it, span) for it in counters), default=span[1])
+            heard = min((self.watches.latched_by(it, span) for it in counters), default=span[1])
             ticks = self.ticks((span[0], heard))
             causes.append(ticks)
             if ticks.stop == len(self.values):

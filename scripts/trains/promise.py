@@ -90,11 +90,18 @@ class Watches:
         return {it for it in hosts if self.has_counted(it, track, train)}
 
     def heard_by(self, host: int, span: Span) -> int:
-        """A leader hears of an absent host's scans when it is back, and of a new host's when all is well."""
-        moves = [(new[0][0], old[0][1]) for old, new in pairwise(self.plans) if host not in old[1]]
-        faults = [(it.began, it.ended) for it in self.faults]
-        waits = self.absences(host) + moves + [it for it in faults if overlap([it], moves)]
+        """A leader hears of an absent host's scans when it is back, and of a new host's after the move."""
+        waits = self.absences(host) + self.moves_to(host)
         return max([span[1], *(it[1] for it in waits if overlap([it], [span]))])
+
+    def moves_to(self, host: int) -> list[Span]:
+        return [(new[0][0], old[0][1]) for old, new in pairwise(self.plans) if host not in old[1]]
+
+    def latched_by(self, host: int, span: Span) -> int:
+        """A new host's train may be late until `status` is healthy. That excuses no break and no loss."""
+        faults = [(it.began, it.ended) for it in self.faults]
+        waits = (it for it in faults if overlap([it], self.moves_to(host)))
+        return max([self.heard_by(host, span), *(it[1] for it in waits if overlap([it], [span]))])
 
     def looks_like_last(self, track: Track, train: int, last: Span, span: Span) -> bool:
         """Whether no driver counted both of two trains, which had no rest between them."""
@@ -103,9 +110,10 @@ class Watches:
         return is_split and self.rejoined(track, [*first, *second], last[1]) > span[0]
 
     def returns(self, track: Track, host: int) -> list[Span]:
-        """From each lapse in which a train passed until the next rest. Its tally is then behind."""
+        """From each lapse in which it missed a train until the next rest. Its tally is then behind."""
         trains = track.trains() if self.has_standby else []
-        missed = (it for it in self.lapses[host] if overlap([it], trains))
+        unseen = [it for n, it in enumerate(trains) if not self.has_counted(host, track, n)]
+        missed = (it for it in self.lapses[host] if overlap([it], unseen))
         return [(a, self.rejoined(track, [], b)) for a, b in missed]
 
     def has_counted(self, host: int, track: Track, train: int) -> bool:

@@ -75,17 +75,21 @@ impl Move {
             let Some((new, since, scanned)) = new else { continue };
             let quiet =
                 steady[0].map(|it| it.filter(|it| scanned.min(it.2) > since.max(it.1) + SKEW));
-            for ((old, meeting), first) in quiet.into_iter().zip(&mut *meetings).zip(self.first) {
+            let counted: [_; SOURCES] = core::array::from_fn(|source| {
+                let before = meetings[source].map(|it| it.old).or(self.first[source])?;
+                let (before, (old, ..)) = (Mark::new(before, 0), quiet[source]?);
+                before.is_of(old).then(|| before.tally(old))
+            });
+            // Each old source may have counted other trains than the other.
+            let most: u64 = counted.iter().flatten().sum();
+            for ((old, meeting), counted) in quiet.into_iter().zip(&mut *meetings).zip(counted) {
                 let Some((old, ..)) = old else {
                     meeting.iter_mut().for_each(|it| it.is_outdated |= quiet != [None; SOURCES]);
                     continue;
                 };
                 let gained =
                     meeting.map_or(new.count_since_boot(), |it| Mark::new(it.new, 0).tally(new));
-                let before = meeting.map(|it| it.old).or(first).map(|it| Mark::new(it, 0));
-                let missed = before
-                    .filter(|it| it.is_of(old))
-                    .map_or(0, |it| gained.saturating_sub(it.tally(old)));
+                let missed = counted.map_or(0, |_| gained.saturating_sub(most));
                 let extra = meeting.map_or(0, |it| it.extra) + missed;
                 *meeting = Some(Meeting { new, old, extra, is_outdated: false });
             }
@@ -254,12 +258,20 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "expected to fail: journal/bugs/s-move-repeats-what-each-old-driver-missed.md"]
     fn two_trains_that_each_old_source_sees_one_of_with_no_rest_between_are_two_to_the_new_source()
     {
         let (counts, marks) = ([1, 1, 2], [0, 1].map(|it| Some(Mark::new(watch(it, 1), 2))));
         let old = Ledger { total: 2, marks, ..Ledger::unwatched(1) };
         let carried = heard(&[[0; 3], [0; 3], counts, counts]).carry(old, ORIGINS);
+        assert_eq!(carried.tally(0, watch(2, 2)), Some(2));
+    }
+
+    /// Its counts are those of the test before.
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/s-move-repeats-what-each-old-driver-missed.md"]
+    fn a_train_that_only_the_new_source_sees_counts_although_no_rest_is_heard_before_the_next() {
+        let counts = [1, 1, 2];
+        let carried = heard(&[[0; 3], [0; 3], counts, counts]).carry(aligned(counts), ORIGINS);
         assert_eq!(carried.tally(0, watch(2, 2)), Some(2));
     }
 
