@@ -11,6 +11,9 @@ A gateway repeated a Green until its value had only the margin left, which is 14
 
 A unit is written only while the real ages of its lit lamps leave time for an answer and the watchdog. Otherwise its writes wait, and the late lamps fall when something can wait no longer. [The decision](../modbus-real-ages.md) has the options, the measurements and the cost.
 
+The first form let any gateway that had just begun to lead leave a late lamp alone for half of the watchdog's time. Model-run outside testing restarted a gateway beside a late stream, and its other lamps' writes kept the last one's Green lit for 555 ms.
+The older wait of a lease had the same fault. Now only a lamp that the other host has had is left alone, and the unit's writes then wait from a lease after that host's last heartbeat, whatever the plan says.
+
 ## Tests
 
 `late_values.rs` in `crates/host/modbus/tests/simulation`, and `no_green_is_written_that_the_watchdog_could_not_put_out_in_time` in `crates/lockstep/tests/field/modbus`.

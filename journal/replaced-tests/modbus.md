@@ -134,5 +134,5 @@ while the device keeps its declared times. It is weaker for 3 s after the device
 | `ordinary.rs` | A late stream, or the gateway's own word, excused a fall. | Only the kernel's does: a thread of the run, a gateway or the server waited 15 ms for a processor within 50, or a probe's sleep and fsync took 15 ms too long. A third case has four controllers and split leads. It lets its two new gateways settle for 50 ticks, since they blink each other's lamps until they have heard of each other. |
 | `no-flicker` in `chaos` | It excused two writes on any new connection for 3 s after any stall. | The lamp's write before must have been on another connection, or the first on this one. And the stall must be later than the last write that cannot have timed out. |
 | `changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms` | Its map was refused: the lamps of `junctions` are planned at up to 213 ms, and it declared a watchdog of 300. | It declares 250. Its device has no watchdog, so nothing else changes. |
-| `a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a_serial_line`, again | A Green that is [too old for the watchdog](../bugs/s-late-value-outlasts-the-watchdog.md) is no longer repeated, so several reads may follow the last one. | The same maps and times. Each cycle that leaves the lamp lit must meet the deadline that its repeat had to meet. |
+| `a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a_serial_line`, again | A Green that is [too old for the watchdog](../bugs/s-late-value-outlasts-the-watchdog.md) is no longer repeated, so several reads may follow the last one. | The same maps and times. Each cycle that leaves the lamp lit must meet the deadline that its repeat had to meet. A second reader missed the one read after each earlier Green, which is demanded again. |
 | `ordinary.rs`, again | A second reader found the machine's excuse wider than before: 15 ms in any thread, at any time of the trial. | It takes 25 ms again, and a sleep, an fsync and the test's own look no longer add up. A stall now excuses only the falls of the next 500 ms, and each fall needs one. |

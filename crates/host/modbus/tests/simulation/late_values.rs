@@ -1,5 +1,6 @@
 //! Streams that are later than their unit's watchdog allows, and a gateway that may die at any moment.
 
+use crate::pair::Pair;
 use crate::world::*;
 use rand::prelude::*;
 
@@ -84,6 +85,41 @@ fn a_stream_that_stays_late_or_stalls_costs_only_its_own_lamp_until_it_is_on_tim
             assert!(lamps[1..].iter().all(|it| it.falls == 0), "{map:?}, {late} ms, at {moment}");
             assert!(world.field.units.iter().all(|it| it.unfed < WATCHDOG));
         }
+    }
+}
+
+#[test]
+fn a_new_gateway_does_not_feed_the_watchdog_for_a_lamp_that_the_last_one_has_left() {
+    for (map, is_killed_too) in
+        [DEVICE, CROWDED].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        for moment in 0..60 {
+            let mut world = world(map, 170);
+            world.run(moment);
+            (world.has_ended, world.field.lamps[0].aspect) = (true, YELLOW);
+            world.run(150);
+            hold_up(&mut world, 1, 70, 70);
+            world.restart();
+            world.has_ended = false;
+            world.run(if is_killed_too { 60 } else { LIMIT });
+            assert_eq!(kill(&mut world), 0, "{map:?} at {moment}");
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_feed_the_watchdog_for_a_dead_gateways_late_lamp() {
+    for moment in 0..40 {
+        let mut pair = Pair::new(Map { answer: 1, reads: 0, ..DEVICE }, &[1, 1]);
+        pair.raise_limit(1_000);
+        pair.lamps[0].delay = 1_000;
+        pair.run(1_100 + moment);
+        (pair.sides[1].cycle, pair.lamps[0].aspect) = (None, YELLOW);
+        pair.run(180);
+        pair.lamps[0].delay = 1_060;
+        (0..2).for_each(|lamp| pair.take_over(lamp, 0));
+        pair.run(pair.life);
+        assert_eq!((pair.lamps[0].late, pair.lamps[1].shown), (0, GREEN), "at {moment}");
     }
 }
 

@@ -99,6 +99,8 @@ pub struct Side {
 #[derive(Clone, Default)]
 pub struct Lamp {
     pub aspect: u16,
+    /// How much older than usual its values come.
+    pub delay: u64,
     pub shown: u16,
     /// When the last saved tick with each aspect is too old.
     until: [u64; 3],
@@ -214,7 +216,7 @@ impl Pair {
 
     fn save(&mut self, lamp: usize, side: usize) {
         let (instance, lamp) = (&mut self.sides[side].host.instances[lamp], &mut self.lamps[lamp]);
-        (instance.saved, instance.until) = (lamp.aspect, self.now + TICK + self.life);
+        (instance.saved, instance.until) = (lamp.aspect, self.now + TICK + self.life - lamp.delay);
         instance.leads_until = self.now + LEASE;
         lamp.until[usize::from(lamp.aspect)] = instance.until;
     }

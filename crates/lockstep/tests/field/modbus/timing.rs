@@ -89,6 +89,8 @@ fn a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a
                 assert!(own[..at].last().is_none_or(is_in_time), "{green:?} before {limit:?}");
                 let reads = own[at + 1..].iter().take_while(|it| !it.is_write);
                 let reads = Vec::from_iter(reads);
+                let is_last = own[at + 1..].iter().all(|it| it.word(RED) != Some(1));
+                assert!(is_last || reads.len() <= 1, "after {green:?}: {own:?}");
                 assert!(
                     reads.into_iter().rev().skip(1).all(is_in_time),
                     "after {green:?}: {own:?}"

@@ -42,6 +42,8 @@ pub struct Head {
     lit_until: Option<Duration>,
     /// Its last write, if the device has acknowledged that.
     shown: Option<Vec<u16>>,
+    /// Whether it may still show what an earlier gateway of this host has left, for which nobody else answers.
+    is_orphan: bool,
     stage: Stage,
     has_fallen: bool,
     /// Its safe value, and how long its unit's watchdog takes.
@@ -118,6 +120,7 @@ impl Head {
             contested_until: Duration::ZERO,
             lit_until: None,
             shown: None,
+            is_orphan: true,
             stage: Stage::Nothing,
             has_fallen: false,
             fallback: Vec::new(),
@@ -205,6 +208,8 @@ impl Head {
             self.has_relieved = false;
         }
         self.judge(&order, timing, now);
+        self.is_orphan &=
+            order.duty != Duty::Leave || order.sharing.is_none_or(|it| it.is_undecided);
         self.leads = self.leads.or(Some(now)).filter(|_| order.duty == Duty::Lead);
         (self.wish, self.sharing, self.is_rescued) = (None, order.sharing, false);
         self.safe = (order.duty != Duty::Lead && !self.holds).then(|| order.safe.clone());
@@ -245,7 +250,9 @@ impl Head {
             None => false,
         });
         let is_new = |time| self.leads.is_some_and(|since| now < since + time);
-        let may_wait = |time| is_new(time) && self.stage == Stage::Nothing && !self.is_lit();
+        let may_wait = |time| {
+            is_new(time) && self.stage == Stage::Nothing && !self.is_lit() && !self.is_orphan
+        };
         let patience = LONGEST_WAIT.min(self.watchdog / 2);
         let stays_safe = !self.is_lit()
             && !self.has_fallen
@@ -304,7 +311,7 @@ impl Head {
         if wish.until.is_none() && sent >= self.contested_until {
             self.stage = Stage::Settled;
         }
-        (self.acknowledged, self.confirmation) = (now, self.leads_until());
+        (self.acknowledged, self.confirmation, self.is_orphan) = (now, self.leads_until(), false);
         self.has_relieved |=
             wish.is_live && self.leads.is_some() || self.is_settled() || self.sharing.is_none();
         if self.is_settled() || !self.has_relieved {

@@ -4,7 +4,7 @@
 //! the other's word is overdue, its own writes wait, and one that can wait no longer begins a *rescue*: the lamps that it
 //! does not lead get their safe values. A rescue also makes up for the writes from before the word was overdue.
 
-use super::{Failure, Head, LONGEST_WAIT, REST, Wish, late};
+use super::{Failure, Head, LONGEST_WAIT, REST, Stage, Wish, late};
 use crate::cycle::Timing;
 use field::LEASE;
 use std::ops::Range;
@@ -44,9 +44,12 @@ impl Head {
     fn word(&self, timing: &Timing) -> Option<Word> {
         let (sharing, life) = (self.sharing?, self.sharing?.life?);
         let longest = if self.is_ending { LONGEST_WAIT } else { Duration::MAX };
+        // A new leader leaves a lamp alone since its stream is late, so the planned age says nothing of it.
+        let is_left_alone = self.leads.is_some() && self.stage == Stage::Nothing;
+        let lasts = if is_left_alone { Duration::ZERO } else { life };
         Some(Word {
             known: sharing.vouched.max(self.acknowledged),
-            harmless: life
+            harmless: lasts
                 .saturating_sub(timing.heartbeat_lag() + timing.unattended(self.watchdog)),
             patience: life.saturating_sub(timing.rescue()).min(longest),
             watchdog: self.watchdog,
