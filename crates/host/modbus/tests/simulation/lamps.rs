@@ -199,9 +199,14 @@ fn a_lamp_outlasts_a_gap_of_its_spare_time() {
 #[test]
 fn a_new_leader_whose_first_value_is_old_leaves_the_lamp_until_that_has_run_out() {
     let mut world = World::cold(DEVICE, 0);
-    world.each_lamp(|lamp| lamp.shown = GREEN);
-    world.run(1);
-    world.each_lamp(|lamp| lamp.is_stalled = true);
+    // The gateway has written before, and the last leader has lit the lamps since.
+    world.each_lamp(|lamp| lamp.aspect = RED);
+    world.run(100);
+    world.each_lamp(|lamp| (lamp.duty, lamp.aspect) = (Duty::Leave, GREEN));
+    world.run(100);
+    world.sent.clear();
+    world.field.epoch += 1;
+    world.each_lamp(|lamp| (lamp.duty, lamp.shown, lamp.is_stalled) = (Duty::Lead, GREEN, true));
     world.run(60);
     assert!(!world.sent.is_empty() && world.sent.iter().all(|it| !it.is_write()));
     world.stall();
