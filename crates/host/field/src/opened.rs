@@ -219,7 +219,11 @@ impl Parsed {
         let text = contents(file).map_err(&failed)?;
         let damaged = |cause| failed(io::Error::other(cause));
         if serde_json::from_slice::<Head>(&text).map_err(damaged)?.format != FORMAT {
-            return Err(Error::Version);
+            // Another release may just have left it, for a host that is starting on this one.
+            let other: serde_json::Value = serde_json::from_slice(&text).map_err(damaged)?;
+            let port = other["ports"][0]["path"].as_str();
+            let has_ended = port.is_some_and(|it| !Path::new(it).exists());
+            return Err(if has_ended { Error::NotStarted(dir.into()) } else { Error::Version });
         }
         let (mut catalogue, is_here): (Catalogue, _) = parse(dir, &text).map_err(&failed)?;
         if !is_here && !catalogue.ports.is_empty() && !catalogue.is_defunct() {

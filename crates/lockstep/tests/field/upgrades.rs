@@ -522,3 +522,19 @@ fn an_upgrade_waits_for_a_host_that_is_just_restarting() {
     railway.hosts.push(railway.start_host("third"));
     finish(upgrade).expect(0, "that takes 0 steps");
 }
+
+#[test]
+fn a_catalogue_that_a_stopped_release_has_left_counts_as_none() {
+    let site = Sandbox::new();
+    fs::create_dir(site.path("run")).unwrap();
+    let leave = |port: &str| {
+        site.write(
+            "run/field.json",
+            &format!(r#"{{"format": 6, "ports": [{{"path": "{port}"}}]}}"#),
+        )
+    };
+    leave("run");
+    site.expect(2, "the controllers run under another version", "field --dir run");
+    leave("gone");
+    site.expect(2, "no controllers have been started", "field --dir run");
+}
