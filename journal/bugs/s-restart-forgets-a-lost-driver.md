@@ -4,8 +4,16 @@ Found by a model-run second reading of [the last fix](r-stop-passes-over-a-missi
 
 - **How it showed.** A stop exited 1 for a missing driver. Another binary was installed, and the next stop exited 0 with that driver still missing.
 - **Cause.** A host's note to its next process said only which signals had a driver just then.
-- **Fix.** The note keeps a signal that has lost its driver. It also keeps a doubt, as after 0.5.0, once a stop has asked about it. For that, the command asks a host only after its restart. What it had heard before was never used.
+- **Fix.** Until a stop has succeeded, the note keeps a signal that has lost its driver. It also keeps a doubt, as after 0.5.0, once a stop has asked about it. For that, the command asks a host only after its restart. What it had heard before was never used.
 - **What we did not do.** The reading proposed to keep only what is known to be lost. That leaves the likeliest case open, since after 0.5.0 no lamp is known. Keeping every doubt would be simpler, but then the first stop after any boot would halt for each dead sensor and each unused lamp.
 - **Tests.** `a_stop_fails_each_time_if_one_driver_of_several_has_not_come_back` for a loss, and `a_stop_passes_over_sensors_that_are_known_to_have_been_dead_and_over_no_others` for a doubt. Both now restart the hosts again. `a_stop_passes_over_sensors_that_were_dead_before_its_first_restart_of_their_host` holds the other side.
-- **Cost.** A sensor that had a driver at one upgrade, and has died since, halts each later stop until `--unwired` names it. A host cannot tell that from a driver which a stop has lost.
+- **Cost.** One more request to each host, at the end of a stop.
 - **What remains.** A reboot or a `change` ends the note. A driver that is missing from then until the next upgrade counts as one that was never there. The command still lists unread sensors at its end.
+
+## A regression
+
+At first the note kept a lost driver for good, and we took that for a fair cost. Model-run outside testing showed what it meant: a driver that was taken out of service after one upgrade halted the next stop after its first area, with a false cause.
+
+A stop now tells each host of its success, which ends the memory. A rolling upgrade begins none. The tester had proposed to forget each signal whose driver has been seen again. But a driver of the same protocol outlives its host's restart, is seen, and may then be lost by `--restart-drivers`.
+
+`a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded` is the test. So the old test that dropped a driver after a stop had succeeded, and demanded exit 1 of the next, has not come back in that form.

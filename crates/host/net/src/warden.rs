@@ -17,10 +17,11 @@ pub const DENIAL: &str = "/v1/plan/denial";
 const QUERIES: [&str; 5] = ["/v1/read", "/v1/follow", "/v1/rest", "/v1/judge", "/v1/plan/volume"];
 /// A host's routes for commands, each with the right that it needs and its words in a denial. Where the right depends
 /// on the body, the route itself asks for it. Any other `POST` to a host needs a bundle that may do anything.
-const COMMANDS: [(&str, Option<&str>, &str); 7] = [
+const COMMANDS: [(&str, Option<&str>, &str); 8] = [
     ("/v1/stop", Some("stop"), "stop"),
     ("/v1/clear", Some("clear"), "clear"),
     ("/v1/upgrade", Some("upgrade"), "upgrade"),
+    ("/v1/unserved", Some("upgrade"), "upgrade"),
     ("/v1/intent", Some("change"), "change"),
     ("/v1/order", None, "give an order to a node"),
     ("/turn", None, "set an input"),

@@ -220,6 +220,9 @@ impl Area<'_> {
                 Action::RestartDrivers(group) => ended(self.restart_drivers(&group)),
                 Action::Restart(builds) => ended(self.restart(builds).await),
                 Action::Finish(troubles) => {
+                    if args.stop && self.task == Task::Both {
+                        self.settle().await;
+                    }
                     match troubles.is_empty() {
                         true => {
                             eprintln!("every host runs its installed binary, with full redundancy")
@@ -258,10 +261,19 @@ impl Area<'_> {
             let links = self.missing_links(&look).map(|it| {
                 it.text + "; `status` has the cause. To pass over a link, name its input with `--unwired`"
             });
-            let Some(trouble) = drivers.chain(links).next() else { return Ok(()) };
+            let Some(trouble) = drivers.chain(links).next() else {
+                self.settle().await;
+                return Ok(());
+            };
             ensure!(began.elapsed() < Duration::from_secs(self.args.timeout), trouble);
             tokio::time::sleep(PAUSE).await;
         }
+    }
+
+    /// Tells the hosts that the stop has succeeded. One that misses this is only stricter with the next stop.
+    async fn settle(&self) {
+        let tell = |&host| self.client.post(api::supervisor(host), UNSERVED, Vec::new(), RESTART);
+        join_all(self.layout.hosts.keys().map(tell)).await;
     }
 
     fn is_unwired(&self, signal: &str) -> bool {

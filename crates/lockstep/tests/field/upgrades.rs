@@ -404,6 +404,24 @@ fn a_stop_passes_over_sensors_that_were_dead_before_its_first_restart_of_their_h
 }
 
 #[test]
+fn a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded() {
+    for first in ["", "--stop"] {
+        let railway = Railway::with_standbys();
+        let drivers = ["main", "spare"]
+            .map(|it| Field::start_in(&railway.site, &format!("b/hosts/{it}/data"), ""));
+        drivers.iter().for_each(|it| it.scan(CLEAR));
+        railway.await_redundancy();
+        railway.install("new");
+        finish(railway.site.spawn(&format!("{UPGRADE} {first}"))).expect(0, "its installed");
+        drop(drivers);
+        // A sensor counts as read for a second more.
+        std::thread::sleep(Duration::from_millis(1100));
+        railway.install("old");
+        finish(railway.site.spawn(&format!("{UPGRADE} --stop"))).expect(0, "has no reading of");
+    }
+}
+
+#[test]
 fn a_halt_relieves_each_switched_home_whose_standby_is_fit_beside_one_whose_standby_is_not() {
     let railway = Railway::with_standbys();
     let (site, _driver) = (&railway.site, railway.drive("main"));

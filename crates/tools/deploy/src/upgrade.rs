@@ -16,7 +16,7 @@ pub const ROUTE: &str = "/v1/upgrade";
 /// `GET`: the same [`Builds`], for a caller of any plan, and only of the host's own protocol.
 pub const IN_ANY_PLAN: &str = "/v1/plan/builds";
 
-/// `GET`: each [`Unserved`] signal of a host.
+/// `GET`: each [`Unserved`] signal of a host. `POST`: a stop has succeeded.
 pub const UNSERVED: &str = "/v1/unserved";
 
 /// A sensor with no reading or a lamp with no driver, which is not known to have been so before its host last started.

@@ -54,10 +54,15 @@ pub(crate) fn routes(host: Arc<Host>) -> Router {
         let found = tokio::task::spawn_blocking(look).await.expect("a panic ends the process");
         found.map(Json).map_err(|it| refusal(it.into()))
     };
+    let settle = async |State(host): State<Arc<Host>>, operator: Extension<net::Operator>| {
+        operator.may_give("stop", "upgrade with a stop")?;
+        host.wired.settle();
+        axum::response::Result::<_>::Ok(())
+    };
     Router::new()
         .route(ROUTE, get(builds).post(order))
         .route(IN_ANY_PLAN, get(builds))
-        .route(UNSERVED, get(unserved))
+        .route(UNSERVED, get(unserved).post(settle))
         .with_state(host)
 }
 
@@ -106,6 +111,9 @@ async fn restart(
     ensure!(!host.is_changing(), "a change of plan is under way");
     let order = format!("upgrade host {} to {}", host.bundle.host().name, build.version);
     host.events.note(Order::plain(order).by(operator));
+    if is_stop {
+        host.wired.begin_stop();
+    }
     host.upgrade.notify_one();
     Ok(())
 }

@@ -29,6 +29,8 @@ pub struct Bequest {
     switched: Vec<usize>,
     /// Which signals had a driver.
     wired: Option<String>,
+    /// Whether a stop has yet to succeed.
+    is_unsettled: bool,
 }
 
 impl Bequest {
@@ -55,6 +57,7 @@ impl Bequest {
             footprints,
             switched: (0..processes.len()).filter(is_switched).collect(),
             wired: host.wired.note(&bundle.data),
+            is_unsettled: host.wired.leaves_unsettled(),
         }
     }
 
@@ -75,7 +78,7 @@ impl Bequest {
     }
 
     pub(crate) fn wired(&self, bundle: &HostBundle) -> Wired {
-        Wired::new(self.wired.clone(), &bundle.data)
+        Wired::new(self.wired.clone(), self.is_unsettled, &bundle.data)
     }
 
     pub(crate) fn origin(&self) -> Origin {

@@ -14,8 +14,10 @@ const MOST_SIGNALS: usize = 100_000;
 #[derive(Default)]
 pub struct Wired {
     before: Before,
-    /// Whether a stop has asked what is missing, which it does only after the host's restart.
-    is_asked: AtomicBool,
+    /// Whether a stop has restarted the host, or has asked it afterwards what is missing, and has yet to succeed.
+    is_unsettled: AtomicBool,
+    /// Whether a stop is about to restart it.
+    is_stopping: AtomicBool,
 }
 
 #[derive(Default)]
@@ -31,10 +33,28 @@ enum Before {
 impl Wired {
     /// For a process that has yet to give its drivers a catalogue. With no `note`, those that have outlived the last
     /// process still own their sensors. If none has, all may have ended with it.
-    pub fn new(note: Option<String>, data: &Path) -> Self {
+    pub fn new(note: Option<String>, is_unsettled: bool, data: &Path) -> Self {
         let owned = || field::owners::owned(data).ok().filter(|it| it.values().any(|&it| it));
         let before = note.map(Before::Noted).or_else(|| owned().map(Before::Owned));
-        Self { before: before.unwrap_or_default(), ..Self::default() }
+        Self {
+            before: before.unwrap_or_default(),
+            is_unsettled: is_unsettled.into(),
+            ..Self::default()
+        }
+    }
+
+    pub fn begin_stop(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
+    /// A stop has succeeded, so a driver that is missing at the next upgrade was not lost by this one.
+    pub fn settle(&self) {
+        self.is_unsettled.store(false, Relaxed);
+    }
+
+    /// For the next process.
+    pub fn leaves_unsettled(&self) -> bool {
+        self.is_unsettled.load(Relaxed) || self.is_stopping.load(Relaxed)
     }
 
     /// Each signal of the host that runs on this directory, with whether it had a driver, if that is known.
@@ -54,22 +74,22 @@ impl Wired {
         Ok(all.into_iter().enumerate().map(with_past).collect())
     }
 
-    /// For the next process: `1` for each signal that has a driver or has lost one, `?` for each that may have lost one,
-    /// and otherwise `0`. So no further restart makes a stop pass over what it has missed.
+    /// For the next process: `1` for each signal that has a driver. Until a stop has succeeded, also `1` for each that has
+    /// lost one, and `?` for each that may have. So no further restart makes a stop pass over what it has missed.
     pub fn note(&self, data: &Path) -> Option<String> {
         let all = self.compare(data).ok().filter(|it| it.len() <= MOST_SIGNALS)?;
-        let keeps_doubts = self.is_asked.load(Relaxed) || matches!(self.before, Before::Noted(_));
+        let is_unsettled = self.is_unsettled.load(Relaxed);
         let mark = |(it, had_driver): (Signal, _)| match had_driver {
             _ if it.has_driver => '1',
-            Some(true) => '1',
-            None if keeps_doubts => '?',
+            Some(true) if is_unsettled => '1',
+            None if is_unsettled => '?',
             _ => '0',
         };
         Some(all.into_iter().map(mark).collect())
     }
 
     pub fn unserved(&self, data: &Path) -> Result<Vec<Unserved>, field::Error> {
-        self.is_asked.store(true, Relaxed);
+        self.is_unsettled.store(true, Relaxed);
         let bare = self.compare(data)?.into_iter().filter(|it| !it.0.has_driver);
         let unserved = bare.filter_map(|(it, had_driver)| {
             let unserved =
