@@ -73,8 +73,8 @@ fn a_processor_that_always_gets_one_operation_wrong_saves_no_wrong_value() {
             noticed.extend(hosts.cluster.hardware(leader).found.first().map(|_| unit));
         }
     }
-    // The railway has no reals and no machine integers.
-    let used = Unit::ALL.into_iter().filter(|it| ![Unit::Real, Unit::Shift].contains(it));
+    // The railway has no reals. Channel B makes its products by shifts.
+    let used = Unit::ALL.into_iter().filter(|&it| it != Unit::Real);
     noticed.dedup();
     assert_eq!(noticed, Vec::from_iter(used));
 }
