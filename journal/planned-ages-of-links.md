@@ -30,4 +30,5 @@ A planned age has such room in calm running: outside testing saw a lamp that was
 ## Cost
 
 `bundle --area` of the generated line of 640 controllers in 16 areas took 2.1 s where it took 0.5, on twelve busy cores. It gave the same ages. A change does the same work before it pauses anything.
-An edit that is still to come in another area can get this area's change refused, if it would make a link too old.
+At first, ages that were only foreseen could get a change refused. Outside testing showed that with a neighbour that ran with `--triggers-per-tick 4`: its link of 260 ms was refused as 420. The area now keeps the present ages in that case, and warns.
+A smaller difference still raises its planned ages, and a running gateway may refuse those. To plan an unedited neighbour with its own options would leave a reader no way to go first when only the options change.

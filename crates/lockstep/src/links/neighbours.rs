@@ -10,7 +10,7 @@ use crate::commands::plan;
 use crate::exit::refuse;
 use crate::launch::{self, LaunchArgs};
 use anyhow::{Result, anyhow};
-use deploy::links::Link;
+use deploy::links::{Link, Links};
 use deploy::{Cluster, FieldSettings};
 use lustre::Dialect;
 use provision::{Arrangement, Planned};
@@ -72,17 +72,27 @@ impl Neighbours {
         self.check_readers(field, &present, &running)?;
 
         let drafted = drafts.iter().flatten().map(|(field, planned)| (field, planned));
-        let mut foreseen = ages_beside((field, planned), &Vec::from_iter(drafted), &present);
-        let own = field.links.area.clone();
-        for link in field.links.by_input.values_mut().filter(|it| it.input.area == own) {
-            let ages = foreseen.remove(&link.input.signal).expect("an area keeps its own links");
-            *link = Link { output: link.output.clone(), ..ages };
+        take(field, &ages_beside((field, planned), &Vec::from_iter(drafted), &present));
+        for link in field.links.incoming() {
             let source = |it: &Neighbour| link.output.area.as_ref() == Some(&it.name);
             let draft = self.others.iter().position(source).map(|at| &drafts[at]);
             if let Some(Err(cause)) = draft.filter(|_| link.age_ms == 0) {
                 refuse!(
                     "{}: the age of this link is unknown, since its output's area cannot be planned: {cause:#}",
                     link.place
+                );
+            }
+        }
+
+        // What may never come must bar no change. If it does come, the other area's change is refused.
+        let check =
+            |field: &FieldSettings| timing::settle(&mut [Part::new(&mut field.clone(), planned)]);
+        if let Err(cause) = check(field) {
+            take(field, &present);
+            take(field, &ages_beside((field, planned), &[], &present));
+            if check(field).is_ok() {
+                eprintln!(
+                    "warning: this area plans for its links as they are now. If the other areas took these files and options: {cause}"
                 );
             }
         }
@@ -149,6 +159,16 @@ impl Neighbour {
         let (options, plan) = plan::plan(&graph, &placement, timing, Some(&area.deployment))?;
         let field = FieldSettings { inputs, links, ..FieldSettings::default() };
         Ok((field, Planned { model, graph, placement, options, plan }))
+    }
+}
+
+/// Gives the area's incoming links those of the `ages` that are known.
+fn take(field: &mut FieldSettings, ages: &Ages) {
+    let Links { area, by_input, .. } = &mut field.links;
+    for link in by_input.values_mut().filter(|it| it.input.area == *area) {
+        if let Some(known) = ages.get(&link.input.signal).filter(|it| it.age_ms > 0) {
+            *link = Link { output: link.output.clone(), ..known.clone() };
+        }
     }
 }
 

@@ -135,3 +135,17 @@ fn plans_with_no_ages_of_links_bar_no_change_and_get_them_in_any_order() {
     site.ok(&command("b"));
     assert_planned(&site, &AREAS);
 }
+
+#[test]
+fn an_edit_that_would_make_a_link_too_old_bars_only_the_change_of_its_own_area() {
+    let site = Sandbox::new();
+    write(&site, &[], &LINKS);
+    bundle(&site, "--out bundles");
+    let _hosts = start(&site);
+    write(&site, &["a"], &LINKS);
+    let tight = command("b").replace("--max-age-ms 3000", "--max-age-ms 340");
+    site.expect(0, "plans for its links as they are now", &tight);
+    site.expect(2, "area `b` has planned for", &command("a"));
+    write(&site, &[], &LINKS);
+    assert_planned(&site, &["b"]);
+}
