@@ -21,3 +21,6 @@ Model-run outside testing listed each command once, but some dozens in ten runs 
 The command is latched before any host has a note of it, so a later acknowledgement of its report would save none of the last five, and not all of the first 25. It would take a note on two disks before each command is passed on,
 [which we rejected](../commands-from-the-log.md), or the operator's name in the log's entries, which is a new format. Neither was built. `a_confirmed_command_keeps_its_operator_if_the_host_that_took_it_loses_its_disk_at_once`
 and `a_command_keeps_its_operator_if_all_hosts_crash_before_any_has_noted_it` are expected to fail.
+
+Fifteen more runs had 30,633 confirmed commands and 105 outages. `events` listed each command once, and the checker found no outage missing or short. Of 115 commands with no operator, 111 were in a listed `gap`, and four had a killed client and a host that crashed within two seconds.
+One of the 111 read `pulse or set`, which that checker does not recognise and notes as missing.

@@ -119,20 +119,43 @@ pub(super) fn all<'a>(
     (without_echoes(stalls), substitutions)
 }
 
-/// Each recorder's host may witness one stall, and one that starts later dates it later. One that hears of old ticks
-/// from a recorder that has just started ends the stall, and begins it again at once.
-fn without_echoes(mut spells: Vec<Spell>) -> Vec<Spell> {
+/// Each recorder's host may witness one stall, and one that starts later dates it later.
+fn without_echoes(spells: Vec<Spell>) -> Vec<Spell> {
+    // One that hears of old ticks from a recorder that has just started ends the stall, and begins it again at once.
+    let spells = join_witnessed(spells, |it| it.span.first.host, TOGETHER_MS, Ord::max);
+    // One that is paused or cut off sees the end late.
+    join_witnessed(
+        spells,
+        |_| "",
+        0,
+        |one, other| match [one, other].map(|it| it.1 == End::Seen) {
+            [true, true] => one.min(other),
+            [true, false] => one,
+            [false, true] => other,
+            [false, false] => one.max(other),
+        },
+    )
+}
+
+/// Joins the witnessed stalls of one controller and one `group` that are less than `slack_ms` apart. `end` chooses
+/// between the ends of two.
+fn join_witnessed<'a>(
+    mut spells: Vec<Spell<'a>>,
+    group: impl Fn(&Spell<'a>) -> &'a str,
+    slack_ms: u64,
+    end: impl Fn((u64, End), (u64, End)) -> (u64, End),
+) -> Vec<Spell<'a>> {
     let is_witnessed = |&at: &usize| matches!(spells[at].subject, Subject::Unsaved(_));
     let mut order = Vec::from_iter((0..spells.len()).filter(is_witnessed));
     order.sort_by_key(|&at| spells[at].span.began());
     let (mut firsts, mut is_echo) = (HashMap::new(), vec![false; spells.len()]);
     for at in order {
         let Spell { subject, term, host, span, is_doubtful, .. } = spells[at];
-        let first = firsts.entry((subject, term.plan, host)).or_insert(at);
-        if *first != at && span.began() < spells[*first].span.ended.saturating_add(TOGETHER_MS) {
+        let first = firsts.entry((subject, term.plan, host, group(&spells[at]))).or_insert(at);
+        if *first != at && span.began() < spells[*first].span.ended.saturating_add(slack_ms) {
             let first = &mut spells[*first];
             (first.span.ended, first.span.end) =
-                (first.span.ended, first.span.end).max((span.ended, span.end));
+                end((first.span.ended, first.span.end), (span.ended, span.end));
             first.is_doubtful &= is_doubtful;
             is_echo[at] = true;
         } else {

@@ -311,15 +311,28 @@ fn a_stall_under_a_new_plan_does_not_begin_with_a_silence_that_is_older() {
     assert_eq!(Vec::from_iter(stalls), [(TODAY + 30_000, Some(3_000))]);
 }
 
+fn unsaved(from: u64, to: u64) -> [(u64, Fact); 2] {
+    let (term, host) = (term(1), "east".into());
+    let unsaved = Fact::Unsaved { controller: 0, term, host, streams: 2, is_sure: true };
+    [(from, unsaved), (to, Fact::Saved { controller: 0 })]
+}
+
+#[test]
+fn a_witness_that_sleeps_through_the_end_of_a_stall_does_not_join_it_to_the_next() {
+    let west = written_by("west", &[unsaved(10_000, 14_000), unsaved(20_000, 24_000)].concat());
+    for asleep in [&unsaved(9_900, 33_000)[..], &unsaved(10_100, 33_000), &unsaved(9_900, 0)[..1]] {
+        let all = [&west[..], &written_by("north", asleep)].concat();
+        let all = events(&["west", "north"], &all, Grouping::Apart);
+        let stalls = all.into_iter().filter(|it| it.kind == "stall");
+        let ends = stalls.map(|it| it.duration_ms.map(|length| it.time_ms + length - TODAY));
+        assert_eq!(Vec::from_iter(ends), [Some(14_000), Some(24_000)]);
+    }
+}
+
 #[test]
 fn a_stall_that_several_hosts_have_witnessed_from_different_times_has_one_line() {
-    let spell = |from, to| {
-        let (term, host) = (term(1), "east".into());
-        let unsaved = Fact::Unsaved { controller: 0, term, host, streams: 2, is_sure: true };
-        [(from, unsaved), (to, Fact::Saved { controller: 0 })]
-    };
-    let west = written_by("west", &[spell(10_000, 12_000), spell(12_000, 16_000)].concat());
-    let all = [west, written_by("north", &spell(12_400, 16_000))].concat();
+    let west = written_by("west", &[unsaved(10_000, 12_000), unsaved(12_000, 16_000)].concat());
+    let all = [west, written_by("north", &unsaved(12_400, 16_000))].concat();
     for grouping in [Grouping::Together, Grouping::Apart] {
         let stalls =
             events(&["west", "north"], &all, grouping).into_iter().filter(|it| it.kind == "stall");
@@ -330,9 +343,7 @@ fn a_stall_that_several_hosts_have_witnessed_from_different_times_has_one_line()
 #[test]
 #[ignore = "expected to fail: journal/bugs/r-stall-is-listed-by-each-witness.md"]
 fn a_stall_that_goes_on_after_its_host_is_back_has_one_line() {
-    let (term, host) = (term(1), "east".into());
-    let unsaved = Fact::Unsaved { controller: 0, term, host, streams: 2, is_sure: true };
-    let west = written_by("west", &[(10_000, unsaved), (12_400, Fact::Saved { controller: 0 })]);
+    let west = written_by("west", &unsaved(10_000, 12_400));
     let east = [(12_000, started()), (12_100, stalled("c0", 1, 1)), (15_000, moved("c0"))];
     let all = events(&ALL, &[west, written_by("east", &east)].concat(), Grouping::Apart);
     let stalls = all.into_iter().filter(|it| it.kind == "stall");
