@@ -39,6 +39,14 @@ Letting that first write pass would spare them, but a death just after it would 
 
 `chaos` declares the longest watchdog that is accepted, and so leaves its oldest lamps no time above their planned age. Its calm trial on 16 controllers had no blink in 40 s.
 
+## What those trials missed
+
+We took a stream that stays late for a rare thing. Model-run outside testing then killed one controller again and again, beside a lamp two wires from its sensor that was planned at 153 ms. Each restart left the stream older for good, from 91 ms to 147, and 40 more for a second.
+With a watchdog of 300 ms the lamp fell at 7 of 12 restarts, where it had fallen at none. With the 327 that the gateway offered as the longest, it blinked in calm running.
+
+Those values were truly too old for that watchdog, so the rule stays. A gateway now names a lamp unless the limit has room for half its planned age again, and offers only watchdogs that leave that room. The half is chosen from these measurements, and is no bound.
+Refusing such maps would take the ordinary devices off the generated railways, where they work. The better fix is for a stream to give that age back, which is the controllers' matter, and was not tried.
+
 ## Cost
 
 A neighbour's new value waits while a lamp is late, which is for up to about 200 ms in a takeover, and stays within its limit.

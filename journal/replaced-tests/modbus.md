@@ -137,3 +137,4 @@ while the device keeps its declared times. It is weaker for 3 s after the device
 | `a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a_serial_line`, again | A Green that is [too old for the watchdog](../bugs/s-late-value-outlasts-the-watchdog.md) is no longer repeated, so several reads may follow the last one. | The same maps and times. Each cycle that leaves the lamp lit must meet the deadline that its repeat had to meet. A second reader missed the one read after each earlier Green, which is demanded again. |
 | `ordinary.rs`, again | A second reader found the machine's excuse wider than before: 15 ms in any thread, at any time of the trial. | It takes 25 ms again, and a sleep, an fsync and the test's own look no longer add up. A stall now excuses only the falls of the next 500 ms, and each fall needs one. |
 | `a_new_leader_whose_first_value_is_old_leaves_the_lamp_until_that_has_run_out` | Its new leader was a gateway that had just started, which [must not wait](../bugs/s-late-value-outlasts-the-watchdog.md). | The same values, times and demands, for a gateway that has stood by. A new test has the one that has just started. |
+| The two tests of the longest watchdog beside slow scans | The refusal now offers a watchdog with room, and names the longest apart. | They demand both figures. The longest are unchanged. |

@@ -22,10 +22,10 @@ pub fn check(fit: &Fit) -> Result<Vec<Fault>, Fault> {
     check_twins(fit)?;
     let note = check_lamps(fit)?;
     check_held(fit)?;
-    check_watchdog(fit)?;
+    let tightness = check_watchdog(fit)?;
     check_safe_values(fit)?;
     feeders::check(fit)?;
-    Ok(note.into_iter().chain(note_second_death(fit)).collect())
+    Ok(note.into_iter().chain(tightness).chain(note_second_death(fit)).collect())
 }
 
 /// The heads that could stay lit past their limit if this gateway died, however quick the scans. [`check`] refuses a map
@@ -179,14 +179,15 @@ fn start(timing: &Timing) -> Duration {
     if timing.scans == 0 { timing.connecting() } else { Duration::ZERO }
 }
 
-/// A watchdog must outlast a cycle and a takeover, and put a dead gateway's lamps out before they are too old.
-fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
+/// A watchdog must outlast a cycle and a takeover, and put a dead gateway's lamps out before they are too old. Restarts and
+/// takeovers leave a stream up to half as old again as planned, so one with no room for that gets a note.
+fn check_watchdog(fit: &Fit) -> Result<Option<Fault>, Fault> {
     let (server, timing) = (&fit.needs.server, &fit.timing);
     let oldest = fit.lamps().min_by_key(|it| Reverse(it.1.age));
     let (Some((Output { row: point, .. }, placed)), Some(watchdog)) =
         (oldest, fit.needs.watchdog_ms)
     else {
-        return Ok(());
+        return Ok(None);
     };
     let (name, age) = (&point.name, placed.age + fit.slow_scans + timing.answer);
     let room = fit.max_age.saturating_sub(age + timing.write_gap() + start(timing));
@@ -197,6 +198,7 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
     };
     let [least, age, limit, handover] = [timing.write_gap() + handover, age, fit.max_age, handover]
         .map(|it| it.as_millis() as usize);
+    let roomy = age + placed.age.as_millis() as usize / 2;
     let cause = if watchdog < least {
         let handover = (handover > 0).then(|| format!(", and a takeover adds {handover} ms"));
         format!(
@@ -214,17 +216,34 @@ fn check_watchdog(fit: &Fit) -> Result<(), Fault> {
                 time => format!(", with {time} ms for the slowest scans of this host's gateways"),
             }
         )
+    } else if roomy + watchdog > limit {
+        let shorter = (roomy + least <= limit).then(|| {
+            format!(", or set that watchdog, and `watchdog_ms`, to at most {}", limit - roomy)
+        });
+        let cause = format!(
+            "`{name}` may fall to its safe value after restarts or a slow takeover: it can then be {roomy} ms \
+             old when it is written, and the watchdog of {server} leaves only {} ms of the age limit. Raise \
+             --max-age-ms from {limit} to {}{}",
+            limit - watchdog,
+            roomy + watchdog,
+            shorter.unwrap_or_default()
+        );
+        return Ok(Some((point.line, cause)));
     } else {
-        return Ok(());
+        return Ok(None);
     };
-    let setting = match age + least <= limit {
-        true => format!("at least {least} and at most {}", limit - age),
-        false => format!("{least}, and raise --max-age-ms from {limit} to {}", age + least),
+    // A higher limit also has room for a slower takeover.
+    let ample = (timing.write_gap() + start(timing) + TAKEOVER).as_millis() as usize;
+    let shortest = if handover > 0 { ample } else { least };
+    let setting = match roomy + least <= limit {
+        true => format!("at least {least} and at most {}", limit - roomy),
+        false => format!("{shortest}, and raise --max-age-ms from {limit} to {}", roomy + shortest),
     };
-    Err((
-        point.line,
-        format!("{cause}. Set the device's watchdog, and `watchdog_ms`, to {setting}"),
-    ))
+    let tolerated = (age + least <= limit).then(|| {
+        format!(". Up to {} is accepted, but lamps may then fall after restarts", limit - age)
+    });
+    let remedy = format!("Set the device's watchdog, and `watchdog_ms`, to {setting}");
+    Err((point.line, format!("{cause}. {remedy}{}", tolerated.unwrap_or_default())))
 }
 
 /// No map of an ordinary device leaves that time at the default limit, so this is no refusal.

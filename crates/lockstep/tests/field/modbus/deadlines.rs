@@ -82,7 +82,7 @@ fn a_watchdog_must_leave_time_for_the_scans_of_the_maps_slowest_device() {
     let (site, _run) = hut(model, "a x", "a,true\nx,false", "--field a");
     let [(_tracks, slow), (_lamps, quick)] = [(); 2].map(|()| device(Limits::default()));
     // Readings that take 48 ms get 96 ms old, which is 46 more than a usual driver's.
-    for (answer, most) in [(1, "at most 415"), (48, "at most 369")] {
+    for (answer, most) in [(1, "at most 375. Up to 415 is"), (48, "at most 329. Up to 369 is")] {
         let rows = format!("{quick},x,coil,0,1,5,20,499\n{slow},a,discrete,0,1,{answer},90");
         site.write("map.csv", &format!("device,{HEADER}\n{rows}"));
         site.expect(2, most, "modbus --dir run --map map.csv");
@@ -102,7 +102,24 @@ fn another_gateways_slow_scans_count_too_whichever_starts_first() {
     drop(first);
     let _first = start_tracks();
     eventually("it reads", || tracks.take_record().pop());
-    start_lamps().expect(2, "at most 1869");
+    start_lamps().expect(2, "at most 1829. Up to 1869 is");
+}
+
+#[test]
+fn a_watchdog_that_leaves_no_room_for_the_ages_after_restarts_is_named() {
+    let site = near_and_far();
+    let _run = site.spawn(&format!("{RUN} --safe safe.csv --field a"));
+    for (watchdog, is_tight) in [(359, true), (358, false)] {
+        let (device, address) = device(Limits::default());
+        let map = format!("{HEADER}\na,discrete,0,1,1,60,{watchdog}\nfar,coil,0,1");
+        let gateway = gateway(&site, address, &map);
+        eventually("it runs", || device.take_record().pop());
+        let remedy = "from 500 to 501, or set that watchdog, and `watchdog_ms`, to at most 358";
+        if is_tight {
+            await_told(&gateway, remedy);
+        }
+        assert_eq!(gateway.stderr().contains("after restarts"), is_tight, "{}", gateway.stderr());
+    }
 }
 
 #[test]
