@@ -45,6 +45,7 @@ We took a stream that stays late for a rare thing. Model-run outside testing the
 With a watchdog of 300 ms the lamp fell at 7 of 12 restarts, where it had fallen at none. With the 327 that the gateway offered as the longest, it blinked in calm running.
 
 Those values were truly too old for that watchdog, so the rule stays. A gateway now names a lamp unless the limit has room for half its planned age again, and offers only watchdogs that leave that room. The half is chosen from these measurements, and is no bound.
+With just that room, on a machine at a load of 120 to 200, that lamp fell at 3 of 48 restarts, and one that is one wire away at 3 of 24. In the one fall whose ages we read, the stream was 200 ms old before the restart and 286 after it. At the last restarts of that run, it was about 180.
 Refusing such maps would take the ordinary devices off the generated railways, where they work. The better fix is for a stream to give that age back, which is the controllers' matter, and was not tried.
 
 ## Cost
