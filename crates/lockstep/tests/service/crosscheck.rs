@@ -59,7 +59,7 @@ fn a_change_is_made_if_both_machines_agree() {
 #[test]
 fn an_order_that_follows_a_change_at_once_is_carried_out() {
     let order = |site: &Sandbox| site.order("run", deploy::api::Action::Restart, "c000");
-    change_and(MODEL, "", order).unwrap();
+    (0..5).for_each(|_| _ = change_and(MODEL, "", order).unwrap());
 }
 
 #[test]

@@ -25,6 +25,8 @@ use std::time::{Duration, Instant};
 
 /// A look takes a second sample only if it can have that by then.
 const SECOND_SAMPLE_BY: Duration = Duration::from_millis(500);
+/// How many times as long a [patient](Surveyor::patient) survey waits.
+const PATIENT: u32 = 8;
 
 /// Everything that a diagnosis is made from.
 #[derive(Clone, Debug)]
@@ -127,7 +129,7 @@ impl Surveyor {
 
     /// For an asker to whom a false alarm costs more than a few seconds.
     pub fn patient(self) -> Self {
-        Self { patience: 8, ..self }
+        Self { patience: PATIENT, ..self }
     }
 
     /// For a command that looks once. Behind a slow link, `cluster` may have been opened too quickly to hear of a

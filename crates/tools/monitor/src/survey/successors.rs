@@ -12,7 +12,14 @@ impl Surveyor {
         &mut self,
         goals: &BTreeMap<u32, Instance>,
     ) -> BTreeMap<u32, &'static str> {
-        self.look().await.hindrances((&self.manifest, &self.cluster.settings.field), goals)
+        let mut survey = self.look().await;
+        if goals.iter().any(|(&it, &goal)| survey.is_silent(&self.manifest, (it, goal))) {
+            // Its host may only be far away.
+            let usual = std::mem::replace(&mut self.patience, super::PATIENT);
+            survey = self.look().await;
+            self.patience = usual;
+        }
+        survey.hindrances((&self.manifest, &self.cluster.settings.field), goals)
     }
 
     /// The controllers whose homes are kept away.
@@ -22,6 +29,12 @@ impl Surveyor {
 }
 
 impl Survey {
+    /// Whether the host of this instance of a controller has not answered, and so may be faulty or cut off.
+    fn is_silent(&self, manifest: &Manifest, (controller, instance): (u32, Instance)) -> bool {
+        let node = manifest.instances(controller).map(|it| &manifest.nodes[it[instance as usize]]);
+        node.is_some_and(|it| self.hosts[it.host as usize].answer.is_err())
+    }
+
     /// In that `manifest`, each home has its controller's place, whoever leads.
     pub(crate) fn hindrances(
         &self,
@@ -63,7 +76,9 @@ impl Survey {
             };
             Some(if is_faulty(goal) && !is_faulty(goal.other()) {
                 "is on a faulty host, until `lockstep clear`"
-            } else if faults.is_cut_off(successor) {
+            } else if faults.is_cut_off(successor)
+                || self.is_silent(manifest, (standby.controller, goal))
+            {
                 "is down, paused or cut off"
             } else if has_cut_link(leader) {
                 // The leader's drivers would not hear that their lamps are served, and would write safe values.

@@ -111,3 +111,11 @@ fn one_slow_disk_leaves_an_upgrade_no_margin_and_equally_slow_disks_lose_nothing
     assert!(troubles([2, 3, 700])[0].starts_with("rec-2 on host east takes 700 ms to commit"));
     assert_eq!([[2, 3, 90], [150, 140, 160]].map(troubles), [[""; 0]; 2]);
 }
+
+#[test]
+fn a_successor_whose_host_has_not_answered_is_not_taken_for_sound() {
+    let mut survey = paired();
+    let host = survey.manifest.nodes[CONTROLLERS as usize].host;
+    survey.hosts[host as usize].answer = Err("it is late".into());
+    assert_eq!(hindrance(&survey, &["track"]), Some("is down, paused or cut off"));
+}
