@@ -116,3 +116,19 @@ Optimised builds ran alternately, three times each, before the two bugs were men
 | The same with random inputs and no field | | 1.5, 1.7 | 2.7, 2.8 |
 
 The controllers take 1.15 cores more with or without a field, so counting trains is not the cause. The second channel is the likely cause, but was not measured by itself.
+
+## On overloaded cores
+
+Each trial had 4 cores, which it shared with 40 or 60 busy loops and with builds.
+
+| Trial of 90 s | Binary | Trains watched | Violations |
+|---|---|---|---|
+| seed 1, 10 moves | with the first fix of [the repeat in moves](bugs/s-move-repeats-what-each-old-driver-missed.md) | 11,135 | 0, once [the judge](replaced-tests/judge-of-trains.md) waited for a new host |
+| seed 2, all faults | the same | 11,120 | 0 |
+| seed 3, moves and paused drivers | the same | 11,238 | 26 repeats |
+| seed 3 again | with the second fix | 11,164 | 10 missed and 8 repeated |
+
+The last row's all lie within 2 s of a switch. We traced four inputs. On three, a train that the new leader's driver had slept through was latched once, about a second late, as if its standby was first heard then.
+The judge blames that as a miss and a repeat, since a retiring driver had counted the train too. The other inputs were not traced.
+
+On `in2_b8`, four trains gave five pulses. One old and one new driver had slept through a train just before the hold, and the next arrived as the ledger was carried. The bound in `Move::unseen` is one too high while a slow old source is ahead of the new one, which would explain it. A lower bound would lose a train that only the new source has seen, so it stays. `nor_is_it_if_the_slow_source_is_the_first_to_count_the_next_train` is expected to fail.

@@ -6,6 +6,19 @@ Found by model-run outside testing. It came with this round's fixes, and 0.5.0 d
 - **Cause.** A line is judged by the catalogue of the time at which it is read. So the lines that had waited in the pipe since before the staging were taken, and their trains counted.
   `Move`, and the mark of a source that has yet to begin, took every train of a new watch to have come after the change began.
 - **Fix.** A watch that counts a train before it has had a scan of under 50 ms of age is *backdated*, which is one bit of its boot. Those two then count none of its trains. It gets a mark like any other source: at a rest, or at a break.
-- **Rejected.** The driver could drop such trains. But it cannot tell an input that moves from one that the change adds, whose trains no other driver has seen. A new ledger still counts them.
+- **Rejected.** The driver could drop such trains. But it cannot tell an input that moves from one that the change adds, whose trains no other driver has seen.
 - **Cost.** Until such a driver has its mark, a train that it alone sees is not latched. It vouches for nothing until then.
 - **Tests.** `old_trains_in_the_pipe_of_a_new_driver_that_runs_on_during_the_change_are_not_repeated`, and the same for after the change.
+
+## That fix lost trains
+
+Model-run outside testing found that an input's only driver lost the trains of its backlog: at a run's start, for an added input, and after a move. A new ledger has the same mark as a move, and counts a whole watch only until its first tick.
+
+- **Fix.** There are two marks for a source that has yet to begin. Only the one beside another source, which stays or has been met, passes over a backdated count.
+- **The same repeat elsewhere.** A first safe value begins a new ledger, and a paused standby's driver repeated its pipe there. An input of a pair that already had drivers now gets the wary marks. A scan that is only shown again no longer passes for a young one.
+- **Tests.** `the_trains_of_a_backlog_count_unless_another_source_has_kept_watch` and `a_watch_that_begins_with_the_scan_from_before_a_pause_is_backdated_by_its_backlog`.
+
+## What is left
+
+A lone new driver that is paused from before the staging until after the change cannot date its lines. Their trains may be from before the change, and latched, or from after it, and seen by nobody else.
+We built both answers. One repeats trains and the other loses them, so it now counts them all. `a_lone_new_source_repeats_no_train_of_a_backlog_from_before_the_move` is expected to fail.

@@ -32,6 +32,11 @@ impl Mark {
         Self { total, ..Self::default() }
     }
 
+    /// The same beside another source that has kept watch, and so has counted any trains in its old scans.
+    pub fn before_boot_beside_another(total: u64) -> Self {
+        Self { count: 1, ..Self::before_boot(total) }
+    }
+
     /// One that still counts, but by which no watch vouches.
     pub fn broken(self) -> Self {
         Self { lapses: u64::MAX, ..self }
@@ -46,8 +51,8 @@ impl Mark {
     pub fn tally(self, watch: Watch) -> u64 {
         let before = match self.boot {
             boot if boot == watch.boot => self.count,
-            0 => watch.count - watch.count_since_boot(),
-            boot if watch.shares_site_with(boot) => 0,
+            0 if self.count > 0 => watch.count - watch.count_since_boot(),
+            boot if boot == 0 || watch.shares_site_with(boot) => 0,
             _ => watch.count,
         };
         (self.total + watch.count).saturating_sub(before)

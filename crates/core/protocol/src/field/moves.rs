@@ -120,19 +120,25 @@ impl Move {
         let marks = core::array::from_fn(|source| match origins[source]? {
             Origin::Kept(source) => old.marks[source],
             Origin::New if old.is_new => Some(Mark::before_boot(0)),
-            Origin::New => self.mark(source, &old),
+            Origin::New => {
+                let other = 1 - source;
+                let is_kept = matches!(origins[other], Some(Origin::Kept(_)));
+                self.mark(source, &old, is_kept || self.has_met(other))
+            }
         });
         Ledger { marks, ..old }
     }
 
-    fn mark(&self, source: usize, old: &Ledger) -> Option<Mark> {
+    fn mark(&self, source: usize, old: &Ledger, has_other: bool) -> Option<Mark> {
         let total_at = |source: usize, watch| {
             old.marks[source].filter(|mark| mark.is_of(watch)).map(|mark| mark.tally(watch))
         };
         let first = (0..SOURCES).filter_map(|it| total_at(it, self.first[it]?)).min();
         // Its boot began after the first round.
         let least = |watch: Watch| first.map(|total| total + watch.count_since_boot());
-        let Some((latest, _)) = self.known[1][source] else { return first.map(Mark::before_boot) };
+        // A lone source's old scans may have trains that no other has seen, and a lost train is worse than a repeat.
+        let unheard = if has_other { Mark::before_boot_beside_another } else { Mark::before_boot };
+        let Some((latest, _)) = self.known[1][source] else { return first.map(unheard) };
         let meetings =
             self.meetings[source].into_iter().enumerate().filter_map(|(other, meeting)| {
                 let (meeting, (now, _)) = (meeting?, self.known[0][other]?);
@@ -266,7 +272,28 @@ mod tests {
         assert_eq!(carried.tally(0, watch(2, 2)), Some(2));
     }
 
-    /// Its counts are those of the test before.
+    /// Of a new source that `change` has not heard, and that finds four trains in its pipe afterwards.
+    fn tally_of_a_backlog(other: Option<Origin>) -> Option<u64> {
+        let sight = |it| Some(Sighting { watch: watch(it, 0), age: Duration::ZERO });
+        let heard = Move::new(Round { old: [sight(0), sight(1)], ..Round::default() });
+        let mut backlog = watch(2, 4);
+        backlog.backdate();
+        assert_eq!(Ledger::new(1).tally(0, backlog), Some(4));
+        heard.carry(aligned([0; 3]), [Some(Origin::New), other]).tally(0, backlog)
+    }
+
+    #[test]
+    fn the_trains_of_a_backlog_count_unless_another_source_has_kept_watch() {
+        assert_eq!([None, Some(Origin::Kept(1))].map(tally_of_a_backlog), [Some(4), Some(0)]);
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
+    fn a_lone_new_source_repeats_no_train_of_a_backlog_from_before_the_move() {
+        assert_eq!(tally_of_a_backlog(None), Some(0));
+    }
+
+    /// Two trains that each old source sees one of give the same counts.
     #[test]
     #[ignore = "expected to fail: journal/bugs/s-move-repeats-what-each-old-driver-missed.md"]
     fn a_train_that_only_the_new_source_sees_counts_although_no_rest_is_heard_before_the_next() {
@@ -306,6 +333,21 @@ mod tests {
             let carried = heard.carry(aligned(counts), ORIGINS);
             assert_eq!(carried.tally(0, watch(2, 1)), Some(1), "{last:?}");
         }
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/checking-trains.md"]
+    fn nor_is_it_if_the_slow_source_is_the_first_to_count_the_next_train() {
+        let mut heard = heard(&[[0; 3], [0; 3]]);
+        for (second, counts) in [(3, [0, 1, 1]), (4, [0, 1, 1]), (5, [0, 2, 1])] {
+            let sight = |it: usize| {
+                let age = Duration::from_secs(if it == 1 { 3 } else { 0 });
+                Some(Sighting { watch: watch(it, counts[it]), age })
+            };
+            let (time, old) = (Duration::from_secs(second), [sight(0), sight(1)]);
+            heard.hear(Round { began: time, ended: time, old, new: [sight(2), None] });
+        }
+        assert_eq!(heard.carry(aligned([0, 1, 1]), ORIGINS).tally(0, watch(2, 2)), Some(2));
     }
 
     #[test]

@@ -151,7 +151,8 @@ impl Scanner {
             watch.lapses += u64::from(has_lapsed && line.safe.is_some());
             watch.scan(first);
             (watch.count, watch.reads_safe) = (watch.count + since.count, reads_safe);
-            line.is_catching_up &= taken + SKEW / 2 < next.at;
+            // A scan that is only shown again, in other cells, says nothing of those that wait.
+            line.is_catching_up &= last.at == next.at || taken + SKEW / 2 < next.at;
             if line.is_catching_up && watch.count > 0 {
                 watch.backdate();
             }
@@ -191,4 +192,62 @@ pub fn latest_points(shape: Shape, port: &mut impl Port) -> Vec<Option<Point>> {
         }
     }
     all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct NoPort;
+
+    impl Port for NoPort {
+        fn changed(&self, _: usize) -> bool {
+            false
+        }
+
+        fn sample(&mut self, _: usize) -> Option<&[u8]> {
+            None
+        }
+
+        fn show(&mut self, _: usize, _: &[u8]) {}
+    }
+
+    fn scanner() -> Scanner {
+        Scanner::new(
+            Shape { inputs: 1, streams: 0, links: 0 },
+            (0, 7),
+            false,
+            [Some(1)].into_iter(),
+        )
+    }
+
+    /// The times are in seconds.
+    fn scan(scanner: &mut Scanner, bits: u64, taken: u64, written: [u64; 2]) -> Watch {
+        let written = written.map(Duration::from_secs).map(|at| Written { at, running: at });
+        scanner.read(0, bits);
+        scanner.write(None::<&mut NoPort>, Duration::from_secs(taken), written);
+        scanner.watch(0).unwrap()
+    }
+
+    #[test]
+    fn a_watch_that_begins_with_the_scan_from_before_a_pause_is_backdated_by_its_backlog() {
+        for (taken, since_boot) in [(1, 0), (3, 1)] {
+            let mut scanner = scanner();
+            scan(&mut scanner, 0, 1, [1, 1]);
+            let watch = scan(&mut scanner, 1, taken, [1, 3]);
+            assert_eq!((watch.count, watch.count_since_boot()), (1, since_boot));
+        }
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/s-successor-repeats-its-backlog.md"]
+    fn a_driver_repeats_no_train_of_its_backlog_that_its_predecessor_has_counted() {
+        let mut scanner = scanner();
+        [0, 1, 0]
+            .into_iter()
+            .zip(1..)
+            .for_each(|(bits, at)| _ = scan(&mut scanner, bits, at, [at - 1, at]));
+        scanner.lines[0].point.as_mut().unwrap().bits = None;
+        assert_eq!(scan(&mut scanner, 1, 1, [0, 4]).count, 1);
+    }
 }
