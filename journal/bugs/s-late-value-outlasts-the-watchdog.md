@@ -24,3 +24,6 @@ If late lamps of one unit take two writes, the first feeds the watchdog for the 
 `a_unit_keeps_the_limit_although_its_gateway_dies_between_two_writes_that_put_lamps_out` is expected to fail.
 
 While a unit's leads are split, the other gateway's rescue [still goes by the planned age](../modbus-second-death.md#real-ages).
+
+`a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a_serial_line` failed once at a load of 260, by its older demand, in the case whose margin is longer than its watchdog. By reading, the test's own driver and the gateway each take an allowance for
+a frozen clock off the same value, from different proofs, and the test leaves them only 2 ms to differ. We did not confirm that.

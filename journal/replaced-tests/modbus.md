@@ -138,3 +138,4 @@ while the device keeps its declared times. It is weaker for 3 s after the device
 | `ordinary.rs`, again | A second reader found the machine's excuse wider than before: 15 ms in any thread, at any time of the trial. | It takes 25 ms again, and a sleep, an fsync and the test's own look no longer add up. A stall now excuses only the falls of the next 500 ms, and each fall needs one. |
 | `a_new_leader_whose_first_value_is_old_leaves_the_lamp_until_that_has_run_out` | Its new leader was a gateway that had just started, which [must not wait](../bugs/s-late-value-outlasts-the-watchdog.md). | The same values, times and demands, for a gateway that has stood by. A new test has the one that has just started. |
 | The two tests of the longest watchdog beside slow scans | The refusal now offers a watchdog with room, and names the longest apart. | They demand both figures. The longest are unchanged. |
+| `a_gateway_that_cannot_learn_who_leads_writes_red_once_and_falls_silent` | Its map declared answers of 1 ms. At a load of 170 they took 82, and the gateway rightly wrote a Red for that, which the test counted. | The same faults and demands. The map declares 150 and 400 ms, and a watchdog to match. |

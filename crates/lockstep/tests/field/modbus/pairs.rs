@@ -92,7 +92,10 @@ fn neither_a_switch_nor_a_restart_nor_the_standbys_gateway_blinks_the_lamp() {
 #[test]
 fn a_gateway_that_cannot_learn_who_leads_writes_red_once_and_falls_silent() {
     let pair = Pair::new(Limits::default());
-    let _gateways = [0, 1].map(|side| pair.gateway(side));
+    // A device that is plainly slower than its map says gets a Red too, so this one has room for a busy machine.
+    let map = "signal,table,address,on,answer_ms,timeout_ms,watchdog_ms\n\
+               aspect,coil,0,Red,150,400,1000\naspect,coil,1,Green";
+    let _gateways = [0, 1].map(|side| pair.gateway_of(side, map));
     for (fault, end) in [
         (Action::Pause, Action::Resume),
         (Action::Cut { outgoing: true, incoming: true }, Action::Heal),
