@@ -131,10 +131,13 @@ pub(super) fn events(
             let life =
                 timeline.lives_of(began.host).iter().find(|it| it.boot.number() == boot(&began));
             let is_told = |all: &Vec<(u64, Term)>| all.iter().any(|it| old < it.1 && it.1 <= *term);
+            // A life that has crashed ends with its last note, which may be this one.
+            let mut own = depositions.get(&**node).into_iter().flatten();
+            let has_stood_down = own.any(|it| (began.at..=at).contains(&it.0));
             node != new_name
                 && old.plan == term.plan
                 && old < *term
-                && life.is_some_and(|it| it.ended.is_none_or(|ended| ended >= at))
+                && (has_stood_down || life.is_some_and(|it| it.ended.is_none_or(|it| it >= at)))
                 && !returns.get(&**new_name).is_some_and(is_told)
         });
         if matches!(fact, Fact::Leading { .. }) && !is_new_lead {

@@ -222,6 +222,14 @@ fn a_lead_that_moves_while_the_recorders_are_away_is_a_takeover() {
 }
 
 #[test]
+fn such_a_takeover_stays_listed_if_the_old_leaders_host_crashes_later() {
+    let deposed = Fact::Deposed { node: "c0".into(), failing: None };
+    let east = [(500, leading("c0", 1)), (9_950, deposed), (30_000, started())];
+    let west = [(10_000, leading("c0+standby", 2))];
+    assert_eq!(texts("takeover", &ALL, &east, &west).len(), 1);
+}
+
+#[test]
 fn such_a_takeover_is_listed_although_its_instance_takes_over_just_before_or_after() {
     let told = |node, at, epoch| [(at, leading(node, epoch)), (at, takeover(node, epoch))];
     let east = [&[(500, leading("c0", 1))][..], &told("c0", 11_000, 3)].concat();
