@@ -571,6 +571,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [After a change beside a cut link, a stall of 3 s was listed as 25 s](r-change-beside-a-cut-backdates-a-stall.md)
 - [A clock that had been put right kept the saved times in doubt](s-clock-put-right-stays-in-doubt.md)
 - [A later takeover erased one that `events` had listed](s-later-takeover-erases-one.md)
+- [Open: a stall that the saved times do not have, after a power cut in a change](s-false-stall-after-a-power-cut-in-a-change.md)
 - [One stall was listed once for each recorder's host that saw it](r-stall-is-listed-by-each-witness.md)
 - [A host that was late for a change listed a stall that never was](p-late-host-lists-a-false-stall.md)
 - [A stall counted more streams than the model has](p-restart-counts-streams-twice.md)
