@@ -9,3 +9,4 @@ Open, and not reproduced. Found by [the outside check](../outside-check-0.5.md),
 - **What may have caused it.** Two ways in which an upgrade dropped lamps with no fault have been closed since: [one slow disk](q-upgrade-beside-a-slow-disk.md), and [leads that went home during a slow step](k162-slow-drivers-restart-under-a-leader.md).
   An overloaded machine has both. But a gap of seconds drops lamps with or without an upgrade, and the check did not tell these apart.
 - **Test.** There is none, since we have no case that fails. One that starves the hosts until a lamp falls would fail with no upgrade too, and so would not show this bug.
+- **Once more, beside a cut link.** The script in which an upgrade once handed a lead across a cut link saw a lamp fall in 1 of 18 runs, on a machine with a load of over 100. Its details were not kept, and the 16 runs after it held. One guess is that the leader's host had missed a survey, which may hide the cut from the check of the successor. We have not tried that.
