@@ -1,5 +1,6 @@
 """A pymodbus server on loopback: pymodbus_device.py PORT UNITS DELAY_MS. It prints each write that changes a coil, with its time."""
 import asyncio
+import os
 import sys
 import time
 
@@ -19,7 +20,8 @@ def device(unit):
         for coil, value in enumerate(values or [], address):
             if coils.get(coil) != value:
                 coils[coil] = value
-                print(unit, coil, int(value), int(time.clock_gettime(time.CLOCK_BOOTTIME) * 1000), flush=True)
+                # In one write, so that a kill leaves no part of a line.
+                os.write(1, b"%d %d %d %d\n" % (unit, coil, value, time.clock_gettime(time.CLOCK_BOOTTIME) * 1000))
 
     def table(kind, value):
         return [SimData(0, count=128, values=value, datatype=kind)]
