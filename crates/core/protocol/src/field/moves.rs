@@ -4,7 +4,7 @@
 //! and notes what each had counted whenever both were quiet. With the old source's last mark, that
 //! gives the new source's mark. All times are on the clock of `change`.
 
-use super::{Ledger, Mark, SKEW, SOURCES, Watch};
+use super::{LONGEST_SILENCE, Ledger, Mark, SKEW, SOURCES, Watch};
 use core::time::Duration;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub struct Move {
     pub(super) first: [Option<Watch>; SOURCES],
     /// For the old sources and then the new: the latest watch, and since when that has been known.
     pub(super) known: [[Option<(Watch, Duration)>; SOURCES]; 2],
+    /// Whether each old source has been heard, and had a driver that still scanned when it last was.
+    is_live: [bool; SOURCES],
     /// By new source, and then by old.
     meetings: [[Option<Meeting>; SOURCES]; SOURCES],
 }
@@ -63,6 +65,9 @@ impl Move {
     }
 
     pub fn hear(&mut self, Round { began, ended, old, new }: Round) {
+        for (is_live, sighting) in self.is_live.iter_mut().zip(old) {
+            *is_live = sighting.map_or(*is_live, |it| it.age <= LONGEST_SILENCE);
+        }
         let mut steady = [[None; SOURCES]; 2];
         let sightings = old.into_iter().chain(new).zip(self.known.as_flattened_mut());
         for ((sighting, known), steady) in sightings.zip(steady.as_flattened_mut()) {
@@ -122,7 +127,7 @@ impl Move {
             Origin::New if old.is_new => Some(Mark::before_boot(0)),
             Origin::New => {
                 let other = 1 - source;
-                let is_kept = matches!(origins[other], Some(Origin::Kept(_)));
+                let is_kept = matches!(origins[other], Some(Origin::Kept(it)) if self.is_live[it]);
                 self.mark(source, &old, is_kept || self.has_met(other))
             }
         });
