@@ -7,7 +7,7 @@ use super::hosts::{Hosts, hosts_of};
 use crate::Error;
 use deploy::change::sources::{Found, ROUTE, Request};
 use deploy::{Cluster, FieldSettings, Manifest, Opening};
-use protocol::field::{Ledger, Mark, Move, Origin, Round, SKEW, SOURCES};
+use protocol::field::{Ledger, Move, Origin, Round, SKEW, SOURCES};
 use provision::{NextPlan, Planned};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::thread::sleep;
@@ -129,21 +129,12 @@ impl Sources {
     pub fn new(old: &Cluster, next: &NextPlan, carried: &[Option<usize>]) -> Self {
         let before = places(&old.manifest, &old.settings.field).map(|it| (it.name.clone(), it));
         let before = HashMap::<_, _>::from_iter(before);
-        let names = old.manifest.inputs.iter().map(|it| &it.column.name);
-        let driven = BTreeSet::from_iter(names.filter(|it| old.settings.field.has_driver(it)));
         let (mut inputs, mut added) = (Vec::new(), Vec::new());
         for new in places(&next.manifest, &next.field) {
             let renamed = || before.get(&old.manifest.inputs[carried[new.position]?].column.name);
             match before.get(&new.name).or_else(renamed).filter(|it| it.safe.1 == new.safe.1) {
                 Some(old) => inputs.push(Counted::new(old.clone(), new)),
-                None => {
-                    let mut ledger = Ledger::new(new.safe.0);
-                    // The old plan's leader has latched what a paused driver of a pair has yet to read.
-                    if driven.contains(&new.name) && new.hosts.len() > 1 {
-                        ledger.marks.fill(Some(Mark::before_boot_beside_another(0)));
-                    }
-                    added.push((new, ledger))
-                }
+                None => added.push((new.clone(), Ledger::new(new.safe.0))),
             }
         }
         Self {
