@@ -22,3 +22,14 @@ Model-run outside testing found that an input's only driver lost the trains of i
 
 A lone new driver that is paused from before the staging until after the change cannot date its lines. Their trains may be from before the change, and latched, or from after it, and seen by nobody else.
 We built both answers. One repeats trains and the other loses them, so it now counts them all. `a_lone_new_source_repeats_no_train_of_a_backlog_from_before_the_move` is expected to fail.
+
+## The other source may have no driver
+
+A model's reading of the second fix found that it took any other source for one that had kept watch. Nothing here was run with real processes.
+
+- **In a move.** A kept instance with no driver, or a dead one, gave the only real driver the wary mark. A unit test counted 0 of a backlog's 4 trains.
+  Now the kept source must have had a scan of at most 500 ms of age when `change` last heard it. The test is `the_trains_of_a_backlog_count_beside_a_kept_source_with_no_driver_or_a_dead_one`. The cost is that such a driver may repeat its pipe, as a lone one does.
+- **At a first safe value.** Both sources of a pair got the wary mark, even if only one was wired, or both were paused. `change` hears no source of such an input, so it cannot tell.
+  That rule is undone, since a lost train is worse than a repeat. The repeat of 0.5.0 is back, and `a_first_safe_value_repeats_no_train_of_a_standbys_backlog_from_before_the_change` is expected to fail.
+- **Still open.** The kept driver may die after it was last heard. And an unheard source's mark begins at the lowest total of the old sources, which a long dead one holds down, with either kind of mark.
+  `the_trains_of_a_backlog_count_if_the_kept_driver_dies_after_the_move` and `the_trains_of_a_backlog_count_if_others_have_passed_since_an_old_driver_died` are expected to fail. No fix of these was tried, for lack of time.

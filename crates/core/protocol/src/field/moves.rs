@@ -292,6 +292,53 @@ mod tests {
         assert_eq!([None, Some(Origin::Kept(1))].map(tally_of_a_backlog), [Some(4), Some(0)]);
     }
 
+    /// The same beside old source 1, which stays. Its last scan has this age, if it has ever had a driver.
+    fn tally_of_a_backlog_beside(age: Option<Duration>) -> Option<u64> {
+        let sight = |it, age| Sighting { watch: watch(it, 0), age };
+        let old = [Some(sight(0, Duration::ZERO)), age.map(|age| sight(1, age))];
+        let mut backlog = watch(2, 4);
+        backlog.backdate();
+        let origins = [Some(Origin::New), Some(Origin::Kept(1))];
+        Move::new(Round { old, ..Round::default() })
+            .carry(aligned([0; 3]), origins)
+            .tally(0, backlog)
+    }
+
+    #[test]
+    fn the_trains_of_a_backlog_count_beside_a_kept_source_with_no_driver_or_a_dead_one() {
+        let ages = [None, Some(Duration::from_secs(2)), Some(Duration::from_millis(200))];
+        assert_eq!(ages.map(tally_of_a_backlog_beside), [Some(4), Some(4), Some(0)]);
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
+    fn the_trains_of_a_backlog_count_if_others_have_passed_since_an_old_driver_died() {
+        let sight = |it, count, age| Some(Sighting { watch: watch(it, count), age });
+        let old = [sight(0, 9, Duration::ZERO), sight(1, 0, Duration::from_secs(60))];
+        let mut ledger = aligned([0; 3]);
+        ledger.count(0, watch(0, 9));
+        let origins = [Some(Origin::New), Some(Origin::Kept(1))];
+        let carried = Move::new(Round { old, ..Round::default() }).carry(ledger, origins);
+        assert_eq!(carried.tally(0, watch(2, 4)), Some(9 + 4));
+    }
+
+    /// `change` hears the same as if that driver had lived on.
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
+    fn the_trains_of_a_backlog_count_if_the_kept_driver_dies_after_the_move() {
+        assert_eq!(tally_of_a_backlog_beside(Some(Duration::ZERO)), Some(4));
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
+    fn a_first_safe_value_repeats_no_train_of_a_standbys_backlog_from_before_the_change() {
+        let (mut ledger, mut backlog) = (Ledger::new(1), watch(1, 3));
+        backlog.backdate();
+        ledger.count(0, watch(0, 0));
+        ledger.count(1, backlog);
+        assert_eq!(ledger.owed, 0);
+    }
+
     #[test]
     #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
     fn a_lone_new_source_repeats_no_train_of_a_backlog_from_before_the_move() {
