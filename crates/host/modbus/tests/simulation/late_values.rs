@@ -2,6 +2,7 @@
 
 use crate::pair::Pair;
 use crate::world::*;
+use modbus::cycle::Duty;
 use rand::prelude::*;
 
 const LIMIT: u64 = 500;
@@ -154,5 +155,66 @@ fn a_unit_keeps_the_limit_although_its_gateway_dies_between_two_writes_that_put_
         world.each_lamp(|lamp| lamp.is_stalled = true);
         world.run(moment);
         assert_eq!(kill(&mut world), 0, "at {moment}");
+    }
+}
+
+/// A host dies whose first lamp was `late`. Both lamps get a new leader, which leaves the first alone for a `wait`.
+fn await_first_value(moment: u64, late: u64, aspect: u16, wait: u64) -> Pair {
+    let mut pair = Pair::new(Map { answer: 1, reads: 0, ..DEVICE }, &[1, 1]);
+    pair.raise_limit(1_000);
+    pair.lamps[0].delay = late;
+    pair.run(1_100 + moment);
+    (pair.sides[1].cycle, pair.lamps[0].aspect) = (None, aspect);
+    pair.run(180);
+    (0..2).for_each(|lamp| pair.take_over(lamp, 0));
+    pair.relieve(0, 0);
+    pair.run(wait);
+    pair.take_over(0, 0);
+    pair.run(pair.life);
+    pair
+}
+
+#[test]
+fn a_new_leader_keeps_a_lamp_that_was_on_time_lit_until_its_first_value() {
+    for moment in 0..40 {
+        let pair = await_first_value(moment, 0, GREEN, 200);
+        assert!(pair.lamps.iter().all(|it| it.changes.is_empty() && it.late == 0), "at {moment}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/s-awaited-lamp-outlasts-the-limit.md"]
+fn a_new_leader_does_not_feed_the_watchdog_for_a_late_lamp_of_which_it_has_no_value() {
+    for moment in 0..40 {
+        assert_eq!(await_first_value(moment, 1_000, YELLOW, 600).lamps[0].late, 0, "at {moment}");
+    }
+}
+
+/// A sole gateway restarts as the first lamp's stream stalls, and has this `duty` for it at first. Gives the worst lateness.
+fn restart_beside_a_stall(moment: u64, duty: Duty) -> u64 {
+    let mut world = world(DEVICE, 170);
+    world.run(moment);
+    (world.has_ended, world.field.lamps[0].is_stalled) = (true, true);
+    world.run(200);
+    world.restart();
+    (world.has_ended, world.field.lamps[0].duty) = (false, duty);
+    world.run(200);
+    world.field.lamps[0].duty = Duty::Lead;
+    world.run(LIMIT);
+    world.lateness(|_| true)
+}
+
+#[test]
+fn a_new_gateway_that_finds_a_stalled_streams_last_value_puts_its_lamp_out_in_time() {
+    for moment in 0..60 {
+        assert_eq!(restart_beside_a_stall(moment, Duty::Lead), 0, "at {moment}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/s-awaited-lamp-outlasts-the-limit.md"]
+fn a_new_gateway_does_not_feed_the_watchdog_for_a_lamp_of_which_it_has_no_value() {
+    for moment in 0..60 {
+        assert_eq!(restart_beside_a_stall(moment, Duty::Leave), 0, "at {moment}");
     }
 }
