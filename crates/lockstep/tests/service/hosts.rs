@@ -109,6 +109,16 @@ impl Deployment {
         self.hosts[host - 1] = None;
     }
 
+    /// Gives a command that needs a killed host's disk. Its recorder ends after it, and not before an fsync is over.
+    pub fn ok_once_its_disk_is_free(&self, command: &str) {
+        eventually("the killed recorder has let go of its disk", || {
+            let output = self.output(command);
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() || said.contains("is in use"), "{said}");
+            output.status.success().then_some(())
+        });
+    }
+
     pub fn wipe(&mut self, host: usize) {
         self.kill(host);
         fs::remove_dir_all(self.path(&format!("data-h{host}"))).unwrap();

@@ -271,12 +271,7 @@ fn a_change_and_a_prune_need_their_rights_and_have_their_operators_name() {
     it.kill(1);
     let prune = "prune --dir h1 --data data-h1 --before";
     await_refusal(&it, "lacks that right", &format!("{prune} 9 --as desk"));
-    eventually("the killed recorder has let go of its disk", || {
-        let output = it.output(&format!("{prune} 2 --as works"));
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() || said.contains("is in use"), "{said}");
-        output.status.success().then_some(())
-    });
+    it.ok_once_its_disk_is_free(&format!("{prune} 2 --as works"));
     it.ok(&format!("{prune} 3"));
     it.start(1);
     it.await_event("client", "denied", &["desk may not prune"]);

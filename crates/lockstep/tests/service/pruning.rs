@@ -165,7 +165,7 @@ fn a_prune_frees_the_copy_in_the_bundle_of_a_restored_host_too() {
     let bytes = || shelf.files().map(|it| it.metadata().unwrap().len()).sum::<u64>();
     let before = bytes();
     it.kill(1);
-    it.ok("prune --dir h1 --data data-h1 --before 60");
+    it.ok_once_its_disk_is_free("prune --dir h1 --data data-h1 --before 60");
     assert!(bytes() < before && shelf.pruned() == 0, "{} of {before} bytes", bytes());
     it.wipe(1);
     it.start(1);
