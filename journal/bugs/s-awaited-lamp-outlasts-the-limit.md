@@ -1,6 +1,8 @@
 # Open: a lamp that awaits its first value can outlast the limit
 
-A model-run review found this by reading [the last fix](s-late-value-outlasts-the-watchdog.md). It has been shown in the cycle's simulation, where the test sets the lamp's duty, and not on real processes.
+A model-run review found this by reading [the last fix](s-late-value-outlasts-the-watchdog.md). Both cases show in the cycle's simulation, where the test sets the lamp's duty.
+Model-run outside testing then showed the first on real processes, with a stream that was on time until one stall. Under a limit of 1,000 ms and a watchdog of 300, Green lasted 1,009 to 1,274 ms in five runs, and 1,241 ms with `4187ddea`.
+Under the default limit it lasted 503 ms in one run of five, and up to 541 with a watchdog of 230.
 
 ## How it showed
 

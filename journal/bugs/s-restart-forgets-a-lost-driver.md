@@ -17,3 +17,8 @@ At first the note kept a lost driver for good, and we took that for a fair cost.
 A stop now tells each host of its success, which ends the memory. A rolling upgrade begins none. The tester had proposed to forget each signal whose driver has been seen again. But a driver of the same protocol outlives its host's restart, is seen, and may then be lost by `--restart-drivers`.
 
 `a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded` is the test. So the old test that dropped a driver after a stop had succeeded, and demanded exit 1 of the next, has not come back in that form.
+
+## Still open
+
+Model-run outside testing found that a stop halts for a driver which left after the last stop had succeeded, if its area needs no restart. That halt makes the next stop halt too, which it did not before this fix.
+By reading, `Wired::settle` leaves `before` in place, and `unserved` sets the flag again. To try: once settled, report nothing as lost until the next restart. It has no test.
