@@ -33,3 +33,6 @@ A model's reading of the second fix found that it took any other source for one 
   That rule is undone, since a lost train is worse than a repeat. The repeat of 0.5.0 is back, and `a_first_safe_value_repeats_no_train_of_a_standbys_backlog_from_before_the_change` is expected to fail.
 - **Still open.** The kept driver may die after it was last heard. And an unheard source's mark begins at the lowest total of the old sources, which a long dead one holds down, with either kind of mark.
   `the_trains_of_a_backlog_count_if_the_kept_driver_dies_after_the_move` and `the_trains_of_a_backlog_count_if_others_have_passed_since_an_old_driver_died` are expected to fail. No fix of these was tried, for lack of time.
+
+Model-run outside testing then showed one of the open losses on real processes. A change added a standby whose driver was paused, the kept driver died, and four trains gave one pulse. `4187ddea` does the same, but the code just before this fix latched all four.
+To try: let the mark pass over a backlog only while the kept source's watch is unbroken.
