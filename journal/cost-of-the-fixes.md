@@ -11,7 +11,7 @@ This railway has no links and no Modbus gateway. [Real ages](modbus-real-ages.md
 
 ## 0.6.0
 
-This is the code of "Run the tests that need an idle machine one at a time".
+This is the code of "Run the tests that need an idle machine one at a time". Only two small changes to how `change` carries trains came later.
 
 | | `4187ddea` | 0.6.0 |
 |---|---|---|
@@ -26,6 +26,13 @@ This is the code of "Run the tests that need an idle machine one at a time".
 
 In the two quiet pairs we can measure no cost, although channel B now multiplies in software and recorders seal more often.
 **In the two disturbed pairs the gap at a change was 250 ms longer with 0.6.0, and every lamp fell.** A bare timer was then 15 ms late during its changes, and 7 or 8 ms during those of `4187ddea`, so these runs cannot tell the code from the machine.
+
+So we timed changes alone, with `--seconds 5 --changes 4` and no death, three times each. No run waited over 4 processor-seconds for the hypervisor, and the difference was gone. The disturbed case was not repeated.
+
+| Twelve changes | `4187ddea` | 0.6.0 |
+|---|---|---|
+| Saved gap, median and range, ms | 337 (286 to 384) | 338 (297 to 397) |
+| Changes at which lamps fell; those lamps | 4; 159 | 2; 117 |
 
 ## Earlier builds
 

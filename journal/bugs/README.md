@@ -643,4 +643,5 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A driver that started with its upgraded host exited](s-driver-meets-the-last-releases-catalogue.md)
 - [`switch` handed a lead to a faulty host that was late to answer](s-switch-takes-silence-for-soundness.md)
 - [Events that a failing disk did not take are lost at a power cut](s-failed-disk-loses-events.md)
+- [`status` takes over its second if hosts return while it waits](s-status-outlasts-its-second.md)
 

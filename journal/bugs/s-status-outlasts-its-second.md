@@ -1,0 +1,7 @@
+# `status` takes over its second if hosts return while it waits
+
+Found by model-run outside testing. It is open.
+
+- **How it showed.** Three recorded runs each had one `status` of 1.3 to 1.8 s. A script that brings hosts back during the call got up to 1.15 s in both its runs, and 0.92 s without that.
+- **Cause.** By reading, the waits for hosts that return add up. The call of 1.8 s, beside a killed `repair`, was not reproduced.
+- We have tried no fix, and it has no test.
