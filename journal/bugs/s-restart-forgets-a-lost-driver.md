@@ -14,7 +14,7 @@ Found by a model-run second reading of [the last fix](r-stop-passes-over-a-missi
 
 At first the note kept a lost driver for good, and we took that for a fair cost. Model-run outside testing showed what it meant: a driver that was taken out of service after one upgrade halted the next stop after its first area, with a false cause.
 
-A stop now tells each host of its success, which ends the memory. A rolling upgrade begins none. The tester had proposed to forget each signal whose driver has been seen again. But a driver of the same protocol outlives its host's restart, is seen, and may then be lost by `--restart-drivers`.
+A stop now tells each host of its success, which ends the memory. A rolling upgrade begins none. The outside testing had proposed to forget each signal whose driver has been seen again. But a driver of the same protocol outlives its host's restart, is seen, and may then be lost by `--restart-drivers`.
 
 `a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded` is the test. So the old test that dropped a driver after a stop had succeeded, and demanded exit 1 of the next, has not come back in that form.
 
