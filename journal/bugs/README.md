@@ -636,6 +636,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [Four commands took another protocol for silence](r-other-protocol-passes-for-silence.md)
 - [The detour let a stolen host speak as another](r-detour-lets-a-thief-pose-as-a-peer.md)
 - [Tests that failed once in CI](r-two-failures-in-ci.md)
+- [A double click on the live page could give a remedy twice](t-double-click-gives-a-remedy-twice.md)
 - [A further restart made `upgrade --stop` forget a missing driver](s-restart-forgets-a-lost-driver.md)
 - [`change` exited 0 before any host was known to run the new plan](s-change-ends-before-the-switch.md)
 - [After the upgrade, a Modbus gateway barred every repair](s-gateway-bars-a-repair.md)

@@ -26,7 +26,8 @@ export class Controls {
     byId("read-only").hidden = token !== null;
     this.remedies = REMEDIES.map(({ action, label }) => {
       const button = byId("remedies").appendChild(make("button", "", label));
-      button.onclick = () => this.#mend(action);
+      // It may be on again for the second half of a double click.
+      button.onclick = ({ detail: clicks }) => clicks > 1 || this.#mend(action);
       return button;
     });
     for (const action of /** @type {(keyof typeof FAULTS)[]} */ (Object.keys(FAULTS))) {

@@ -75,6 +75,26 @@ test("a fault has its next step, and is found again after many commands", async 
   assert.equal(await page.locator("#incidents .command").count(), 0);
 });
 
+test("a double click gives one remedy, even if its button is on again for the second half", async (context) => {
+  const { page } = await begin(context, false);
+  await search(page, "c1");
+  await inject(page, "Pause");
+  const resume = button(page, "Resume");
+  await resume.and(page.locator(":enabled")).waitFor();
+  const orders = await resume.evaluate((/** @type {HTMLButtonElement} */ element) => {
+    const send = window.fetch;
+    let count = 0;
+    window.fetch = (...request) => (count++, send(...request));
+    for (const detail of [1, 2]) {
+      element.disabled = false;
+      element.dispatchEvent(new MouseEvent("click", { detail }));
+    }
+    window.fetch = send;
+    return count;
+  });
+  assert.equal(orders, 1);
+});
+
 test("a page of events says if commands may be missing from it", async (context) => {
   const { station, page } = await begin(context, false);
   const supervisor = station.machines[0].child;
