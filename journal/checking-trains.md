@@ -132,3 +132,14 @@ The last row's all lie within 2 s of a switch. We traced four inputs. On three, 
 The judge blames that as a miss and a repeat, since a retiring driver had counted the train too. The other inputs were not traced.
 
 On `in2_b8`, four trains gave five pulses. One old and one new driver had slept through a train just before the hold, and the next arrived as the ledger was carried. The bound in `Move::unseen` is one too high while a slow old source is ahead of the new one, which would explain it. A lower bound would lose a train that only the new source has seen, so it stays. `nor_is_it_if_the_slow_source_is_the_first_to_count_the_next_train` is expected to fail.
+
+## The trial that CI runs, on busy cores
+
+`--seconds 45 --seed 4 --delay-ms 8` ran about 50 times, and had violations in 7. All 33 runs of the optimised build passed. The failures were of the debug build, at a time when the cores were busier.
+
+- In six, the drivers had 465 to 3,011 gaps of 50 to 200 ms between scans, where the guide allows none, and each violation lies among such gaps. Six runs of that build with under 15 such gaps passed. We did not trace each violation to its row of the known issues.
+- One of those lost a train at a move. Two short trains passed 580 ms apart while the streams were held, and each new driver saw one. The judge demands both, since an old driver saw both.
+- In another, only the first scan of a restarted driver showed the train. The judge counts that scan, which the product does not trust.
+- In the seventh, the hosts stood still for seconds, and `events` reported over 8 waiting trains on two inputs. The judge blamed two, since it excuses only a window with 8 pulses.
+
+The judge is unchanged.
