@@ -30,9 +30,31 @@ A model's reading of the second fix found that it took any other source for one 
 - **In a move.** A kept instance with no driver, or a dead one, gave the only real driver the wary mark. A unit test counted 0 of a backlog's 4 trains.
   Now the kept source must have had a scan of at most 500 ms of age when `change` last heard it. The test is `the_trains_of_a_backlog_count_beside_a_kept_source_with_no_driver_or_a_dead_one`. The cost is that such a driver may repeat its pipe, as a lone one does.
 - **At a first safe value.** Both sources of a pair got the wary mark, even if only one was wired, or both were paused. `change` hears no source of such an input, so it cannot tell.
-  That rule is undone, since a lost train is worse than a repeat. The repeat of 0.5.0 is back, and `a_first_safe_value_repeats_no_train_of_a_standbys_backlog_from_before_the_change` is expected to fail.
-- **Still open.** The kept driver may die after it was last heard. And an unheard source's mark begins at the lowest total of the old sources, which a long dead one holds down, with either kind of mark.
-  `the_trains_of_a_backlog_count_if_the_kept_driver_dies_after_the_move` and `the_trains_of_a_backlog_count_if_others_have_passed_since_an_old_driver_died` are expected to fail. No fix of these was tried, for lack of time.
+  That rule is undone, since a lost train is worse than a repeat. The repeat of 0.5.0 was back until the last section's fix.
+- **Left open then.** The kept driver may die after it was last heard. And an unheard source's mark begins at the lowest total of the old sources, which a long dead one holds down, with either kind of mark.
 
 Model-run outside testing then showed one of the open losses on real processes. A change added a standby whose driver was paused, the kept driver died, and four trains gave one pulse. `4187ddea` does the same, but the code just before this fix latched all four.
-To try: let the mark pass over a backlog only while the kept source's watch is unbroken.
+
+## The leader decides
+
+The wrong guess behind all three fixes was that `change` can know whether another source will keep watch. Only the leader learns that, and later.
+
+- **A break ends the wary mark.** The leader makes it a plain one, and counts the backlog, before it marks any source anew. A break in the old plan, during the change, gives the plain mark at once.
+- **The mark's total** is now the old total, less the most that any old source has counted since the first round. A dead source counts nothing, so it no longer holds the mark down, and a break or a dead host no longer leaves the new source with no mark.
+  That is only for a source that `change` has never heard. One that it has heard would repeat the trains of an old host that counts on but does not answer.
+- **Rejected on paper.** The highest total of the old sources is too high if one of them has missed a train during the move. The lowest of the live ones gives no mark after a break. Taking off the sum of their counts loses the trains that both have counted.
+- **A first safe value** has the wary marks again. Both reasons for undoing them are gone: the first live source of a new ledger counts its whole watch, and with none there is a break.
+- **Cost.** After a break, the whole pipe is latched, with any trains from before the change. Trains from during the change are repeated too if no one boot of an old driver has counted them all. At a first safe value, a train that only the paused driver has seen is passed over while the other vouches, as for a returning driver.
+- **Tests.** `the_trains_of_a_backlog_count_*` and `a_first_safe_value_*` in `moves.rs`. Two of those replace tests that were expected to fail, and that asked a mark for its tally with no leader, so that no death or pair was in their histories.
+
+These are the pulses on real processes, with the driver paused from before the change until after it:
+
+| History | Trains | Before | After |
+|---|---|---|---|
+| A standby is added, and the kept driver lives. | 4 | 4 | 4 |
+| The kept driver dies after the change. | 4 | 1 | 4 |
+| It dies during the change. | 4 | 1 | 5, with the break's own |
+| The input moves, and one old driver died five trains earlier. | 9 | 6 | 9 |
+| The input moves from a dead host. | 4 | 1 | 4 |
+| A first safe value, and the other driver lives. | 4 | 8 | 4 |
+| A first safe value, and the other driver dies. | 4 | 4 | 4 |

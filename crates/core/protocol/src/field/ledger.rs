@@ -32,7 +32,8 @@ impl Mark {
         Self { total, ..Self::default() }
     }
 
-    /// The same beside another source that has kept watch, and so has counted any trains in its old scans.
+    /// The same beside another source that keeps watch, and so counts any trains in its old scans. That holds
+    /// [until a break](Ledger::count_backlogs).
     pub fn before_boot_beside_another(total: u64) -> Self {
         Self { count: 1, ..Self::before_boot(total) }
     }
@@ -96,9 +97,19 @@ impl Ledger {
         Self { marks: [Some(Mark::before_boot(0)); SOURCES], is_new: true, ..Self::unwatched(safe) }
     }
 
+    /// The same for a pair of drivers whose earlier readings have been latched, though not counted.
+    pub fn new_for_running_pair(safe: u64) -> Self {
+        Self { marks: [Some(Mark::before_boot_beside_another(0)); SOURCES], ..Self::new(safe) }
+    }
+
     /// For an input of whose past trains nothing is known. It begins with a break.
     pub fn unwatched(safe: u64) -> Self {
         Self { safe: Some(safe), ..Self::default() }
+    }
+
+    /// For a break: no source is known any longer to have counted the trains in another's old scans.
+    pub(super) fn count_backlogs(&mut self) {
+        self.marks.iter_mut().flatten().filter(|it| it.boot == 0).for_each(|it| it.count = 0);
     }
 
     pub fn tally(&self, source: usize, watch: Watch) -> Option<u64> {

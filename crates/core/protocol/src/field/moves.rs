@@ -141,9 +141,13 @@ impl Move {
         let first = (0..SOURCES).filter_map(|it| total_at(it, self.first[it]?)).min();
         // Its boot began after the first round.
         let least = |watch: Watch| first.map(|total| total + watch.count_since_boot());
-        // A lone source's old scans may have trains that no other has seen, and a lost train is worse than a repeat.
-        let unheard = if has_other { Mark::before_boot_beside_another } else { Mark::before_boot };
-        let Some((latest, _)) = self.known[1][source] else { return first.map(unheard) };
+        let Some((latest, _)) = self.known[1][source] else {
+            // Alone or after a break, its old scans may have trains that no other has seen. A lost train is worse than a repeat.
+            let is_covered = has_other && first.is_some();
+            let mark =
+                if is_covered { Mark::before_boot_beside_another } else { Mark::before_boot };
+            return Some(mark(old.total.saturating_sub(self.most_gained(old))));
+        };
         let meetings =
             self.meetings[source].into_iter().enumerate().filter_map(|(other, meeting)| {
                 let (meeting, (now, _)) = (meeting?, self.known[0][other]?);
@@ -168,6 +172,14 @@ impl Move {
             best.new,
             mark.total.saturating_sub(mark.tally(latest).saturating_sub(most)),
         ))
+    }
+
+    /// The most trains that any old source is known to have counted since the first round. It need not have kept watch.
+    fn most_gained(&self, old: &Ledger) -> u64 {
+        let pairs =
+            self.first.into_iter().zip(old.marks).filter_map(|(first, mark)| first.zip(mark));
+        let pairs = pairs.filter(|(first, mark)| first.boot == mark.boot);
+        pairs.map(|(first, mark)| mark.count.saturating_sub(first.count)).max().unwrap_or(0)
     }
 
     /// At most so many of a new source's trains are missing from the old total, since some old source has counted the others.
@@ -216,6 +228,7 @@ impl Move {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::field::{Life, Next, Patience, Report, Sources};
 
     const ORIGINS: [Option<Origin>; SOURCES] = [Some(Origin::New), None];
 
@@ -311,7 +324,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
     fn the_trains_of_a_backlog_count_if_others_have_passed_since_an_old_driver_died() {
         let sight = |it, count, age| Some(Sighting { watch: watch(it, count), age });
         let old = [sight(0, 9, Duration::ZERO), sight(1, 0, Duration::from_secs(60))];
@@ -322,21 +334,111 @@ mod tests {
         assert_eq!(carried.tally(0, watch(2, 4)), Some(9 + 4));
     }
 
-    /// `change` hears the same as if that driver had lived on.
-    #[test]
-    #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
-    fn the_trains_of_a_backlog_count_if_the_kept_driver_dies_after_the_move() {
-        assert_eq!(tally_of_a_backlog_beside(Some(Duration::ZERO)), Some(4));
+    /// The pulses of a leader that hears these watches, each pair for a second. A source with none is silent.
+    fn pulses(mut ledger: Ledger, periods: &[[Option<Watch>; SOURCES]]) -> usize {
+        let (mut sources, mut now, mut pulses) = (Sources::default(), Duration::ZERO, 0);
+        for watches in periods {
+            let lives = watches.map(|it| it.map_or(Life::Silent, |_| Life::Live));
+            let own = watches.iter().position(Option::is_some).unwrap_or(0);
+            for trigger in 0..50 {
+                now += Duration::from_millis(20);
+                for (source, watch) in (0..SOURCES).filter_map(|it| Some((it, watches[it]?))) {
+                    sources.hear(source, Report { watch, echo: now, scanned: now }, &ledger, now);
+                }
+                let patience = if trigger < 12 { Patience::Lasts } else { Patience::Spent };
+                if let Some(next) = sources.judge(&mut ledger, lives, own, patience).next(&ledger) {
+                    pulses += usize::from(next != Next::Reading && !ledger.is_safe);
+                    ledger.latch((next != Next::Reading).into());
+                }
+            }
+        }
+        pulses
+    }
+
+    fn backlog(trains: u64) -> Option<Watch> {
+        let mut backlog = watch(2, trains);
+        backlog.backdate();
+        Some(backlog)
+    }
+
+    /// The old sources have these watches in two rounds. Source 1 stays, and `change` never hears the new source 0.
+    fn carried_unheard(rounds: [[Option<Watch>; SOURCES]; 2], old: Ledger) -> Ledger {
+        let [first, last] = rounds.map(|watches| Round {
+            old: watches.map(|it| Some(Sighting { watch: it?, age: Duration::ZERO })),
+            ..Round::default()
+        });
+        let mut heard = Move::new(first);
+        heard.hear(last);
+        heard.carry(old, [Some(Origin::New), Some(Origin::Kept(1))])
     }
 
     #[test]
-    #[ignore = "expected to fail: journal/bugs/s-paused-new-driver-repeats-trains.md"]
+    fn the_trains_of_a_backlog_count_if_the_kept_driver_dies_after_the_move() {
+        let kept = Some(watch(1, 0));
+        let carried = carried_unheard([[None, kept]; 2], aligned([0; 3]));
+        let restarted = Some(Watch { lapses: 1, ..watch(1, 0) });
+        assert_eq!(pulses(carried, &[[None, kept], [backlog(4), None]]), 4);
+        assert_eq!(pulses(carried, &[[None, kept], [None; 2], [backlog(4), None]]), 4);
+        assert_eq!(pulses(carried, &[[None, kept], [backlog(4), restarted]]), 4);
+        // The break's own pulse is over before the backlog is read.
+        assert_eq!(pulses(carried, &[[None, restarted], [backlog(4), restarted]]), 1 + 4);
+    }
+
+    #[test]
+    fn a_backlog_is_not_repeated_if_the_kept_driver_dies_only_after_both_have_rested() {
+        let kept = Some(watch(1, 0));
+        let carried = carried_unheard([[None, kept]; 2], aligned([0; 3]));
+        assert_eq!(pulses(carried, &[[None, kept], [backlog(4), kept], [backlog(4), None]]), 0);
+    }
+
+    #[test]
+    fn the_trains_of_a_backlog_count_after_a_break_during_the_move() {
+        // The kept driver counts the first of the four, and dies. It may have restarted by the old plan's end.
+        let (dead, restarted) = (watch(1, 10), Watch { lapses: 1, ..watch(1, 10) });
+        for (last, mark) in
+            [(dead, Mark::new(dead, 10).broken()), (restarted, Mark::new(restarted, 10))]
+        {
+            let old = Ledger { total: 10, marks: [None, Some(mark)], ..Ledger::unwatched(1) };
+            let carried = carried_unheard([[None, Some(watch(1, 9))], [None, Some(last)]], old);
+            assert_eq!(pulses(carried, &[[backlog(4), Some(restarted)]]), 3, "{last:?}");
+        }
+    }
+
+    #[test]
+    fn the_trains_of_a_backlog_count_if_both_old_drivers_count_some_and_then_break() {
+        let rounds = [0, 2].map(|count| [0, 1].map(|it| Some(watch(it, count))));
+        let mut old = aligned([2; 3]);
+        old.marks = old.marks.map(|it| it.map(Mark::broken));
+        assert_eq!(pulses(carried_unheard(rounds, old), &[[backlog(2 + 4), None]]), 4);
+    }
+
+    #[test]
+    fn the_trains_of_a_backlog_count_if_the_old_hosts_are_dead() {
+        let carried = carried_unheard([[None; 2]; 2], aligned([9; 3]));
+        assert_eq!(pulses(carried, &[[None; 2], [backlog(4), None]]), 4);
+    }
+
+    #[test]
+    fn an_unheard_source_repeats_no_train_that_an_old_one_has_counted_during_the_move() {
+        for counts in [[2, 2, 2], [0, 2, 2], [1, 2, 2]] {
+            let rounds = [[0; 3], counts].map(|it| [0, 1].map(|at| Some(watch(at, it[at]))));
+            let carried = carried_unheard(rounds, aligned(counts));
+            assert_eq!(carried.tally(0, watch(2, 2)), Some(2), "{counts:?}");
+        }
+    }
+
+    #[test]
     fn a_first_safe_value_repeats_no_train_of_a_standbys_backlog_from_before_the_change() {
-        let (mut ledger, mut backlog) = (Ledger::new(1), watch(1, 3));
-        backlog.backdate();
-        ledger.count(0, watch(0, 0));
-        ledger.count(1, backlog);
-        assert_eq!(ledger.owed, 0);
+        let (ledger, home) = (Ledger::new_for_running_pair(1), Some(watch(0, 0)));
+        assert_eq!(pulses(ledger, &[[home, None], [home, backlog(3)]]), 0);
+    }
+
+    #[test]
+    fn a_first_safe_value_loses_no_train_of_a_backlog_unless_the_other_driver_keeps_watch() {
+        let (ledger, home) = (Ledger::new_for_running_pair(1), Some(watch(0, 0)));
+        for before in [&[][..], &[[None; 2]], &[[home, None]]] {
+            assert_eq!(pulses(ledger, &[before, &[[None, backlog(3)]]].concat()), 3, "{before:?}");
+        }
     }
 
     #[test]

@@ -193,6 +193,12 @@ impl Sources {
         ledger.is_new || (0..SOURCES).any(may)
     }
 
+    /// Returns false if some trains did not fit.
+    #[inline]
+    fn count(&self, ledger: &mut Ledger) -> bool {
+        self.each().fold(true, |fits, (source, heard)| ledger.count(source, heard.watch) && fits)
+    }
+
     /// Brings the ledger up to date with what has been heard. Values come from the leader's `own` source.
     #[inline]
     pub fn judge(
@@ -213,13 +219,13 @@ impl Sources {
         }
         let mut verdict = Verdict::default();
         ledger.is_spare &= ledger.is_safe || ledger.is_broken;
-        for (source, heard) in self.each() {
-            verdict.has_overflowed |= !ledger.count(source, heard.watch);
-        }
+        verdict.has_overflowed = !self.count(ledger);
         verdict.is_held = awake.clone().any(|it| it.1.watch.reads_safe);
         if !live.clone().any(|(source, watch)| ledger.is_unbroken(source, watch)) {
             verdict.has_failed = patience != Patience::Lasts || !self.may_vouch(ledger, lives);
             if verdict.has_failed {
+                ledger.count_backlogs();
+                verdict.has_overflowed |= !self.count(ledger);
                 Self::break_watch(ledger, first());
             }
         } else if awake.clone().all(|it| it.1.scanned > self.stirred + SKEW) {

@@ -129,11 +129,16 @@ impl Sources {
     pub fn new(old: &Cluster, next: &NextPlan, carried: &[Option<usize>]) -> Self {
         let before = places(&old.manifest, &old.settings.field).map(|it| (it.name.clone(), it));
         let before = HashMap::<_, _>::from_iter(before);
+        let names = old.manifest.inputs.iter().map(|it| &it.column.name);
+        let driven = BTreeSet::from_iter(names.filter(|it| old.settings.field.has_driver(it)));
         let (mut inputs, mut added) = (Vec::new(), Vec::new());
         for new in places(&next.manifest, &next.field) {
             let renamed = || before.get(&old.manifest.inputs[carried[new.position]?].column.name);
             match before.get(&new.name).or_else(renamed).filter(|it| it.safe.1 == new.safe.1) {
                 Some(old) => inputs.push(Counted::new(old.clone(), new)),
+                None if driven.contains(&new.name) && new.hosts.len() > 1 => {
+                    added.push((new.clone(), Ledger::new_for_running_pair(new.safe.0)))
+                }
                 None => added.push((new.clone(), Ledger::new(new.safe.0))),
             }
         }
