@@ -289,3 +289,59 @@ impl Reports {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct LastShown(Vec<u8>);
+
+    impl Port for LastShown {
+        fn changed(&self, _: usize) -> bool {
+            true
+        }
+
+        fn sample(&mut self, _: usize) -> Option<&[u8]> {
+            Some(&self.0)
+        }
+
+        fn show(&mut self, _: usize, payload: &[u8]) {
+            self.0 = payload.into();
+        }
+    }
+
+    /// When the leader takes the first of these readings to have been scanned.
+    fn first_scanned(ages_ms: &[u64]) -> Duration {
+        let (now, mut port) = (Duration::from_secs(10), LastShown(Vec::new()));
+        let mut reports = Reports {
+            outgoing: 0,
+            incoming: 0,
+            declared: 0,
+            lease: CALM,
+            parts: vec![Part { must_show: true, ..Part::default() }],
+            term: 1,
+            asked: now,
+            challenge: (1, now),
+            challenged: now,
+            lead: Lead::default(),
+            resamples: [true; 2],
+            scratch: Vec::new(),
+        };
+        reports.show(&mut port, (false, now), ages_ms, |&age| {
+            let taken = Some(now - Duration::from_millis(age));
+            Some(Own { watch: Watch::begin(1, false), taken, bits: None, seat: 0 })
+        });
+        let mut scanned = Vec::new();
+        reports.sample(&mut port, now, |_, told| {
+            scanned.extend(told.map(|it| it.report.scanned));
+            true
+        });
+        scanned[0]
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/t-old-link-ages-its-report.md"]
+    fn an_old_link_makes_no_other_reading_of_its_report_older() {
+        assert_eq!(first_scanned(&[20, 200]), first_scanned(&[20]));
+    }
+}
