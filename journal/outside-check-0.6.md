@@ -20,7 +20,7 @@ No value was wrong, and no value or command was lost. Three complaints were [a s
 Seven safe values had no train. Those that we traced came while the leader could not hear a watching driver. A large run on an earlier build and 12 cores [lost listed events](bugs/s-failed-disk-loses-events.md).
 
 This check judges nothing of Modbus, areas, the language, sizes or speed, and little of access, pruning and the checks before a change.
-Separate trials of the last fixes found [a Green that outlasts the limit](bugs/s-awaited-lamp-outlasts-the-limit.md), [lost trains](bugs/s-paused-new-driver-repeats-trains.md) and [a needless halt](bugs/s-restart-forgets-a-lost-driver.md). All three are open.
+Separate trials of the last fixes found [a Green that outlasts the limit](bugs/s-awaited-lamp-outlasts-the-limit.md), [lost trains](bugs/s-paused-new-driver-repeats-trains.md) and [a needless halt](bugs/s-restart-forgets-a-lost-driver.md). Their files say what has been fixed since.
 
 ## The scripts of earlier bugs
 

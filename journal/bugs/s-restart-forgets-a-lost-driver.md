@@ -18,7 +18,13 @@ A stop now tells each host of its success, which ends the memory. A rolling upgr
 
 `a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded` is the test. So the old test that dropped a driver after a stop had succeeded, and demanded exit 1 of the next, has not come back in that form.
 
-## Still open
+## The same regression, with no restart
 
-Model-run outside testing found that a stop halts for a driver which left after the last stop had succeeded, if its area needs no restart. That halt makes the next stop halt too, which it did not before this fix.
-By reading, `Wired::settle` leaves `before` in place, and `unserved` sets the flag again. To try: once settled, report nothing as lost until the next restart. It has no test.
+Model-run outside testing found that a stop still halted for a driver which left after the last stop had succeeded, if its area needed no restart. That halt made the next stop halt too.
+
+- **Cause.** Only a restart renewed a host's note. So a stop that restarted nothing judged by the drivers from before an earlier upgrade, and then held on to that loss.
+- **Fix.** A stop first gives its order to each host that needs no restart, which used to ignore it. Unless an earlier stop has yet to succeed, the host notes its drivers anew. A stop's success makes a note too, for a host that has had none since its boot. No message has changed.
+- **A wrong guess.** We had meant to report nothing as lost from a success until the next restart. But `--restart-drivers` runs with no restart too, and a stop whose command lost a driver would have exited 0.
+- **What we did not do.** The host could renew its note when it is first asked what is missing. If that request were lost, the next would come after the drivers' restart, and hide a loss. A lost order only leaves the host stricter.
+- **Tests.** `a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded` now also gives a stop that restarts nothing. Two tests demanded such a halt, and [were replaced](../replaced-tests/stops.md).
+- **Cost.** One more request to each such host. A signal that a successful stop has named with `--unwired` halts no later stop.

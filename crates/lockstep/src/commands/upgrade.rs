@@ -190,6 +190,9 @@ impl Area<'_> {
             }
             return Ok(());
         }
+        if args.stop {
+            self.begin_stop_in_place(&builds).await;
+        }
         let (mut surveyor, mut action) = (Surveyor::new(self.cluster)?.patient(), Action::Look);
         let ended = |outcome: Result<()>| match outcome {
             Ok(()) => Event::Done,
@@ -270,6 +273,16 @@ impl Area<'_> {
         }
     }
 
+    /// Has each host that needs no restart note its drivers, as the others do when they restart. One that misses this is
+    /// only stricter.
+    async fn begin_stop_in_place(&self, builds: &BTreeMap<u32, Builds>) {
+        let tell = async |(&host, builds): (&u32, &Builds)| {
+            let order = Restart { build: builds.running.clone(), is_stop: true };
+            self.client.post_json::<()>(api::supervisor(host), ROUTE, &order, RESTART).await
+        };
+        join_all(builds.iter().filter(|(_, it)| it.running == it.installed).map(tell)).await;
+    }
+
     /// Tells the hosts that the stop has succeeded. One that misses this is only stricter with the next stop.
     async fn settle(&self) {
         let tell = |&host| self.client.post(api::supervisor(host), UNSERVED, Vec::new(), RESTART);
@@ -310,7 +323,7 @@ impl Area<'_> {
                 };
                 let names = list(missed.iter().map(|it| it.signal.as_str()).collect())?;
                 format!(
-                    "host {name} has no driver for {names}, which it {past} before its restart; start the drivers, or name each dead sensor and each unused lamp with `--unwired`"
+                    "host {name} has no driver for {names}, which it {past} before the stop; start the drivers, or name each dead sensor and each unused lamp with `--unwired`"
                 )
             }
         };

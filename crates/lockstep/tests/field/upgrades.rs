@@ -314,13 +314,15 @@ fn a_stop_that_is_given_again_restarts_the_drivers_and_succeeds_only_if_they_hav
     stop("echo $LOCKSTEP_HOST >> restarted", 300).expect(0, "its installed binary, but ");
     assert_eq!(railway.restarted().len(), 3);
 
-    drop(driver);
-    crate::support::until_met("nothing else is in trouble", || {
-        let halted = stop("true", 2);
-        let is_named = halted.stderr().contains("host main has no driver for ");
-        halted.expect(1, "");
-        is_named
-    });
+    // No host restarts. The first of these stops loses the driver, and the second finds it missing.
+    for hook in [&format!("kill -9 {}", driver.process.pid()), "true"] {
+        crate::support::until_met("nothing else is in trouble", || {
+            let halted = stop(hook, 2);
+            let is_named = halted.stderr().contains("host main has no driver for ");
+            halted.expect(1, "");
+            is_named
+        });
+    }
 }
 
 /// A stop that lacks a driver of these `signals` fails however often it is given, also if the hosts restart on each of
@@ -405,7 +407,8 @@ fn a_stop_passes_over_sensors_that_were_dead_before_its_first_restart_of_their_h
 
 #[test]
 fn a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded() {
-    for first in ["", "--stop"] {
+    // A stop on `new` restarts no host.
+    for (first, builds) in [("", &["old"][..]), ("--stop", &["old"]), ("--stop", &["new", "old"])] {
         let railway = Railway::with_standbys();
         let drivers = ["main", "spare"]
             .map(|it| Field::start_in(&railway.site, &format!("b/hosts/{it}/data"), ""));
@@ -416,8 +419,10 @@ fn a_stop_passes_over_a_driver_that_has_left_since_an_upgrade_succeeded() {
         drop(drivers);
         // A sensor counts as read for a second more.
         std::thread::sleep(Duration::from_millis(1100));
-        railway.install("old");
-        finish(railway.site.spawn(&format!("{UPGRADE} --stop"))).expect(0, "has no reading of");
+        for build in builds {
+            railway.install(build);
+            finish(railway.site.spawn(&format!("{UPGRADE} --stop"))).expect(0, "has no reading of");
+        }
     }
 }
 

@@ -19,7 +19,7 @@ pub const IN_ANY_PLAN: &str = "/v1/plan/builds";
 /// `GET`: each [`Unserved`] signal of a host. `POST`: a stop has succeeded.
 pub const UNSERVED: &str = "/v1/unserved";
 
-/// A sensor with no reading or a lamp with no driver, which is not known to have been so before its host last started.
+/// A sensor with no reading or a lamp with no driver, which is not known to have been so before the stop or its host's start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unserved {
     pub signal: String,
@@ -93,7 +93,7 @@ pub struct Builds {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Restart {
-    /// The host refuses if another build is installed, and does nothing if it runs this one.
+    /// The host refuses if another build is installed, and does not restart if it runs this one.
     pub build: Build,
     /// Whether all hosts restart at once. Otherwise a host refuses while the railway cannot do without it.
     pub is_stop: bool,

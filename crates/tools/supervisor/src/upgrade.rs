@@ -50,13 +50,11 @@ pub(crate) fn routes(host: Arc<Host>) -> Router {
             ))
         };
     let unserved = async move |State(host): State<Arc<Host>>| {
-        let look = move || host.wired.unserved(&host.bundle.data);
-        let found = tokio::task::spawn_blocking(look).await.expect("a panic ends the process");
-        found.map(Json).map_err(|it| refusal(it.into()))
+        with_drivers(host, Wired::unserved).await.map(Json).map_err(|it| refusal(it.into()))
     };
     let settle = async |State(host): State<Arc<Host>>, operator: Extension<net::Operator>| {
         operator.may_give("stop", "upgrade with a stop")?;
-        host.wired.settle();
+        with_drivers(host, Wired::settle).await;
         axum::response::Result::<_>::Ok(())
     };
     Router::new()
@@ -64,6 +62,12 @@ pub(crate) fn routes(host: Arc<Host>) -> Router {
         .route(IN_ANY_PLAN, get(builds))
         .route(UNSERVED, get(unserved).post(settle))
         .with_state(host)
+}
+
+/// Such work reads every port of the host.
+async fn with_drivers<T: Send + 'static>(host: Arc<Host>, work: fn(&Wired, &Path) -> T) -> T {
+    let work = move || work(&host.wired, &host.bundle.data);
+    tokio::task::spawn_blocking(work).await.expect("a panic ends the process")
 }
 
 /// As it was given to the kernel, so a symbolic link that now leads elsewhere is followed.
@@ -100,6 +104,9 @@ async fn restart(
 ) -> Result<()> {
     ensure!(!host.bundle.is_local(), "a run on one machine is upgraded by `stop` and `run`");
     if build == *Build::running() {
+        if is_stop {
+            with_drivers(host.clone(), Wired::begin_stop_in_place).await;
+        }
         return Ok(());
     }
     let installed = probe().await?;

@@ -1,6 +1,6 @@
 //! `upgrade --stop` of a railway of areas.
 
-use super::{DECLARED, FILES, sandbox};
+use super::{DECLARED, FILES, await_value, sandbox};
 use crate::support::{Background, Sandbox};
 
 fn start(options: &str) -> (Sandbox, [Background; 2]) {
@@ -16,8 +16,8 @@ fn start(options: &str) -> (Sandbox, [Background; 2]) {
 fn a_lamp_that_may_never_have_had_a_driver_fails_a_stop_only_after_the_last_area() {
     let (site, _hosts) = start("");
     let stop = "upgrade --dir b/client --stop --timeout";
-    site.spawn(&format!("{stop} 300 --unwired aspect_w --unwired aspect_e"))
-        .expect(0, "area west:");
+    await_value(&site, "b/client/areas/east", "aspect_e", "Green");
+    await_value(&site, "b/client/areas/west", "aspect_w", "Green");
     crate::support::until_met("nothing else is in trouble", || {
         let output = site.output(&format!("{stop} 2"));
         let said = String::from_utf8_lossy(&output.stderr);
@@ -27,6 +27,8 @@ fn a_lamp_that_may_never_have_had_a_driver_fails_a_stop_only_after_the_last_area
             "every area has restarted, but in area `east`: host h2 has no driver for aspect_e",
         )
     });
+    site.spawn(&format!("{stop} 300 --unwired aspect_w --unwired aspect_e"))
+        .expect(0, "area west:");
 }
 
 #[test]

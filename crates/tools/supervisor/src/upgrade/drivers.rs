@@ -1,4 +1,4 @@
-//! Which sensors and lamps had a driver before this process started, and which of those lack one now.
+//! Which sensors and lamps had a driver before a stop began or this process started, and which of those lack one now.
 //!
 //! The host keeps this, since `upgrade` may be interrupted, and cannot ask a host of another protocol.
 
@@ -7,14 +7,15 @@ use field::served::{Signal, signals};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
 
 /// What the environment has room for.
 const MOST_SIGNALS: usize = 100_000;
 
 #[derive(Default)]
 pub struct Wired {
-    before: Before,
-    /// Whether a stop has restarted the host, or has asked it afterwards what is missing, and has yet to succeed.
+    before: Mutex<Before>,
+    /// Whether a stop has restarted the host, has begun without a restart, or has asked what is missing, and has yet to succeed.
     is_unsettled: AtomicBool,
     /// Whether a stop is about to restart it.
     is_stopping: AtomicBool,
@@ -24,7 +25,7 @@ pub struct Wired {
 enum Before {
     #[default]
     Unknown,
-    /// As the last process has [noted](Wired::note) it.
+    /// As this process or the last has [noted](Wired::note) it.
     Noted(String),
     /// Whether a driver owned each sensor. Lamps are unknown.
     Owned(BTreeMap<String, bool>),
@@ -37,7 +38,7 @@ impl Wired {
         let owned = || field::owners::owned(data).ok().filter(|it| it.values().any(|&it| it));
         let before = note.map(Before::Noted).or_else(|| owned().map(Before::Owned));
         Self {
-            before: before.unwrap_or_default(),
+            before: before.unwrap_or_default().into(),
             is_unsettled: is_unsettled.into(),
             ..Self::default()
         }
@@ -47,9 +48,31 @@ impl Wired {
         self.is_stopping.store(true, Relaxed);
     }
 
+    /// A stop begins that will not restart the host. As at a restart, it answers for the drivers that are here now,
+    /// unless an earlier stop has yet to succeed. What the host has never known stays unknown.
+    pub fn begin_stop_in_place(&self, data: &Path) {
+        if matches!(*self.before(), Before::Noted(_)) {
+            self.renew(data);
+            self.is_unsettled.store(true, Relaxed);
+        }
+    }
+
     /// A stop has succeeded, so a driver that is missing at the next upgrade was not lost by this one.
-    pub fn settle(&self) {
+    pub fn settle(&self, data: &Path) {
         self.is_unsettled.store(false, Relaxed);
+        self.renew(data);
+    }
+
+    fn renew(&self, data: &Path) {
+        if !self.is_unsettled.load(Relaxed)
+            && let Some(note) = self.note(data)
+        {
+            *self.before() = Before::Noted(note);
+        }
+    }
+
+    fn before(&self) -> MutexGuard<'_, Before> {
+        self.before.lock().expect("a panic ends the process")
     }
 
     /// For the next process.
@@ -60,9 +83,9 @@ impl Wired {
     /// Each signal of the host that runs on this directory, with whether it had a driver, if that is known.
     fn compare(&self, data: &Path) -> Result<Vec<(Signal, Option<bool>)>, field::Error> {
         let all = signals(data)?;
-        let count = all.len();
+        let (count, before) = (all.len(), self.before());
         let with_past = |(at, it): (usize, Signal)| {
-            let had_driver = match &self.before {
+            let had_driver = match &*before {
                 Before::Noted(marks) if marks.len() == count => {
                     Some(marks.as_bytes()[at]).filter(|&it| it != b'?').map(|it| it == b'1')
                 }
