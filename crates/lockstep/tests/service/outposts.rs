@@ -240,6 +240,29 @@ fn events_that_a_host_cannot_write_are_listed_and_reach_the_keepers() {
     eventually("a keeper has it", || (keeps(&it, 1, RESTART) > 0).then_some(()));
 }
 
+#[test]
+#[ignore = "expected to fail: journal/bugs/s-failed-disk-loses-events.md"]
+fn events_that_reach_neither_a_failed_disk_nor_a_keeper_leave_a_gap() {
+    let mut it = deployment();
+    let (events, aside) = (it.path("data-h4/events"), it.path("aside"));
+    eventually("its start is kept", || (keeps(&it, 1, "h4") > 0).then_some(()));
+    crate::files::cut_power(&mut it, 1..=3);
+    std::fs::rename(&events, &aside).unwrap();
+    it.write("data-h4/events", "");
+    it.ok("restart --dir bundles/client west");
+    let is_listed = |it: &Deployment| {
+        it.events("bundles/client")
+            .iter()
+            .any(|it| it["kind"] == "command" && it.to_string().contains("restart west"))
+    };
+    eventually("it is listed", || is_listed(&it).then_some(()));
+    crate::files::cut_power(&mut it, [4]);
+    std::fs::remove_file(&events).and_then(|()| std::fs::rename(&aside, &events)).unwrap();
+    (1..=4).for_each(|host| it.start(host));
+    it.await_health();
+    assert!(is_listed(&it) || it.events("client").iter().any(|it| it["kind"] == "gap"));
+}
+
 /// Those of h4, once all hosts have ended.
 fn assert_last_events_are_kept(it: &mut Deployment) {
     it.hosts.iter_mut().flatten().for_each(|host| assert_eq!(host.exit_code(), Some(0)));

@@ -35,11 +35,18 @@ pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 pub struct Copies {
     /// By keeper, if that is known: how much of each page of this host's it has.
     given: Mutex<BTreeMap<u32, Lengths>>,
-    news: watch::Sender<()>,
+    news: News,
     /// While a change is about to retire this host: the next plan's keepers, and a network that has them.
     heirs: watch::Sender<Option<(BTreeSet<u32>, net::Network)>>,
     /// Also held during a merge, so that no line is added twice.
     ages: Mutex<Ages>,
+}
+
+#[derive(Default)]
+struct News {
+    any: watch::Sender<()>,
+    /// Ends the pause before a round.
+    urgent: watch::Sender<()>,
 }
 
 impl Copies {
@@ -49,7 +56,13 @@ impl Copies {
     }
 
     pub fn prompt(&self) {
-        self.news.send_replace(())
+        self.news.any.send_replace(())
+    }
+
+    /// For a disk that has begun to fail. After a crash, only a keeper's line that the disk lacks can show the gap.
+    pub fn hurry(&self) {
+        self.news.urgent.send_replace(());
+        self.prompt()
     }
 
     /// The change that was to retire this host has been given up.
@@ -88,7 +101,7 @@ pub async fn keep_copying(host: Arc<Host>) -> anyhow::Result<()> {
 
 /// Each keeper has rounds of its own, so a silent keeper delays no other.
 async fn copy_to_each<Round: Future<Output = bool>>(
-    news: &watch::Sender<()>,
+    news: &News,
     is_urgent: bool,
     keepers: &BTreeSet<u32>,
     round: impl Fn(BTreeSet<u32>) -> Round,
@@ -103,14 +116,15 @@ async fn copy_to_each<Round: Future<Output = bool>>(
 
 /// Never returns. A round says whether it has done its work.
 async fn after_news<Round: Future<Output = bool>>(
-    news: &watch::Sender<()>,
+    news: &News,
     mut is_urgent: bool,
     round: impl Fn() -> Round,
 ) {
-    let mut news = news.subscribe();
+    let (mut urgent, mut news) = (news.urgent.subscribe(), news.any.subscribe());
     loop {
         if !std::mem::take(&mut is_urgent) {
-            tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
+            let pause = Duration::from_millis(rand::random_range(PAUSE_MS));
+            let _ = tokio::time::timeout(pause, urgent.changed()).await;
         }
         news.mark_unchanged();
         let pause = if round().await { QUIET } else { RETRY };
@@ -126,7 +140,7 @@ pub async fn hand_over(host: &Host, network: net::Network, heirs: BTreeSet<u32>)
 }
 
 async fn keep_bequeathing(host: &Host) {
-    let mut news = host.events.copies.news.subscribe();
+    let mut news = host.events.copies.news.any.subscribe();
     while news.changed().await.is_ok() {
         bequeath(host).await;
     }
@@ -248,7 +262,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_frozen_keeper_delays_no_copy_to_another() {
-        let (news, copies) = (watch::Sender::new(()), &std::cell::Cell::new(0));
+        let (news, copies) = (News::default(), &std::cell::Cell::new(0));
         let round = |keepers: BTreeSet<u32>| async move {
             copies.set(copies.get() + u32::from(keepers.contains(&2)));
             if keepers.contains(&1) {
@@ -258,7 +272,7 @@ mod tests {
         };
         let observe = async {
             for count in 1..20 {
-                news.send_replace(());
+                news.any.send_replace(());
                 tokio::time::sleep(Duration::from_millis(PAUSE_MS.end + 1)).await;
                 assert!(copies.get() >= count);
             }
@@ -266,6 +280,35 @@ mod tests {
         let keepers = [1, 2].into();
         tokio::select! {
             () = copy_to_each(&news, false, &keepers, round) => unreachable!("it never returns"),
+            () = observe => {}
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_disk_that_begins_to_fail_has_one_copy_made_with_no_pause() {
+        let dir = tempfile::tempdir().unwrap();
+        let (copies, count) = (Copies::new(&Logbook::within(dir.path())), &std::cell::Cell::new(0));
+        let round = |keepers: BTreeSet<u32>| async move {
+            count.set(count.get() + keepers.len());
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            true
+        };
+        let observe = async {
+            // It fails in a pause, during a round, and while nothing happens.
+            for (rounds, after_ms) in [(1, 5), (2, 1), (3, 9_000)] {
+                tokio::time::sleep(Duration::from_millis(after_ms)).await;
+                copies.hurry();
+                tokio::time::sleep(Duration::from_millis(if rounds == 1 { 1 } else { 20 })).await;
+                assert_eq!(count.get(), rounds);
+            }
+            // Each round tries the disk again, which is news.
+            copies.prompt();
+            tokio::time::sleep(Duration::from_millis(PAUSE_MS.start - 1)).await;
+            assert_eq!(count.get(), 3);
+        };
+        let keepers = [1].into();
+        tokio::select! {
+            () = copy_to_each(&copies.news, false, &keepers, round) => unreachable!("it never returns"),
             () = observe => {}
         }
     }

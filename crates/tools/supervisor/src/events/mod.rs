@@ -249,7 +249,10 @@ impl EventLog {
                 let failure = unwritten.iter_mut().try_for_each(&mut write).err();
                 match &failure {
                     None => unwritten.clear(),
-                    Some(error) if !is_failing => tracing::warn!("cannot record events: {error}"),
+                    Some(error) if !is_failing => {
+                        self.copies.hurry();
+                        tracing::warn!("cannot record events: {error}")
+                    }
                     Some(_) => {}
                 }
                 is_failing = failure.is_some();
