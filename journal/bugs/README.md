@@ -646,4 +646,5 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [`switch` handed a lead to a faulty host that was late to answer](s-switch-takes-silence-for-soundness.md)
 - [Events that a failing disk did not take are lost at a power cut](s-failed-disk-loses-events.md)
 - [`status` takes over its second if hosts return while it waits](s-status-outlasts-its-second.md)
+- [An area's links stay down after a change or a replacement is undone](s-undone-change-leaves-links-down.md)
 

@@ -9,6 +9,7 @@ We cut one of three sites off for 7 s, with `line`, standbys, nine hosts and thr
 | 45 controllers, data in memory | 3 | 50 ms |
 | the same, with the links to one site back 3 s before those to the other | 2 | 120 ms |
 | that again, with 0.5.0 | 2 | 180 ms |
+| 90 controllers on nine simulated one-core machines, which were `RENTED`, `LOADED`, or mostly crowded | 3 | 78, 76 and 252 ms at a lamp |
 | 90 controllers on two cores, on a machine with a load over 100 and a busy disk | 3 | 1.45 s, and under 60 ms in the two others |
 
 **A wrong guess.** That a returning recorder which hears one peer well before the other is recalled, which takes an era in all linked zones. The second and third rows aimed at that, and no era opened.

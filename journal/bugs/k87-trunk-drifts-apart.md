@@ -40,3 +40,4 @@ The outputs' area knows the trunks of its last change. One that the reader's cha
 ## Tests
 
 The first three in `sim/tests/simulation/ties.rs`, and the last three in `lockstep/tests/field/links/ties.rs`.
+`a_round_trip_between_two_outputs_keeps_its_rate_on_a_plan_of_the_last_release` is expected to fail. With the lateness taken out of its plan, it ran at 27 Hz, beside 50 Hz with it.

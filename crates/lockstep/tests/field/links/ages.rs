@@ -11,6 +11,10 @@ const HOPS: usize = 6;
 
 /// `a` and `b` read each other, and `c` reads `a` through `b`. The outputs of a `far` area come over a line of hops.
 fn write(site: &Sandbox, far: &[&str], links: &[&str]) {
+    write_with_hops(site, far, HOPS, links)
+}
+
+fn write_with_hops(site: &Sandbox, far: &[&str], hops: usize, links: &[&str]) {
     let mut equations = "out_a = w_a6; out_b = in_b; back_b = w_b6;".to_owned();
     let mut rows = "signal,controller\nout_a,a\nout_b,b\nback_b,b2\n".to_owned();
     let (mut wires, mut hosts) = (Vec::new(), String::new());
@@ -19,7 +23,7 @@ fn write(site: &Sandbox, far: &[&str], links: &[&str]) {
         rows += &String::from_iter(["key", "in", "go"].map(|it| format!("{it}_{area},{area}\n")));
         let mut controllers = format!("{area} {}", if area == "b" { "b2" } else { "" });
         for hop in 0..=HOPS {
-            let is_apart = hop > 0 && far.contains(&area);
+            let is_apart = (1..=hops).contains(&hop) && far.contains(&area);
             let controller = if is_apart { format!("{area}_{hop}") } else { area.into() };
             rows += &format!("w_{area}{hop},{controller}\n");
             controllers.extend(is_apart.then(|| format!(" {controller}")));
@@ -148,4 +152,18 @@ fn an_edit_that_would_make_a_link_too_old_bars_only_the_change_of_its_own_area()
     site.expect(2, "area `b` has planned for", &command("a"));
     write(&site, &[], &LINKS);
     assert_planned(&site, &["b"]);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/s-link-is-later-than-its-reader-has-planned.md"]
+fn an_output_does_not_become_even_a_little_later_than_its_reader_has_planned() {
+    let site = Sandbox::new();
+    write(&site, &[], &LINKS);
+    bundle(&site, "--out bundles");
+    let _hosts = start(&site);
+    write_with_hops(&site, &["a"], 1, &LINKS);
+    match site.spawn(&command("a")).exit_code() {
+        Some(0) => assert_planned(&site, &["b"]),
+        code => assert_eq!(code, Some(2)),
+    }
 }

@@ -4,7 +4,7 @@ use super::areas::{EAST, WEST, start, start_host};
 use super::{
     DECLARED, FILES, LINKS, MODEL, PLACEMENT, SAFE, await_value, heard, host, link_states, sandbox,
 };
-use crate::support::{Sandbox, eventually};
+use crate::support::{Background, Sandbox, eventually};
 
 fn change(area: &str) -> String {
     format!("{} {DECLARED}", super::areas::change(area))
@@ -253,6 +253,72 @@ fn a_restore_from_a_copy_of_bundles_that_lacks_the_root_names_the_remedy() {
     let restore =
         format!("bundle {FILES} {DECLARED} --hosts hosts.toml --area west --from copy --out old");
     site.expect(0, "its neighbours will not believe it", &restore);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/p-old-copy-mints-a-second-root.md"]
+fn the_links_of_an_area_that_is_restored_from_such_a_copy_return() {
+    let site = sandbox();
+    let [west, _east] = start(&site, 1_500);
+    site.ok(&format!("backup --dir {WEST} --out copy"));
+    drop(west);
+    await_value(&site, EAST, "aspect_e", "Red");
+    let root = std::fs::read(site.path("bundles/root.json")).unwrap();
+    let root: serde_json::Value = serde_json::from_slice(&root).unwrap();
+    std::fs::create_dir(site.path("old")).unwrap();
+    site.write("old/links.json", &root["authority"]["link_secret"].to_string());
+    site.write("hosts.toml", &(host(&site, "west", 3, "west") + &host(&site, "east", 2, "east")));
+    site.ok(&format!(
+        "bundle {FILES} {DECLARED} --hosts hosts.toml --area west --from copy --out old"
+    ));
+    let _restored = site.spawn("host old/areas/west/hosts/h3");
+    site.ok("begin --bundles old");
+    site.await_more("old/areas/west/client", 10);
+    await_value(&site, EAST, "aspect_e", "Green");
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/s-undone-change-leaves-links-down.md"]
+fn the_links_of_a_retired_host_return_once_its_area_is_put_back() {
+    let site = sandbox();
+    let east = host(&site, "east", 2, "east");
+    let outpost = host(&site, "west", 1, "west") + "recorders = false\n";
+    site.write("hosts.toml", &(outpost + &east + &host(&site, "west", 3, "")));
+    site.ok(&format!(
+        "bundle {FILES} {DECLARED} --max-age-ms 1500 --hosts hosts.toml --out bundles"
+    ));
+    let start_west = || [1, 3].map(|it| start_host(&site, "west", it));
+    let stop_west = |mut hosts: [Background; 2]| {
+        site.ok(&format!("stop --dir {WEST}"));
+        hosts.iter_mut().for_each(|it| _ = it.exit_code());
+        await_value(&site, EAST, "aspect_e", "Red");
+    };
+    let shell = |script| {
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.current_dir(site.path(".")).args(["-c", script]).status().unwrap().success());
+    };
+    let (west, _east) = (start_west(), start_host(&site, "east", 2));
+    site.ok("begin --bundles bundles");
+    await_value(&site, EAST, "aspect_e", "Green");
+    stop_west(west);
+    shell("cp -a bundles saved");
+
+    let west = start_west();
+    site.await_more(WEST, 10);
+    site.write("hosts.toml", &(east + &host(&site, "west", 3, "west")));
+    site.ok(&change("west"));
+    let saved = site.count(WEST);
+    eventually("the link carries on", || {
+        (heard(&site, EAST).concat().last() > Some(&saved)).then_some(())
+    });
+    stop_west(west);
+
+    shell(
+        "for it in areas/west client/areas/west; do rm -r bundles/$it; cp -a saved/$it bundles/$it; done",
+    );
+    let _west = start_west();
+    site.await_more(WEST, 10);
+    await_value(&site, EAST, "aspect_e", "Green");
 }
 
 #[test]

@@ -115,8 +115,8 @@ fn a_constant_may_share_a_trunk_with_a_sensor_and_stays_in_step_with_it() {
     super::await_value(&site, "run", "green", "true");
 }
 
-#[test]
-fn an_output_may_be_as_far_ahead_of_its_trunk_as_a_round_trip_to_another_output_needs() {
+/// `w0` feeds `granted`, which shares its trunk.
+fn round_trip() -> Sandbox {
     let line = Vec::from_iter((1..=30).map(|it| (format!("d{it}"), format!("w{it}"))));
     let names = Vec::from_iter(line.iter().map(|it| &*it.1)).join(", ");
     let wires = String::from_iter((1..=30).map(|it| format!("w{it} = not w{};", it - 1)));
@@ -126,7 +126,32 @@ fn an_output_may_be_as_far_ahead_of_its_trunk_as_a_round_trip_to_another_output_
     );
     let mut placement = Vec::from_iter(line.iter().map(|it| (&*it.0, &*it.1)));
     placement.extend([("c1", "lever w0 granted"), ("c2", "in_1 in_2 go")]);
-    let site = site(&model, &placement, ["in_*,false,\n", "w0,in_1\ngranted,in_2\n"]);
+    site(&model, &placement, ["in_*,false,\n", "w0,in_1\ngranted,in_2\n"])
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/k87-trunk-drifts-apart.md"]
+fn a_round_trip_between_two_outputs_keeps_its_rate_on_a_plan_of_the_last_release() {
+    let site = round_trip();
+    site.write("hosts.toml", &format!("[[host]]\nname = 'h'\naddress = '{}.1'\n", site.subnet()));
+    site.ok(&format!("bundle {FILES} --no-shadows --max-age-ms 1500 --hosts hosts.toml --out b"));
+    // Release 0.5.0 stored no lateness.
+    let dir = site.path("b/hosts/h");
+    let mut settings = deploy::inventory::check(&dir, &[]).unwrap().settings;
+    settings.field.links.by_input.values_mut().for_each(|it| (it.lateness, it.wait) = (0, 0));
+    deploy::inventory::write(&dir, &settings, None).unwrap();
+    let _host = site.spawn("host b/hosts/h");
+    site.ok("begin --bundles b");
+    site.await_more("b/client", 200);
+    let began = std::time::Instant::now();
+    site.await_more("b/client", 250);
+    let hertz = 250.0 / began.elapsed().as_secs_f64();
+    assert!(hertz > 40.0, "{hertz} Hz");
+}
+
+#[test]
+fn an_output_may_be_as_far_ahead_of_its_trunk_as_a_round_trip_to_another_output_needs() {
+    let site = round_trip();
     let run = format!("run {FILES} --no-shadows --dir run --ticks 1");
     site.expect(2, "ticks for another link between the same two controllers", &run);
     site.ok(&format!("{run} --max-age-ms 1500"));

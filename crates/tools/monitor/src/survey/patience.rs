@@ -132,6 +132,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[ignore = "expected to fail: journal/bugs/s-status-outlasts-its-second.md"]
+    async fn servers_that_return_in_turn_do_not_stretch_a_survey_beyond_a_second() {
+        let (_, ended, _) = survey(&[&[350], &[520], &[690], &[860], &[1030], &[5000]]).await;
+        assert!(ended <= 1_000, "it took {ended} ms");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_server_whose_requests_lose_packets_is_still_heard() {
         assert_eq!(survey(&[&[10], &[620, 620, 10]]).await, (vec![true, true], 140, 4));
     }

@@ -122,6 +122,23 @@ fn a_plan_of_the_last_release_believes_an_area_at_its_listed_hosts_until_it_hear
 }
 
 #[test]
+#[ignore = "expected to fail: journal/bugs/k123-abandoned-area-feeds-links.md"]
+fn nor_does_it_believe_the_listed_hosts_of_an_area_that_the_last_release_has_restored() {
+    let mut keys = Keys::new();
+    let [east, west, restored] = ["east", "west", "west"].map(|it| keys.bundle(it, 1));
+    keys.railway = Railway::default();
+    let mut old = keys.start("west", admit(&west, 0), &[]);
+    let mut reader = keys.start("east", admit(&east, 0), &[&old]);
+    let mut new = keys.start("west", admit(&restored, 0), &[&reader]);
+    (0..100).for_each(|_| _ = exchange(&mut [&mut reader, &mut new]));
+    exchange(&mut [&mut reader]);
+    // The restored machine is off when the old one boots.
+    old.network.peers.clone_from(&new.network.peers);
+    old.wire.follow(Some(&old.network)).unwrap();
+    (0..200).for_each(|_| assert_eq!(exchange(&mut [&mut reader, &mut old]), []));
+}
+
+#[test]
 fn a_host_cannot_pass_for_one_of_another_area_nor_use_anothers_card() {
     let mut keys = Keys::new();
     let [east, west] = ["east", "west"].map(|it| keys.bundle(it, 1));
