@@ -47,6 +47,7 @@ With a watchdog of 300 ms the lamp fell at 7 of 12 restarts, where it had fallen
 Those values were truly too old for that watchdog, so the rule stays. A gateway now names a lamp unless the limit has room for half its planned age again, and offers only watchdogs that leave that room. The half is chosen from these measurements, and is no bound.
 With just that room, on a machine at a load of 120 to 200, that lamp fell at 3 of 48 restarts, and one that is one wire away at 3 of 24. In the one fall whose ages we read, the stream was 200 ms old before the restart and 286 after it. At the last restarts of that run, it was about 180.
 Refusing such maps would take the ordinary devices off the generated railways, where they work. The better fix is for a stream to give that age back, which is the controllers' matter, and was not tried.
+No test shows these falls yet. On a calm machine, a lamp two wires from its sensor outlasted 24 restarts of its two later controllers, which had no standbys.
 
 ## Cost
 

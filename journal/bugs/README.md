@@ -381,7 +381,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A lead that went home dropped a lamp](q-going-home-drops-a-lamp.md)
 - [Slow scans let a dead gateway's Green outlast the limit](q-slow-scans-outlast-the-watchdog.md)
 - [A value that was older than planned let a dead gateway's Green outlast the limit](s-late-value-outlasts-the-watchdog.md)
-- [Open: a lamp that awaits its first value can outlast the limit](s-awaited-lamp-outlasts-the-limit.md)
+- [A lamp that awaited its first value could outlast the limit](s-awaited-lamp-outlasts-the-limit.md)
+- [Open: a lamp that only one host's map has can stay lit for good](s-lamp-in-one-hosts-map.md)
 - [A retired host's gateway fought for its lamp](q-retired-hosts-gateway-fights.md)
 
 ### Trains and commands

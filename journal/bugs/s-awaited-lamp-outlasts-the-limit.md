@@ -1,32 +1,61 @@
-# Open: a lamp that awaits its first value can outlast the limit
+# A lamp that awaited its first value could outlast the limit
 
-A model-run review found this by reading [the last fix](s-late-value-outlasts-the-watchdog.md). Both cases show in the cycle's simulation, where the test sets the lamp's duty.
-Model-run outside testing then showed the first on real processes, with a stream that was on time until one stall. Under a limit of 1,000 ms and a watchdog of 300, Green lasted 1,009 to 1,274 ms in five runs, and 1,241 ms with `4187ddea`.
-Under the default limit it lasted 503 ms in one run of five, and up to 541 with a watchdog of 230.
+A model-run review found this by reading [the last fix](s-late-value-outlasts-the-watchdog.md). Model-run outside testing then showed the first case on real processes.
 
 ## How it showed
 
-1. A host died whose lamp was 1,000 ms later than planned, under a limit that had been raised by as much. The new leader had no value of that lamp for 600 ms, and the dead gateway's Green outlasted the limit by 507 ms.
-2. A sole gateway restarted after 200 ms, with the default limit and a watchdog of 300 ms, and had no value of one lamp. That Green outlasted the limit by 91 ms.
-
-The second case is narrower than the review supposed. By the code, a new driver takes the last value in the controller's cell, and a Green that the watchdog has yet to put out is still young. So a stalled stream
-alone is put out in time. The cell must lack that value, as it may after the host's own restart.
+1. A lamp's stream stalled, and its host then died. The new leader wrote the unit's other lamps, and had no value of that one. Under a limit of 1,000 ms and a watchdog of 300, Green lasted 1,009 to 1,274 ms.
+   Under the default limit it lasted up to 541 ms.
+2. A sole gateway restarted, and had no value of one lamp, as after its host's own restart. In the cycle's simulation that Green outlasted the limit by 91 ms. On real processes, the new gateway fed the watchdog for 147 to 170 ms before it wrote that lamp.
 
 ## Cause
 
-A lamp is `Turn::Awaited` until its first value: for half the limit under a new leader, and for 200 ms under a new driver. The cycle sees `Duty::Leave`, as for a lamp that the other host tends, and its writes of the
-unit's other lamps feed the watchdog. A new leader bounds that by the lamp's planned age, and a sole gateway not at all. Neither knows what the lamp shows, or how old that is.
+A lamp is `Turn::Awaited` until its first value: for half the limit under a new leader, and for 200 ms under a new driver. The cycle saw `Duty::Leave`, as for a lamp that the other host tends, and its writes of the
+unit's other lamps fed the watchdog. A new leader bounded that by the lamp's planned age, and a new gateway not at all.
+
+## Fix
+
+All that is known of such a lamp is that it lasts until the watchdog trips after the last gateway's last write.
+
+- A lamp is *inherited* from when its instance leads until its first write. The unit's writes then wait for a heartbeat from after the takeover. Without one, the lamp is put out with the write that the watchdog needs. That time runs from
+  the last heartbeat, and no longer from the new leader's own last write.
+- A new gateway counts a lamp of its own as late until it has a value for it. The unit's first write waits for 60 ms at most, and then carries that lamp's safe value.
 
 ## What was tried
 
 | Attempt | Result |
 |---|---|
-| Count a lamp as left alone as soon as its instance leads, so that the unit's writes wait from a lease after the last heartbeat. | It mends the first case. But a takeover under a raised limit then blinks a lamp that was on time, when its first value takes 200 ms. |
-| Hold a unit's writes while a sole gateway awaits one of its lamps. | The watchdog then puts out the sound neighbours. |
-| Give such a lamp its safe value with the first write. | Not run. It would blink any lamp whose value misses a new gateway's first sample. |
+| Only count the lamp as left alone as soon as its instance leads. | By reading, that leaves two ways to feed the watchdog: within a lease of the last heartbeat, and for the gateway's own lamp before the takeover. The fix closes the first, and no longer lets the second put the rescue off. |
+| Keep a lamp that was on time lit for longer than the watchdog's time. | We had dropped the first attempt for want of that. But the new leader sees the same of a lamp that was on time as of a late one, so it cannot keep both promises. That needs ages in the heartbeat. |
+| Hold a unit's writes for as long as a new gateway awaits one of its lamps. | The watchdog then puts out the sound neighbours. |
+| Give such a lamp its safe value with no wait. | Argued. It would blink a lamp whose value comes a tick after its neighbour's. |
 
-None was kept, since each drops sound lamps and there was no time left to try one on real processes. The last is the likeliest for the second case. The first case needs the real age of the dead gateway's values, which its heartbeat could carry.
+We guessed that a living gateway's heartbeat would keep an inherited lamp lit for good after a switch. In the simulation it did for 200 ms, and not for 600. By the code, a deposed gateway with lit lamps stops vouching soon after its last write.
+
+## Cost
+
+A raised limit no longer lets a lamp on a shared unit outlast a takeover that is slower than the watchdog, as it never did for a lamp with a unit of its own. Every accepted watchdog has room for a usual takeover.
+
+We ran three hosts on real processes, with a limit of 1,000 ms and a watchdog of 300, and lamps up to two wires from their sensors. An ordinary trial switched the lead, killed the leader, killed its host or restarted its gateway.
+Half of them had split leads. Both builds ran side by side.
+
+| Trial | Before | After |
+|---|---|---|
+| Ordinary trials with a fall, as the machine's load fell to 40 | 0 of 72 | 0 of 72 |
+| The same at a load of up to 530 | 11 of 116 | 14 of 104 |
+| Green after a sensor's last scan, if its host then dies (the builds ran in turn) | 1,058 to 1,375 ms | 714 to 960 ms |
+| Such deaths at which the sound neighbour fell | 0 of 8 | 2 of 8, and 6 of 8 at a load of up to 530 |
+| A sole gateway's first write, until it has put out a lamp with no value | 147 to 170 ms | 0 ms |
+
+So a stall and a death together may now cost the unit's other lamps a blink. We suppose that the dead gateway's writes had been waiting already, so that the watchdog trips sooner than its last heartbeat suggests. We did not trace that.
+
+## What is left
+
+A lamp that was already late when its gateway died can still outlast the limit if the other gateway fed the watchdog before its own instance led that lamp, or on a heartbeat from just before that death. The known issues have that case. We found it by reading.
 
 ## Tests
 
-In `late_values.rs` of `crates/host/modbus/tests/simulation`, the two tests whose names end in `of_which_it_has_no_value` are expected to fail. The test before each passes, and shows the same fault without the trigger.
+In `late_values.rs` of `crates/host/modbus/tests/simulation`, the two tests whose names end in `of_which_it_has_no_value` fail without the fix, and so does `a_new_leader_that_has_fed_the_watchdog_for_its_own_lamp_does_not_wait_the_longer_for_that`.
+
+`a_new_leader_keeps_a_lamp_that_was_on_time_lit_until_its_first_value` was wrong, since it asked for a Green 380 ms after a death under a watchdog of 271. Its replacement has the same times under a watchdog that allows them, and a shorter wait under
+the old one. The simulation's checker now lets a restarted gateway's first write give the safe value to a lamp that it would otherwise leave.

@@ -104,12 +104,14 @@ impl Cycle {
         }
         heads::fill(heads);
         let unit = heads[0].span.first.unit;
+        // The other blocks may not have been planned since the start or the takeover.
+        let is_first = heads.iter().any(Head::has_its_first_wish);
         let is_reached = self.is_reached(unit);
         let [first, end] = [u8::lt, u8::le].map(|precedes| {
             self.plan.heads.partition_point(|it| precedes(&it.span.first.unit, &unit))
         });
         for (number, head) in (first..end).zip(&mut self.plan.heads[first..end]) {
-            if !numbers.contains(&number) && head.may_be_late(&self.timing, now) {
+            if !numbers.contains(&number) && (is_first || head.may_be_late(&self.timing, now)) {
                 head.judge(&image.order(number, margin), &self.timing, now);
             }
         }

@@ -158,63 +158,125 @@ fn a_unit_keeps_the_limit_although_its_gateway_dies_between_two_writes_that_put_
     }
 }
 
-/// A host dies whose first lamp was `late`. Both lamps get a new leader, which leaves the first alone for a `wait`.
-fn await_first_value(moment: u64, late: u64, aspect: u16, wait: u64) -> Pair {
+/// Two lamps of one host under a raised limit. The first is `late`.
+fn raised(moment: u64, late: u64) -> Pair {
     let mut pair = Pair::new(Map { answer: 1, reads: 0, ..DEVICE }, &[1, 1]);
     pair.raise_limit(1_000);
     pair.lamps[0].delay = late;
     pair.run(1_100 + moment);
-    (pair.sides[1].cycle, pair.lamps[0].aspect) = (None, aspect);
-    pair.run(180);
+    pair
+}
+
+/// Both lamps get a new leader after a `gap`, which has no value of the first for a `wait`.
+fn await_first_value(pair: &mut Pair, gap: u64, wait: u64) {
+    pair.run(gap);
     (0..2).for_each(|lamp| pair.take_over(lamp, 0));
     pair.relieve(0, 0);
     pair.run(wait);
     pair.take_over(0, 0);
+    (0..2).for_each(|lamp| pair.relieve(lamp, 1));
     pair.run(pair.life);
-    pair
 }
 
 #[test]
-fn a_new_leader_keeps_a_lamp_that_was_on_time_lit_until_its_first_value() {
+fn a_new_leader_keeps_a_dead_hosts_lamp_lit_until_its_first_value_while_the_watchdog_can_wait() {
+    for (slower, wait) in [(0, 20), (180, 200)] {
+        for moment in 0..40 {
+            let mut pair = raised(moment, 0);
+            pair.slow_watchdog(slower);
+            pair.sides[1].cycle = None;
+            await_first_value(&mut pair, 180, wait);
+            assert!(pair.lamps.iter().all(|it| it.changes.is_empty() && it.late == 0), "{moment}");
+        }
+    }
+}
+
+#[test]
+fn a_switch_keeps_a_lamp_lit_whose_first_value_takes_200_ms() {
     for moment in 0..40 {
-        let pair = await_first_value(moment, 0, GREEN, 200);
+        let mut pair = raised(moment, 0);
+        await_first_value(&mut pair, 0, 200);
         assert!(pair.lamps.iter().all(|it| it.changes.is_empty() && it.late == 0), "at {moment}");
     }
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/s-awaited-lamp-outlasts-the-limit.md"]
 fn a_new_leader_does_not_feed_the_watchdog_for_a_late_lamp_of_which_it_has_no_value() {
-    for moment in 0..40 {
-        assert_eq!(await_first_value(moment, 1_000, YELLOW, 600).lamps[0].late, 0, "at {moment}");
+    for (gap, moment) in [60, 120, 180].into_iter().flat_map(|it| (0..20).map(move |at| (it, at))) {
+        // After a stall, the last gateway's writes have been waiting too.
+        for stall in [0, 100, 180] {
+            let mut pair = raised(moment, 1_000);
+            pair.lamps[0].is_stalled = true;
+            pair.run(stall);
+            (pair.sides[1].cycle, pair.lamps[0].aspect) = (None, YELLOW);
+            await_first_value(&mut pair, gap, 600);
+            assert_eq!(pair.lamps[0].late, 0, "{gap} and {stall} ms, at {moment}");
+            assert!(pair.lamps[1].falls.is_empty(), "{gap} and {stall} ms, at {moment}");
+        }
     }
 }
 
-/// A sole gateway restarts as the first lamp's stream stalls, and has this `duty` for it at first. Gives the worst lateness.
-fn restart_beside_a_stall(moment: u64, duty: Duty) -> u64 {
-    let mut world = world(DEVICE, 170);
+#[test]
+fn a_new_leader_that_has_fed_the_watchdog_for_its_own_lamp_does_not_wait_the_longer_for_that() {
+    for moment in 0..40 {
+        let mut pair = raised(moment, 1_000);
+        pair.take_over(1, 0);
+        pair.relieve(1, 1);
+        pair.run(200);
+        (pair.sides[1].cycle, pair.lamps[0].aspect) = (None, YELLOW);
+        await_first_value(&mut pair, 180, 600);
+        assert_eq!(pair.lamps[0].late, 0, "at {moment}");
+    }
+}
+
+/// A sole gateway restarts after a `gap` as a `lamp`'s stream stalls, and has this `duty` for it at first.
+fn restart_beside_a_stall(map: Map, lamp: usize, moment: u64, gap: u64, duty: Duty) -> World {
+    let mut world = world(map, 170);
     world.run(moment);
-    (world.has_ended, world.field.lamps[0].is_stalled) = (true, true);
-    world.run(200);
+    (world.has_ended, world.field.lamps[lamp].is_stalled) = (true, true);
+    world.run(gap);
     world.restart();
-    (world.has_ended, world.field.lamps[0].duty) = (false, duty);
+    (world.has_ended, world.field.lamps[lamp].duty) = (false, duty);
     world.run(200);
-    world.field.lamps[0].duty = Duty::Lead;
+    world.field.lamps[lamp].duty = Duty::Lead;
     world.run(LIMIT);
-    world.lateness(|_| true)
+    world
 }
 
 #[test]
 fn a_new_gateway_that_finds_a_stalled_streams_last_value_puts_its_lamp_out_in_time() {
     for moment in 0..60 {
-        assert_eq!(restart_beside_a_stall(moment, Duty::Lead), 0, "at {moment}");
+        let world = restart_beside_a_stall(DEVICE, 0, moment, 200, Duty::Lead);
+        assert_eq!(world.lateness(|_| true), 0, "at {moment}");
     }
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/s-awaited-lamp-outlasts-the-limit.md"]
 fn a_new_gateway_does_not_feed_the_watchdog_for_a_lamp_of_which_it_has_no_value() {
-    for moment in 0..60 {
-        assert_eq!(restart_beside_a_stall(moment, Duty::Leave), 0, "at {moment}");
+    for (map, lamp) in [(DEVICE, 0), (CROWDED, 6), (SCATTERED, 0), (SCATTERED, 5)] {
+        for (gap, moment) in
+            [120, 200, 270].into_iter().flat_map(|it| (0..60).map(move |at| (it, at)))
+        {
+            let world = restart_beside_a_stall(map, lamp, moment, gap, Duty::Leave);
+            assert_eq!(world.lateness(|_| true), 0, "{map:?}, {gap} ms, at {moment}");
+            let fallen = world.field.lamps.iter().filter(|it| it.falls > 0).count();
+            assert!(fallen == 1 || gap > 120, "{map:?} at {moment}");
+        }
+    }
+}
+
+#[test]
+fn a_first_value_that_comes_two_ticks_after_its_neighbours_costs_a_new_gateway_no_lamp() {
+    for (map, lamp) in [(DEVICE, 0), (CROWDED, 6), (SCATTERED, 5)] {
+        for moment in 0..60 {
+            let mut world = world(map, 120);
+            world.run(moment);
+            world.restart();
+            world.field.lamps[lamp].duty = Duty::Leave;
+            world.run(40);
+            world.field.lamps[lamp].duty = Duty::Lead;
+            world.run(LIMIT);
+            assert!(world.field.lamps.iter().all(|it| it.falls == 0), "{map:?} at {moment}");
+        }
     }
 }

@@ -101,6 +101,7 @@ pub struct Lamp {
     pub aspect: u16,
     /// How much older than usual its values come.
     pub delay: u64,
+    pub is_stalled: bool,
     pub shown: u16,
     /// When the last saved tick with each aspect is too old.
     until: [u64; 3],
@@ -216,8 +217,11 @@ impl Pair {
 
     fn save(&mut self, lamp: usize, side: usize) {
         let (instance, lamp) = (&mut self.sides[side].host.instances[lamp], &mut self.lamps[lamp]);
-        (instance.saved, instance.until) = (lamp.aspect, self.now + TICK + self.life - lamp.delay);
         instance.leads_until = self.now + LEASE;
+        if lamp.is_stalled {
+            return;
+        }
+        (instance.saved, instance.until) = (lamp.aspect, self.now + TICK + self.life - lamp.delay);
         lamp.until[usize::from(lamp.aspect)] = instance.until;
     }
 

@@ -82,6 +82,8 @@ pub struct Lamp {
     /// When the last saved tick with each aspect is too old.
     until: [u64; 3],
     pub shown: u16,
+    /// Whether its last write was an earlier gateway's.
+    is_orphan: bool,
     /// For how long it has shown a value that was too old, and how often it was put out while its stream ran.
     pub late: u64,
     pub needless_falls: u32,
@@ -201,6 +203,7 @@ impl World {
             saved: RED,
             until: [0; 3],
             shown: RED,
+            is_orphan: false,
             late: 0,
             needless_falls: 0,
             falls: 0,
@@ -240,6 +243,7 @@ impl World {
     /// Kills the gateway, and starts another.
     pub fn restart(&mut self) {
         (self.cycle, self.is_connected) = (Cycle::new(plan(self.field.map), 7), false);
+        self.each_lamp(|lamp| lamp.is_orphan = true);
     }
 
     pub fn each_lamp(&mut self, change: impl FnMut(&mut Lamp)) {
@@ -373,7 +377,11 @@ impl Field {
         for lamp in self.lamps.iter_mut().filter(|lamp| lamp.unit == request.unit) {
             let Some(word) = request.word(lamp.address) else { continue };
             assert_eq!(request.word(lamp.address + 1), Some(word), "{request:?} tears a head");
-            assert_ne!(lamp.duty, Duty::Leave, "{request:?} writes another gateway's lamp");
+            let is_put_out = std::mem::take(&mut lamp.is_orphan) && word == RED;
+            assert!(
+                lamp.duty != Duty::Leave || is_put_out,
+                "{request:?} writes another gateway's lamp"
+            );
             let until = lamp.until[usize::from(word)];
             if word != RED || self.map.holds {
                 let margin = if self.map.holds { self.map.timeout } else { self.map.margin() };

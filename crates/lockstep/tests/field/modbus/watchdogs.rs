@@ -145,6 +145,32 @@ fn a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value() {
     assert!(writes[..10].iter().any(|it| it.word(GREEN).is_some()), "{writes:?}");
 }
 
+/// The home's gateway has been started with a new row, and the standby's has not yet.
+#[test]
+#[ignore = "expected to fail: journal/bugs/s-lamp-in-one-hosts-map.md"]
+fn a_dead_gateways_lamp_is_put_out_although_the_other_hosts_map_lacks_it() {
+    let model = "node main() returns (x, y: bool); let x = true; y = true; tel";
+    let (site, _run) = hut(model, "x y", "x,false\ny,false", "--standby --max-age-ms 3000");
+    let (device, home) = device(Limits::default());
+    let spare = device.listen(0).unwrap();
+    let start = |address, rows, instance| {
+        let header = "signal,table,address,answer_ms,timeout_ms,watchdog_ms";
+        let map = write_map(&site, address, &format!("{header}\nx,coil,0,1,60,2000{rows}"));
+        site.spawn(&format!("modbus --dir run --map {map} --instance {instance}"))
+    };
+    let (longer, _shorter) = (start(home, "\ny,coil,1", "home"), start(spare, "", "standby"));
+    await_words(&device, RED, &[1, 1]);
+    site.await_more("run", 50);
+    drop(longer);
+    let (died, mut writes) = (field::since_boot(), Vec::new());
+    eventually("the limit is over", || {
+        writes.extend(take_writes(&device));
+        (writes.last()?.at > died + ms(3_000)).then_some(())
+    });
+    let has_tripped = writes.windows(2).any(|it| it[1].at >= it[0].at + ms(2_000));
+    assert!(has_tripped || device.get(GREEN, 1) == [0], "it stays lit");
+}
+
 /// The standby's gateway lights `x`, and the home's lights `y`.
 fn split_leads(site: &Sandbox, options: &str) -> (Background, Device, [Background; 2]) {
     split_leads_on(site, options, || MAP.into())

@@ -34,6 +34,8 @@ pub struct Head {
     falls_along: bool,
     /// Since when the gateway has led, if it does.
     leads: Option<Duration>,
+    /// The same for its controller's instance, which leads before the gateway has a value.
+    instance_leads: Option<Duration>,
     epoch: Option<u64>,
     /// Until then, the device may still carry out a write of another gateway.
     contested_until: Duration,
@@ -52,6 +54,8 @@ pub struct Head {
     /// Whether it is [`late`], and whether its unit has been written nonetheless.
     is_late: bool,
     must_fall: bool,
+    /// Whether it is late since it is an orphan of this host's whose first value has yet to come.
+    is_of_unknown_age: bool,
     sharing: Option<Sharing>,
     /// When a write was last acknowledged, and the confirmation of the lead for which that was made.
     acknowledged: Duration,
@@ -116,6 +120,7 @@ impl Head {
             safe: None,
             falls_along: false,
             leads: None,
+            instance_leads: None,
             epoch: None,
             contested_until: Duration::ZERO,
             lit_until: None,
@@ -127,6 +132,7 @@ impl Head {
             watchdog: Duration::ZERO,
             is_late: false,
             must_fall: false,
+            is_of_unknown_age: false,
             sharing: None,
             acknowledged: Duration::ZERO,
             confirmation: None,
@@ -155,6 +161,10 @@ impl Head {
 
     fn leads_until(&self) -> Option<Duration> {
         self.sharing.map(|it| it.leads_until)
+    }
+
+    pub(super) fn has_its_first_wish(&self) -> bool {
+        self.wish.is_some() && self.stage == Stage::Nothing
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -235,8 +245,10 @@ impl Head {
                 // The lamp may become this gateway's to answer for before its rest is over.
                 self.has_fallen &= now < self.rests_until;
                 self.shown.take_if(|_| !self.has_fallen);
-                // A rescue that is refused must stay parted from its neighbours' writes.
-                self.failure.take_if(|_| order.sharing.is_none_or(|it| it.life.is_none()));
+                // A safe value that is refused must stay parted from its neighbours' writes.
+                let may_be_put_out =
+                    self.is_of_unknown_age || order.sharing.is_some_and(|it| it.life.is_some());
+                self.failure.take_if(|_| !may_be_put_out);
             }
         }
     }

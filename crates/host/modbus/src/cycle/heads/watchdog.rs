@@ -3,6 +3,9 @@
 //! Any write feeds that watchdog, and so prolongs what a dead gateway has left lit. This gateway may die as well. So while
 //! the other's word is overdue, its own writes wait, and one that can wait no longer begins a *rescue*: the lamps that it
 //! does not lead get their safe values. A rescue also makes up for the writes from before the word was overdue.
+//!
+//! A lamp that a new leader has yet to write is *inherited*. Its stream may be late, so the planned age says nothing of it. It
+//! is only known to last until the watchdog trips after the other gateway's last write.
 
 use super::{Failure, Head, LONGEST_WAIT, REST, Stage, Wish, late};
 use crate::cycle::Timing;
@@ -27,12 +30,19 @@ struct Word {
     /// So long after that, a rescue must begin.
     patience: Duration,
     watchdog: Duration,
+    /// Since when the lamp has been inherited, if it is.
+    inherited: Option<Duration>,
 }
 
 impl Word {
     /// A living gateway's word can be a lease old.
     fn overdue_from(self) -> Duration {
         self.known + self.harmless.max(LEASE)
+    }
+
+    /// A takeover can be quicker than a lease, and the other gateway may have died with the last leader.
+    fn is_from_before_the_takeover(self) -> bool {
+        self.inherited.is_some_and(|since| self.known < since)
     }
 
     fn last_moment(self) -> Duration {
@@ -44,15 +54,15 @@ impl Head {
     fn word(&self, timing: &Timing) -> Option<Word> {
         let (sharing, life) = (self.sharing?, self.sharing?.life?);
         let longest = if self.is_ending { LONGEST_WAIT } else { Duration::MAX };
-        // A new leader leaves a lamp alone since its stream is late, so the planned age says nothing of it.
-        let is_left_alone = self.leads.is_some() && self.stage == Stage::Nothing;
-        let lasts = if is_left_alone { Duration::ZERO } else { life };
+        let inherited = self.instance_leads.filter(|_| self.stage == Stage::Nothing);
+        let lasts = if inherited.is_some() { Duration::ZERO } else { life };
         Some(Word {
             known: sharing.vouched.max(self.acknowledged),
             harmless: lasts
                 .saturating_sub(timing.heartbeat_lag() + timing.unattended(self.watchdog)),
             patience: life.saturating_sub(timing.rescue()).min(longest),
             watchdog: self.watchdog,
+            inherited,
         })
     }
 
@@ -85,9 +95,11 @@ impl Watchdog {
         self.rescued >= word.overdue_from().min(word.known + word.patience / 3)
     }
 
-    /// Whether the watchdog can do without a write for another cycle. The last write may be the other gateway's.
+    /// Whether the watchdog can do without a write for another cycle. The last write may be the other gateway's, and this one's
+    /// later writes give an inherited lamp no more time.
     fn can_wait(&self, word: Word, timing: &Timing, now: Duration) -> bool {
         let fed = if now < self.fed + word.watchdog { self.fed } else { word.known };
+        let fed = if word.inherited.is_some() { fed.min(word.known) } else { fed };
         now + timing.next_chance() < fed + word.watchdog
     }
 
@@ -150,18 +162,20 @@ impl Watchdog {
         }
         let left = unit.iter().filter(|head| !head.is_due(now));
         let words = left.filter_map(|head| head.neglect(timing)).filter(|&it| !self.covers(it));
-        let overdue =
-            words.min_by_key(|it| it.overdue_from()).filter(|it| now >= it.overdue_from());
+        let awaited = words
+            .filter(|it| now >= it.overdue_from() || it.is_from_before_the_takeover())
+            .min_by_key(|it| (it.overdue_from(), it.inherited.is_none()));
         // Two gateways that had both lost a write would wait for each other to vouch again.
         let vouches = is_reached && unit.iter().all(|head| head.failure != Some(Failure::Lost));
-        if let Some(word) = overdue.filter(|_| vouches) {
+        if let Some(word) = awaited.filter(|_| vouches) {
             let mut due = unit[block].iter().filter(|head| head.is_due(now));
             if self.can_wait(word, timing, now)
                 && due.all(|it| it.may_be_put_off(word.overdue_from(), timing, now))
             {
                 return true;
+            } else if now >= word.overdue_from() {
+                self.begin_rescue(now);
             }
-            self.begin_rescue(now);
         }
         self.fed = self.fed.max(now);
         false
