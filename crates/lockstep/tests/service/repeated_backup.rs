@@ -5,6 +5,7 @@ use crate::column;
 use crate::support::{Background, Sandbox, eventually, signal};
 use rustix::process::Signal;
 use std::fs;
+use std::path::Path;
 
 fn run_to(site: &Sandbox, ticks: u64) {
     site.expect(
@@ -14,11 +15,22 @@ fn run_to(site: &Sandbox, ticks: u64) {
     );
 }
 
-/// Each prune ends a volume.
+/// Runs and prunes, so that a volume ends at `ticks` on every disk. A prune seals only the ticks that a disk knows to be
+/// committed, and a recorder may end before it has stored that of its last ones. The next start tells it.
+fn run_and_prune(site: &Sandbox, ticks: u64, before: u64) {
+    eventually("every recorder has sealed the last tick", || {
+        run_to(site, ticks);
+        site.ok(&format!("prune --dir run --before {before}"));
+        let mut disks = fs::read_dir(site.path("run/recorders")).unwrap();
+        let has_sealed =
+            |disk: &Path| volumes::Shelf::within(disk).names().any(|it| it.reach == ticks);
+        disks.all(|it| has_sealed(&it.unwrap().path())).then_some(())
+    });
+}
+
 fn run_for_three_volumes(site: &Sandbox) {
     for ticks in [25, 40] {
-        run_to(site, ticks);
-        site.ok("prune --dir run --before 0");
+        run_and_prune(site, ticks, 0);
     }
     run_to(site, 50);
 }
@@ -36,10 +48,8 @@ fn a_backup_keeps_the_outputs_that_the_run_has_pruned_since() {
 
     // These prunes take the run's copy of the ticks in the backup's last volume.
     for ticks in [61, 80] {
-        run_to(&site, ticks);
-        site.ok("prune --dir run --before 0");
-        run_to(&site, ticks + 10);
-        site.ok("prune --dir run --before 100");
+        run_and_prune(&site, ticks, 0);
+        run_and_prune(&site, ticks + 10, 100);
         site.expect(2, "has pruned", "backup --dir run --out copy");
         assert_eq!(site.ok("export --dir copy sum"), kept);
     }
