@@ -649,3 +649,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [`status` takes over its second if hosts return while it waits](s-status-outlasts-its-second.md)
 - [An area's links stay down after a change or a replacement is undone](s-undone-change-leaves-links-down.md)
 
+- [A backup that was held up restored a railway that ran on old readings](t-held-up-backup-has-a-backlog.md)
+- [A repeated backup lost the placements of earlier plans](t-backup-forgets-placements.md)
+- [`prune` guards only its own zone's slowest stream](t-prune-goes-by-its-zone.md)
+- [A test took it that a prune seals every saved tick](t-prune-seals-less-than-is-saved.md)

@@ -1,8 +1,9 @@
 use crate::change::{NEW, OLD, assert_sums, site_with_new_model};
-use crate::support::eventually;
+use crate::support::{Sandbox, eventually, signal};
 use crate::{RUN, await_more, column, site};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 #[test]
 fn a_backup_of_a_running_cluster_is_read_verified_and_started_from_with_regions_far_apart() {
@@ -18,7 +19,7 @@ fn a_backup_of_a_running_cluster_is_read_verified_and_started_from_with_regions_
     site.ok("backup --dir run --out copy");
     site.expect(2, "not empty", "backup --dir run --out run/recorders");
     let (copied, later) = (site.ok("export --dir copy"), site.ok("export --dir run"));
-    crate::support::signal(run.pid(), Signal::KILL);
+    signal(run.pid(), Signal::KILL);
     drop(run);
     let saved = |trace, name| {
         Vec::from_iter(column(trace, name).into_iter().take_while(|it| !it.is_empty()))
@@ -132,4 +133,60 @@ fn a_reader_that_has_begun_before_a_change_gets_the_same_after_it() {
     let before = read();
     site.ok(&format!("change --dir run {NEW} --yes"));
     assert!(before.len() == tracks.len() && read() == before);
+}
+
+/// A restore would play those readings as live ones. Only some backups are caught between their two questions to the recorders.
+#[test]
+fn a_backup_that_is_held_up_has_no_backlog_of_readings_beyond_its_streams() {
+    const COUNT: u32 = 40;
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let _run = site.start("m.lus --controllers 1 --random-inputs");
+    let began = Instant::now();
+    site.ok("backup --dir run --out timed");
+    let took = began.elapsed().min(Duration::from_millis(100));
+    let backups = Vec::from_iter((0..COUNT).map(|number| {
+        let backup = site.spawn(&format!("backup --dir run --out copy-{number}"));
+        std::thread::sleep(took * number / COUNT);
+        signal(backup.pid(), Signal::STOP);
+        backup
+    }));
+    site.await_more("run", 100);
+    let mut made = 0;
+    for (number, mut backup) in backups.into_iter().enumerate() {
+        signal(backup.pid(), Signal::CONT);
+        let copy = format!("copy-{number}");
+        // Its time for an answer may have run out meanwhile.
+        if backup.exit_code() != Some(0) {
+            assert!(!site.path(&copy).exists(), "{}", backup.stderr());
+            continue;
+        }
+        let past = deploy::Cluster::open(&site.path(&copy)).unwrap().past;
+        let [x, y] =
+            [&past.chapters[0].inputs, &past.chapters[0].streams].map(|it| it[0].ticks.end);
+        assert!(x < y + 100, "{copy} has {x} readings and {y} values");
+        site.ok(&format!("verify --dir {copy}"));
+        made += 1;
+    }
+    assert!(made > 0);
+}
+
+#[test]
+#[ignore = "expected to fail: journal/bugs/t-held-up-backup-has-a-backlog.md"]
+fn a_restore_plays_no_backlog_that_an_earlier_release_has_backed_up() {
+    let site = Sandbox::new();
+    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
+    let run = |dir: &str, value: u64| {
+        let rows = String::from_iter((0..200).map(|tick| format!("{tick},{value}\n")));
+        site.write("x.csv", &format!("tick,x\n{rows}"));
+        site.ok(&format!("run m.lus --controllers 1 --inputs x.csv --dir {dir}"));
+    };
+    run("run", 1);
+    site.ok("backup --dir run --out copy");
+    let mut backup = deploy::Cluster::open(&site.path("copy")).unwrap();
+    let chapter = &mut std::sync::Arc::make_mut(&mut backup.past).chapters[0];
+    (chapter.streams[0].ticks.end, chapter.closing) = (20, None);
+    backup.write_backup(&site.path("copy")).unwrap();
+    run("copy", 2);
+    assert_eq!(site.ok("export --dir copy --from 199"), "tick,y\n199,2\n");
 }

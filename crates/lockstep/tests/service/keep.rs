@@ -155,6 +155,7 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
     stop(&site, run);
     site.ok("backup --dir run --out copy");
     let kept = site.ok("export --dir copy");
+    let placement = site.ok("model --dir copy --at 0 --placement");
     let changes =
         || Vec::from_iter(site.events("run").into_iter().filter(|it| it["kind"] == "change"));
     let before = changes();
@@ -168,6 +169,7 @@ fn plans_below_the_floor_leave_only_their_names_and_a_backup_keeps_them() {
     let whole = site.ok("export --dir copy --to 60");
     assert!(kept.starts_with(&whole) && whole.lines().count() == 61);
     assert!(!site.stderr(0, "verify --dir copy").contains("dropped"));
+    assert_eq!(site.ok("model --dir copy --at 0 --placement"), placement);
     assert_begins_at(&site, "run", ticks[3]);
 
     let last = change(5, "--keep 1s");

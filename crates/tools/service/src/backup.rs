@@ -76,6 +76,11 @@ fn keep_starts(earlier: &Cluster, later: &mut Cluster, out: &Path) -> Result<(),
             theirs.clone_from(ours.ok_or_else(|| dropped(floor, out))?);
         }
     }
+    if has_run {
+        for (&chapter, placement) in &own.placements {
+            past.placements.entry(chapter).or_insert_with(|| placement.clone());
+        }
+    }
     for (number, theirs) in past.editions.iter_mut().enumerate() {
         if has_run && theirs.model.is_forgotten() {
             theirs.clone_from(own.editions.get(number).ok_or_else(|| dropped(floor, out))?);

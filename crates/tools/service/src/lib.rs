@@ -12,6 +12,7 @@
 mod backup;
 mod change;
 mod checker;
+mod cutting;
 mod draft;
 mod ends;
 mod last_commands;

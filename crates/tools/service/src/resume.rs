@@ -4,8 +4,9 @@
 //! beyond that is given to their controllers as if it were in their logs: they latch those inputs
 //! again, and compare those outputs.
 
+use crate::cutting::cut;
 use crate::draft::{Draft, sensors};
-use crate::ends::{Ends, next_checkpoint};
+use crate::ends::{Ends, LAG, next_checkpoint};
 use crate::last_commands::LastCommands;
 use crate::sweep::Sweep;
 use crate::{Error, Tell, WrongValue};
@@ -25,6 +26,8 @@ use volumes::{Marks, Run, Shelf, Volume};
 /// How long the recorders of a running cluster get to learn of the inputs behind a saved value.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(50);
+/// Answers that come within this time are of one moment. The streams make [`LAG`] ticks in it at the default rate.
+const MOMENT: Duration = Duration::from_millis(500);
 
 /// All that a cluster had saved when this was made, and the inputs that it needs. Every value since the
 /// last checkpoint has been compared with the reference's.
@@ -60,12 +63,14 @@ impl Resumption {
             Purpose::Backup => (None, true),
         };
         if is_backup {
-            timeline.confirm(saved.inputs.iter_mut().chain(&mut saved.streams), u64::MAX)?;
+            confirm_at_one_moment(&mut timeline, &mut saved)?;
         }
         // A stopped zone's later inputs were not saved, or else are needed only to go on.
         let takes_later_inputs = !(is_backup && cluster.is_stopped());
         // Logs or an earlier release's files may differ because this version reads the model in another way.
         let may_differ = is_backup || (cluster.form == Form::Backup && restated.is_none());
+        // A restore latches the later inputs again, and reads no sensor meanwhile. So a backup has few, unless its streams need more.
+        let mut lead = LAG;
         loop {
             let mut past = timeline.pruned_past()?;
             past.editions
@@ -79,7 +84,11 @@ impl Resumption {
             }
             let ended = cluster.ended(past, scratch.clone());
             let outcome = match is_backup {
-                true => Self::check(ended, may_differ, tell),
+                true => {
+                    let inputs = saved.inputs.iter().map(|it| Some(it.end().saturating_add(lead)));
+                    let ends = inputs.chain(saved.streams.iter().map(|_| None));
+                    Self::check(cut(&ended, ends.collect())?, may_differ, tell)
+                }
                 false => Self::check_twice(ended, may_differ, tell),
             };
             match outcome {
@@ -87,6 +96,7 @@ impl Resumption {
                 Err(Error::Unfounded { .. })
                     if !cluster.is_stopped() && began.elapsed() < PATIENCE =>
                 {
+                    lead += LAG;
                     std::thread::sleep(RETRY)
                 }
                 outcome => return outcome,
@@ -275,6 +285,20 @@ impl Resumption {
         }
         let first = |region| firsts.get(region).map_or(self.ends.least(), |it| it.1);
         regions.iter().map(|regions| regions.iter().map(first).collect()).collect()
+    }
+}
+
+/// Takes every tick that a client has been shown. If it is held up, one zone's ends may be far newer than another's, and
+/// so it asks again. It allows more time at each try, since the hosts may be far away.
+fn confirm_at_one_moment(timeline: &mut Timeline, saved: &mut Ends) -> Result<(), Error> {
+    let mut allowed = MOMENT;
+    loop {
+        let began = Instant::now();
+        timeline.confirm(saved.inputs.iter_mut().chain(&mut saved.streams), u64::MAX)?;
+        if began.elapsed() <= allowed || timeline.cluster.is_stopped() {
+            return Ok(());
+        }
+        allowed *= 2;
     }
 }
 

@@ -3,13 +3,11 @@
 //! Every value must follow from the inputs. And a restore begins a region at its shortest column, and latches the inputs
 //! that go further again. Meanwhile it reads no sensor, so those inputs must be few.
 
-use super::{end_at, last_chapter};
+use crate::cutting::cut;
 use crate::ends::{Ends, LAG};
 use crate::{Error, Resumption, Tell, WrongValue};
-use client::Libraries;
 use client::timeline::{Timeline, Track};
 use deploy::Cluster;
-use deploy::past::Kept;
 use flatten::Def;
 use petgraph::unionfind::UnionFind;
 use std::collections::btree_map::Entry;
@@ -44,7 +42,8 @@ pub(super) fn fit(stopped: &Cluster, whole: Cluster, tell: Tell) -> Result<Resum
         }
     }
     loop {
-        let outcome = Resumption::check(cut(&whole, &regions, &cuts)?, false, tell);
+        let last = regions.iter().map(|it| cuts.get(it).copied());
+        let outcome = Resumption::check(cut(&whole, last.collect())?, false, tell);
         let Err(Error::Unfounded { stream, tick } | Error::Differs(WrongValue { stream, tick })) =
             &outcome
         else {
@@ -122,29 +121,4 @@ fn wired(ended: &Cluster, ends: &Ends) -> Result<Vec<usize>, client::Error> {
         }
     }
     Ok(regions.into_labeling().split_off(graph.signals.len()))
-}
-
-/// The log has a pulse and its end in one entry, and a restore takes an input's last value for the one that it holds.
-/// So an input that would end with a command keeps the tick after it, unless that tick is another command's.
-fn cut(whole: &Cluster, regions: &[usize], cuts: &Cuts) -> Result<Cluster, Error> {
-    let (mut ended, libraries) = (whole.clone(), Libraries::new(whole));
-    let chapter = last_chapter(&mut ended);
-    let mut ends = Vec::from_iter(regions.iter().map(|it| cuts.get(it).copied()));
-    for ((input, Kept { zone, ticks, .. }), end) in (0..).zip(&chapter.inputs).zip(&mut ends) {
-        let Some(end) = end.as_mut().filter(|it| **it > 0 && ticks.contains(it)) else { continue };
-        let chain = (*zone, chapter.heads[*zone as usize]);
-        match libraries.after_command(chain, Column::Input(input), *end) {
-            Ok(next) => *end += u64::from(next.is_some()),
-            // The tick before is in no volume that has the first kept tick, and so was not in its entry.
-            Err(volumes::Error::Lost(_) | volumes::Error::NoTick { .. })
-                if *end <= ticks.start.max(whole.past.floor()) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    let (inputs, streams) = ends.split_at(chapter.inputs.len());
-    end_at(chapter, |column| match column {
-        Column::Input(input) => inputs[input as usize],
-        Column::Output(output) => streams[output as usize],
-    });
-    Ok(ended)
 }

@@ -5,6 +5,7 @@
 
 mod cuts;
 
+use crate::cutting::{columns, end_at, last_chapter};
 use crate::{Error, Resumption, Tell};
 use client::Libraries;
 use client::replay::{Envelope, INTERVAL, Replay, base_before, settled_base};
@@ -13,7 +14,7 @@ use deploy::Cluster;
 use deploy::past::{Base, Chapter, Edition, FirstState, Kept};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use volumes::{Column, Extent, Head, Marks, Name, Run, Shelf, Volume};
+use volumes::{Extent, Head, Marks, Name, Run, Shelf, Volume};
 
 /// For a [salvaged](Cluster::salvaged) cluster. It says what it gives up.
 pub(crate) fn resumption(cluster: &Cluster, tell: Tell) -> Result<Resumption, Error> {
@@ -163,17 +164,6 @@ fn empty_chain(chapter: &mut Chapter, zone: u32, shelf: &Shelf) -> Result<Head, 
     Ok(volume.head().expect("it is of ticks"))
 }
 
-/// Cuts each column for which `end` gives a tick.
-fn end_at(chapter: &mut Chapter, end: impl Fn(Column) -> Option<u64>) {
-    let mut least = u64::MAX;
-    for (column, Kept { ticks, stop, .. }) in columns(chapter) {
-        if let Some(end) = end(column).filter(|&end| end < ticks.end) {
-            (ticks.end, *stop, least) = (end.max(ticks.start), None, least.min(end));
-        }
-    }
-    chapter.closing.take_if(|(tick, _)| *tick > least);
-}
-
 /// The base has the whole state at the floor, so a zone whose disks end before the floor can go on from there.
 fn begin_at_floor(ended: &mut Cluster, tell: Tell) -> Result<(), Error> {
     let (Some(base), floor) = (ended.past.base, ended.past.floor()) else { return Ok(()) };
@@ -202,13 +192,4 @@ fn set_base(ended: &mut Cluster, base: &Volume) -> Result<(), Error> {
 
 fn shelf(ended: &Cluster) -> Shelf {
     Shelf::within(ended.scratch.last().expect("it has ended").path())
-}
-
-fn last_chapter(ended: &mut Cluster) -> &mut Chapter {
-    Arc::make_mut(&mut ended.past).chapters.last_mut().expect("it has ended")
-}
-
-fn columns(chapter: &mut Chapter) -> impl Iterator<Item = (Column, &mut Kept)> {
-    let inputs = (0..).map(Column::Input).zip(&mut chapter.inputs);
-    inputs.chain((0..).map(Column::Output).zip(&mut chapter.streams))
 }
