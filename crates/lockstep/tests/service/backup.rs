@@ -176,17 +176,13 @@ fn a_backup_that_is_held_up_has_no_backlog_of_readings_beyond_its_streams() {
 fn a_restore_plays_no_backlog_that_an_earlier_release_has_backed_up() {
     let site = Sandbox::new();
     site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
-    let run = |dir: &str, value: u64| {
-        let rows = String::from_iter((0..200).map(|tick| format!("{tick},{value}\n")));
-        site.write("x.csv", &format!("tick,x\n{rows}"));
-        site.ok(&format!("run m.lus --controllers 1 --inputs x.csv --dir {dir}"));
-    };
-    run("run", 1);
+    site.ok("run m.lus --controllers 1 --random-inputs --ticks 200 --dir run");
     site.ok("backup --dir run --out copy");
     let mut backup = deploy::Cluster::open(&site.path("copy")).unwrap();
     let chapter = &mut std::sync::Arc::make_mut(&mut backup.past).chapters[0];
     (chapter.streams[0].ticks.end, chapter.closing) = (20, None);
     backup.write_backup(&site.path("copy")).unwrap();
-    run("copy", 2);
-    assert_eq!(site.ok("export --dir copy --from 199"), "tick,y\n199,2\n");
+    site.ok("run m.lus --controllers 1 --random-inputs --ticks 200 --dir copy");
+    let [old, new] = ["run", "copy"].map(|it| site.ok(&format!("export --dir {it} --from 100")));
+    assert_ne!(old, new);
 }

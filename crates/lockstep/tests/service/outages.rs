@@ -112,8 +112,9 @@ fn a_backup_that_a_change_overtakes_gets_the_events_and_fails_if_no_host_answers
     let hosts = BTreeSet::from_iter(kept.latest(usize::MAX).into_iter().map(|it| it.host));
     assert_eq!(hosts, ["h1", "h2", "h3", "h4"].map(String::from).into());
     crate::files::cut_power(&mut it, [1, 2, 3, 4]);
-    let refusal = overtaken.back_up_events(&it.path("backup")).unwrap_err().to_string();
-    assert!(refusal.contains("no host has given its events"), "{refusal}");
+    let refusal = overtaken.back_up_events(&it.path("backup")).unwrap_err();
+    assert!(refusal.to_string().contains("no host has given its events"), "{refusal}");
+    assert!(!refusal.is_bad_input());
 }
 
 #[test]

@@ -76,6 +76,19 @@ fn a_watch_begins_after_what_is_pruned_of_the_zone_that_its_stream_has_moved_to(
     assert_eq!(watched, format!("sum {first} 1\n"));
 }
 
+#[test]
+#[ignore = "expected to fail: journal/bugs/t-prune-goes-by-its-zone.md"]
+fn an_export_has_the_streams_of_a_zone_that_another_zones_prune_has_not_touched() {
+    let mut it = two_zones();
+    it.await_more(50);
+    it.ok("stop --dir client");
+    it.hosts.iter_mut().filter_map(Option::take).for_each(|host| drop(host.expect(0, "")));
+    it.ok("prune --dir h1 --data data-h1 --before 40");
+    (1..=6).for_each(|host| it.start(host));
+    it.await_more(5);
+    assert!(it.ok("export --dir client").lines().nth(1).unwrap().starts_with("0,"));
+}
+
 /// A run that is pruned `before` some tick, given that of its change, with these recorders paused.
 fn pruned_run(before: fn(u64) -> u64, paused: &[&str]) -> (Sandbox, Background, Vec<u32>) {
     let (site, command) = (site_with_new_model(), format!("run {OLD} --dir run"));

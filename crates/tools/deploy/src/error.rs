@@ -23,6 +23,8 @@ pub enum Error {
         "its data is from before that, and host {0} does not run the new plan either, or does not answer"
     )]
     Unfollowed(String),
+    #[error("no host has given its events, so try again; host {host}: {cause}")]
+    NoEvents { host: String, cause: String },
     #[error("the run has stopped; `lockstep run` resumes it")]
     Stopped,
     #[error("{} is in use by another lockstep", .0.display())]

@@ -106,9 +106,7 @@ impl Cluster {
         if let Some((host, cause)) =
             lacking.first_key_value().filter(|_| is_asked && running.is_empty())
         {
-            return Err(Error::Refused(format!(
-                "no host has given its events, so try again; host {host}: {cause}"
-            )));
+            return Err(Error::NoEvents { host: host.clone(), cause: cause.clone() });
         }
         let note = |fact| Observation::lone(String::new(), fact);
         // First, so that a backup which is cut short does not pass for whole.
