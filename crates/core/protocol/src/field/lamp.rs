@@ -107,6 +107,11 @@ impl Lamp {
         now < self.leads_until
     }
 
+    /// Whether it still answers for the lamp, although the other host may have written later ticks to it.
+    pub fn may_be_deposed(&self, now: Duration) -> bool {
+        self.turn == Turn::Own && !self.leads(now)
+    }
+
     pub fn tenure(&self, now: Duration) -> Tenure {
         let repeats = self.turn == Turn::Own && self.leads(now) && !self.has_lapsed;
         let is_undecided = self.is_new && self.turn != Turn::Own;
