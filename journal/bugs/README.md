@@ -653,4 +653,5 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [A repeated backup lost the placements of earlier plans](t-backup-forgets-placements.md)
 - [`prune` guards only its own zone's slowest stream](t-prune-goes-by-its-zone.md)
 - [A test took it that a prune seals every saved tick](t-prune-seals-less-than-is-saved.md)
-- [`backup` exited 2 when no host gave its events](t-silent-hosts-pass-for-bad-input.md)
+- [A backup that meets the switch of a `change` can fail](t-backup-fails-at-a-change.md)
+- [A deposed leader's `lockstep field` wrote an old Green over the new leader's Red](t-deposed-driver-relights-a-green.md)

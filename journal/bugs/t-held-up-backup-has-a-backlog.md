@@ -2,7 +2,7 @@
 
 Found by model-run outside testing. 0.5.0 has it too.
 
-- **How it showed.** Backups of a running railway were suspended for 12 s at random moments. 10 of 109 exited 0 with that much more of their inputs than of their streams. Restored, the railway latched those readings again at 50 Hz, and showed Green in front of a train for all 16 s that it was watched. It is K112's outcome with no salvage.
+- **How it showed.** Backups of a running railway were suspended for 12 s at random moments. 10 of 109 exited 0 with that much more of their inputs than of their streams. Restored, the railway latched those readings again at 50 Hz, and showed Green in front of a train for all 16 s that it was watched. Network blips of 3 to 5 s did the same to 2 of 116. It is K112's outcome with no salvage.
 - **Cause.** A backup asked where the streams end, and later took all inputs that the recorders had by then, so that every value would have its inputs. Nothing bounded the time between the two. Zones that answer at different times leave the same gap.
 - **Fix.** An input now ends at most 25 ticks after its confirmed end, and 25 more for each retry in which a value lacked its inputs. The cut is the salvage's, now in `cutting.rs`, so it parts no pulse from its end. And the ends are asked for again if the answers took over 500 ms, with twice the time at each try.
 - **What we did not choose.** Asking again until nothing has moved by 25 ticks needs no cut, but never ends for hosts that are 200 ms away. Cutting at the restore would mend old backups too, but a long path gives a lawful lead of any length, with confirmed commands in it.

@@ -305,6 +305,16 @@ mod tests {
     }
 
     #[test]
+    fn a_driver_may_be_deposed_from_the_end_of_its_lease_until_it_leads_again_or_is_relieved() {
+        let mut lamp = green_lamp();
+        assert!(!lamp.may_be_deposed(ms(1_099)) && lamp.may_be_deposed(ms(1_100)));
+        lamp.follow(leading(3, 1_400), 0, ms(1_300));
+        assert!(!lamp.may_be_deposed(ms(1_300)));
+        lamp.follow(relieved(4, 0b1), 0, ms(1_450));
+        assert!(!lamp.may_be_deposed(ms(1_450)));
+    }
+
+    #[test]
     fn a_new_leader_waits_half_the_age_limit_for_its_first_value() {
         let mut lamp = Lamp::new(ms(1_500), ms(0));
         lamp.follow(relieved(2, 0b1), 0, ms(200));
