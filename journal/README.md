@@ -219,6 +219,7 @@ outdated, with the test that keeps its scenario.
 
 | File | Has |
 |---|---|
+| [where-the-time-goes](where-the-time-goes.md) | each phase of 640 controllers beside its limit, and the size at which the rate breaks |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 0.5.0 timed in turn with the fixes of its bugs |
 | [figures-of-0.5](figures-of-0.5.md) | each timed run of 0.5.0, with its commit |
 | [figures-of-0.4](figures-of-0.4.md) | each timed run of 0.4.0, with its commit |
