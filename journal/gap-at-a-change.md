@@ -76,7 +76,10 @@ The substitutes of the first round had nothing to do with changes. They came exa
 - **That waking 640 new controllers was the cost of the switch.** Step B let them go later for that reason. Each needs only 0.6 ms of CPU, and they then asked for their logs a trigger late, so step C undid it.
 - **That the takeovers came from the new plan's start.** Step C gave its leaders the longest time-out before we had dated the takeovers. We do not know whether that part gains anything.
 
-## The margin of the Modbus test in CI
+## The margin of the Modbus test
 
 `changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms` needs 20 changes of 32 controllers with no fall. On busy cores it failed every time. With a large share of those cores it passed 5 of 13 runs.
 The saved gap was then usually 140 to 190 ms. Lamps fell at a few gaps of 170 to 205 ms, and at every gap from 260 ms. So one hiccup of 100 ms in any of the 20 gaps fails it. One change had a gap of 5.3 s, which we did not trace. The margin on an idle machine was not measured.
+
+On eight cores of its own it passed four runs, and failed the fifth, while 640 controllers started on the same machine. At 640 controllers, [lamps fell at each of four changes](where-the-time-goes.md#each-run) on a machine with no other work, whose hypervisor took three to seven cores.
+So the test shows an open bug, and at 32 controllers it passes only if the machine never pauses. It is unchanged, but marked as expected to fail, and CI no longer runs it. CI thus has no test that a Modbus lamp at the default limit stays lit through changes under traffic.

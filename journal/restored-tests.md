@@ -58,6 +58,6 @@ No row of the review is about these.
 ## Links and CI
 
 - **P15**: restored. [`plan` refuses the loop](bugs/k22-flags-pass-trains-round.md), and its test runs again.
-- **Q8**: restored in part. CI runs ten of the eleven wide model checks of trains, and the test of links that needs an idle machine. It does not yet run the Modbus test that needs one, nor `check-trains` and `check-areas`, which [failed on an overloaded machine](bugs/r-checks-under-overload.md) for a cause that is not proved.
+- **Q8**: restored in part. CI runs ten of the eleven wide model checks of trains, the test of links that needs an idle machine, and short runs of `check-trains` and `check-areas`. The Modbus test of changes is [expected to fail](gap-at-a-change.md#the-margin-of-the-modbus-test).
 - **Q9**, links: restored. The test no longer retries at all.
 

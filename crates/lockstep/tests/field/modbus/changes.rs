@@ -75,7 +75,7 @@ fn a_change_that_gives_one_controller_seventeen_units_is_refused_even_after_the_
 /// All other inputs are random.
 /// `CONTROLLERS` and `CHANGES` set the size.
 #[test]
-#[ignore = "needs an idle machine, since any pause of it drops a lamp"]
+#[ignore = "expected to fail: journal/gap-at-a-change.md"]
 fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
     const HEADS: usize = 16;
     /// A track clears once the standby has seen the train leave too. The ticks until then are marked, change or no change.
