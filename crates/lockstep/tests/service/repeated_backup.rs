@@ -18,14 +18,16 @@ fn run_to(site: &Sandbox, ticks: u64) {
 /// Runs and prunes, so that a volume ends at `ticks` on every disk. A prune seals only the ticks that a disk knows to be
 /// committed, and a recorder may end before it has stored that of its last ones. The next start tells it.
 fn run_and_prune(site: &Sandbox, ticks: u64, before: u64) {
-    eventually("every recorder has sealed the last tick", || {
+    let has_sealed = |disk: &Path| volumes::Shelf::within(disk).names().any(|it| it.reach == ticks);
+    // A disk that is behind its peers may not seal at all, and then takes their volume.
+    for _ in 0..10 {
         run_to(site, ticks);
         site.ok(&format!("prune --dir run --before {before}"));
         let mut disks = fs::read_dir(site.path("run/recorders")).unwrap();
-        let has_sealed =
-            |disk: &Path| volumes::Shelf::within(disk).names().any(|it| it.reach == ticks);
-        disks.all(|it| has_sealed(&it.unwrap().path())).then_some(())
-    });
+        if disks.all(|it| has_sealed(&it.unwrap().path())) {
+            return;
+        }
+    }
 }
 
 fn run_for_three_volumes(site: &Sandbox) {

@@ -50,6 +50,8 @@ pub struct Tenure {
 pub struct Lamp {
     max_age: Duration,
     next_tick: u64,
+    /// The ticks from `next_tick` up to this have been [held back](Self::holds_back).
+    held_below: u64,
     /// A time by which all earlier ticks were saved. None until it has looked again since the last.
     saved_by: Option<Duration>,
     /// The last value that was young enough when it came.
@@ -76,6 +78,7 @@ impl Lamp {
         Self {
             max_age,
             next_tick: 0,
+            held_below: 0,
             saved_by: None,
             good: None,
             turn: Turn::Awaited { until: now + FIRST_VALUE },
@@ -107,11 +110,6 @@ impl Lamp {
         now < self.leads_until
     }
 
-    /// Whether it still answers for the lamp, although the other host may have written later ticks to it.
-    pub fn may_be_deposed(&self, now: Duration) -> bool {
-        self.turn == Turn::Own && !self.leads(now)
-    }
-
     pub fn tenure(&self, now: Duration) -> Tenure {
         let repeats = self.turn == Turn::Own && self.leads(now) && !self.has_lapsed;
         let is_undecided = self.is_new && self.turn != Turn::Own;
@@ -128,7 +126,7 @@ impl Lamp {
         }
         self.max_age = max_age;
         if !is_same_run {
-            (self.next_tick, self.epoch) = (0, 0);
+            (self.next_tick, self.held_below, self.epoch) = (0, 0, 0);
         }
     }
 
@@ -144,6 +142,10 @@ impl Lamp {
     pub fn follow(&mut self, role: Role, place: usize, now: Duration) {
         self.saved_by.get_or_insert(now);
         let is_taken = role.other.epoch > self.epoch && role.other.has(place) && role.alike != 0;
+        let has_new_lead = now < role.leads_until && role.epoch != self.epoch;
+        if (is_taken || has_new_lead) && self.held_below > self.next_tick {
+            (self.next_tick, self.saved_by) = (self.held_below, Some(now));
+        }
         self.is_unrelieved &= !is_taken;
         if self.turn == Turn::Own && is_taken {
             self.leave();
@@ -180,10 +182,24 @@ impl Lamp {
         saved.tick < self.next_tick && !has_gone_back
     }
 
+    /// Whether a program that writes each new value must not be told of this one yet, since the other host may have
+    /// written later ticks. It can still be accepted if the same lead turns out to have lasted.
+    pub fn holds_back(&mut self, saved: Saved, now: Duration) -> bool {
+        let may_be_deposed = self.turn == Turn::Own && !self.leads(now);
+        if may_be_deposed {
+            self.held_below = self.held_below.max(saved.tick + 1);
+        }
+        may_be_deposed
+    }
+
     /// Takes a value from any instance of the controller, and returns whether it is new and good.
     pub fn accept(&mut self, saved: Saved, now: Duration) -> bool {
         if self.has_had(saved) {
             return false;
+        }
+        // A run that has been put back has nothing held.
+        if saved.tick < self.next_tick {
+            self.held_below = 0;
         }
         (self.next_tick, self.saved_by) = (saved.tick + 1, None);
         if self.turn != Turn::Own && !self.leads(now) || !self.is_young(saved, now) {
@@ -305,13 +321,22 @@ mod tests {
     }
 
     #[test]
-    fn a_driver_may_be_deposed_from_the_end_of_its_lease_until_it_leads_again_or_is_relieved() {
-        let mut lamp = green_lamp();
-        assert!(!lamp.may_be_deposed(ms(1_099)) && lamp.may_be_deposed(ms(1_100)));
-        lamp.follow(leading(3, 1_400), 0, ms(1_300));
-        assert!(!lamp.may_be_deposed(ms(1_300)));
-        lamp.follow(relieved(4, 0b1), 0, ms(1_450));
-        assert!(!lamp.may_be_deposed(ms(1_450)));
+    fn a_value_that_comes_in_a_lapse_is_shown_only_if_the_same_lead_has_lasted() {
+        let saved = |tick| Saved { tick, bits: 1, born: Some(ms(1_020)), lag_ms: 0 };
+        for (roles, is_shown) in [
+            (&[leading(3, 1_400)][..], true),
+            (&[leading(5, 1_400)], false),
+            (&[relieved(4, 0b1), leading(5, 1_400)], false),
+        ] {
+            let mut lamp = green_lamp();
+            assert!(!lamp.holds_back(saved(8), ms(1_099)));
+            lamp.follow(leading(3, 1_100), 0, ms(1_200));
+            assert!(lamp.holds_back(saved(8), ms(1_200)));
+            roles.iter().for_each(|&role| lamp.follow(role, 0, ms(1_300)));
+            assert!(!lamp.holds_back(saved(8), ms(1_300)));
+            assert_eq!(lamp.accept(saved(8), ms(1_300)), is_shown);
+            assert!(lamp.accept(saved(9), ms(1_300)));
+        }
     }
 
     #[test]

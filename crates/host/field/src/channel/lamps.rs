@@ -398,10 +398,11 @@ impl Channel {
             sample_outputs(shape(host.port(port)), cells, now, |place, saved| {
                 let number = streams.carried[port][place];
                 let entry = &mut streams.entries[number];
-                let Some(Listener { tie, ref lamp, told, .. }) = entry.state else { return };
-                // A program writes each value that it is told of. The cell shows this one again.
-                let must_wait = told != Told::Nothing && lamp.may_be_deposed(now);
-                if must_wait || tie.is_none() && lamp.has_had(saved) {
+                let Some(Listener { tie, ref mut lamp, told, .. }) = entry.state else { return };
+                // The cell's next values come with those that are held back.
+                if tie.is_none()
+                    && (lamp.has_had(saved) || told != Told::Nothing && lamp.holds_back(saved, now))
+                {
                     return;
                 }
                 let saved = Saved { bits: entry.to_driver(saved.bits), ..saved };

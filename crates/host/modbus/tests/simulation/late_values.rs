@@ -202,16 +202,16 @@ fn a_switch_keeps_a_lamp_lit_whose_first_value_takes_200_ms() {
 
 #[test]
 fn a_new_leader_does_not_feed_the_watchdog_for_a_late_lamp_of_which_it_has_no_value() {
-    for (gap, moment) in [60, 120, 180].into_iter().flat_map(|it| (0..20).map(move |at| (it, at))) {
+    for (gap, moment) in [60, 120, 180].into_iter().flat_map(|it| (0..40).map(move |at| (it, at))) {
         // After a stall, the last gateway's writes have been waiting too.
-        for stall in [0, 100, 180] {
+        for stall in [None, Some(0), Some(100), Some(180)] {
             let mut pair = raised(moment, 1_000);
-            pair.lamps[0].is_stalled = true;
-            pair.run(stall);
+            pair.lamps[0].is_stalled = stall.is_some();
+            pair.run(stall.unwrap_or(0));
             (pair.sides[1].cycle, pair.lamps[0].aspect) = (None, YELLOW);
             await_first_value(&mut pair, gap, 600);
-            assert_eq!(pair.lamps[0].late, 0, "{gap} and {stall} ms, at {moment}");
-            assert!(pair.lamps[1].falls.is_empty(), "{gap} and {stall} ms, at {moment}");
+            assert_eq!(pair.lamps[0].late, 0, "{gap} and {stall:?} ms, at {moment}");
+            assert!(pair.lamps[1].falls.is_empty(), "{gap} and {stall:?} ms, at {moment}");
         }
     }
 }
