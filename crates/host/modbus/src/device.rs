@@ -17,7 +17,7 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 
 /// The least time for which a gateway that ends goes on trying to leave its lamps safe.
-const FAREWELL: Duration = Duration::from_secs(3);
+pub const FAREWELL: Duration = Duration::from_secs(3);
 
 pub struct Device {
     cycle: Cycle,

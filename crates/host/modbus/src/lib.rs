@@ -8,6 +8,7 @@
 //! | `needs`, `deadlines`, `seats` | what a map asks of the plan, and maps that ask too much |
 //! | `feeders`, `vouching` | who may feed a unit's watchdog, and what the gateways of a pair tell each other of it |
 //! | `registry` | changes that a running gateway's map would not fit |
+//! | `rivals` | other gateways of this host on a unit with lamps |
 //! | `channel`, `inputs`, `outputs` | a device's rows, and the drivers of their signals |
 //! | [`cycle`] | the fixed cycle, as a state machine with no clock or socket |
 //! | `monitor` | the second channel, which checks each write and each scan |
@@ -30,6 +31,7 @@ mod needs;
 mod outputs;
 mod registry;
 mod requests;
+mod rivals;
 mod seats;
 mod troubles;
 mod vouching;
@@ -95,6 +97,7 @@ impl Gateway {
         let again = if map.is_file() { map::read(map)? } else { mapped.clone() };
         map::check_names(map, &mapped)?;
         channel::await_signals(map, &mapped, driver, is_ahead, tell)?;
+        rivals::await_end(map, &mapped, driver, tell)?;
         let first = Vec::from_iter(channel::load(map, &mapped, driver)?.into_iter().zip(&mapped));
         let (dir, instance) = driver.opened_on();
         let mut slow_scans = registry::slow_scans(&dir, driver.catalogue())?;
@@ -123,6 +126,7 @@ impl Gateway {
         let devices = loaded.iter().map(|(_, cells)| &cells.needs[0]).collect();
         let entry = registry::Entry { map: map.display().to_string(), instance, devices };
         let registration = registry::Registration::new(dir.clone(), &entry)?;
+        rivals::check_start(map, &mapped, driver, &registration)?;
         registry::check_start(&dir, driver.catalogue())?;
         notes.into_iter().for_each(|note| tell(refuse(note).to_string()));
         let start = |(plan, cells)| Device::new(Cycle::new(plan, rand::random()), cells);

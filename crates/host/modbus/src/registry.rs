@@ -5,7 +5,7 @@
 
 use crate::layout::Fault;
 use crate::needs::{Fit, Latched, Needs, Placed, Whereabouts};
-use crate::{Error, deadlines, map, seats};
+use crate::{Error, deadlines, map, rivals, seats};
 use field::Instance;
 use field::catalogue::{self, Catalogue};
 use serde::{Deserialize, Serialize};
@@ -60,7 +60,7 @@ impl Registration {
 }
 
 fn create(dir: &Path, text: &[u8]) -> io::Result<NamedTempFile> {
-    running(dir)?;
+    running(dir, None)?;
     let mut file = NamedTempFile::with_prefix_in(PREFIX, dir)?;
     file.as_file().lock()?;
     file.write_all(text).map(|()| file)
@@ -68,8 +68,10 @@ fn create(dir: &Path, text: &[u8]) -> io::Result<NamedTempFile> {
 
 /// It removes the files of gateways that were killed. A gateway that has not written its file yet is left
 /// out, as is one that starts later: each checks its map by itself when it joins a plan.
-fn running(dir: &Path) -> io::Result<Vec<Entry<Needs>>> {
+fn running(dir: &Path, but: Option<&Registration>) -> io::Result<Vec<Entry<Needs>>> {
     let (found, mut entries) = (fs::read_dir(dir)?.flatten(), Vec::new());
+    let own = but.and_then(|it| it.file.path().file_name());
+    let found = found.filter(|it| Some(&*it.file_name()) != own);
     for found in found.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX)) {
         let Ok(file) = File::open(found.path()) else { continue };
         let Ok(entry) = serde_json::from_reader(io::BufReader::new(&file)) else { continue };
@@ -85,7 +87,8 @@ fn running(dir: &Path) -> io::Result<Vec<Entry<Needs>>> {
 
 /// Refuses the `next` catalogue of `dir` if a gateway that runs there would refuse its map under that plan.
 pub fn check_change(dir: &Path, next: &Catalogue) -> Result<(), Error> {
-    check_all(dir, next, |_| true)
+    check_all(dir, next, |_| true)?;
+    rivals::check_change(&entries(dir, None)?, next)
 }
 
 /// Refuses a gateway that has just registered, if it asks too much together with the others. One whose map had
@@ -96,7 +99,7 @@ pub fn check_start(dir: &Path, plan: &Catalogue) -> Result<(), Error> {
 
 /// The greatest [`Fit::slow_scans`] of the gateways that run.
 pub fn slow_scans(dir: &Path, plan: &Catalogue) -> Result<Duration, Error> {
-    let entries = entries(dir)?;
+    let entries = entries(dir, None)?;
     Ok(entries
         .iter()
         .flat_map(|it| it.fits(plan))
@@ -105,8 +108,8 @@ pub fn slow_scans(dir: &Path, plan: &Catalogue) -> Result<Duration, Error> {
         .unwrap_or_default())
 }
 
-fn entries(dir: &Path) -> Result<Vec<Entry<Needs>>, Error> {
-    Ok(running(dir).map_err(|cause| field::Error::File { path: dir.into(), cause })?)
+pub fn entries(dir: &Path, but: Option<&Registration>) -> Result<Vec<Entry<Needs>>, Error> {
+    Ok(running(dir, but).map_err(|cause| field::Error::File { path: dir.into(), cause })?)
 }
 
 fn check(devices: &[Fit]) -> Result<(), Fault> {
@@ -115,7 +118,7 @@ fn check(devices: &[Fit]) -> Result<(), Fault> {
 
 /// Checks each gateway that `counts` beside all the others.
 fn check_all(dir: &Path, plan: &Catalogue, counts: impl Fn(&[Fit]) -> bool) -> Result<(), Error> {
-    let entries = entries(dir)?;
+    let entries = entries(dir, None)?;
     let all = Vec::from_iter(entries.iter().map(|entry| (entry, entry.fits(plan))));
     let slowest = all.iter().flat_map(|it| &it.1).map(|it| it.slow_scans).max().unwrap_or_default();
     for &(entry, _) in all.iter().filter(|it| counts(&it.1)) {
@@ -130,7 +133,7 @@ fn check_all(dir: &Path, plan: &Catalogue, counts: impl Fn(&[Fit]) -> bool) -> R
 }
 
 impl Entry<Needs> {
-    fn fits(&self, next: &Catalogue) -> Vec<Fit<'_>> {
+    pub fn fits(&self, next: &Catalogue) -> Vec<Fit<'_>> {
         let instance = self.instance;
         let (mut streams, mut inputs) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         for port in next.ports.iter().filter(|it| instance.is_none_or(|own| own == it.instance)) {

@@ -14,6 +14,7 @@ mod ordinary;
 mod pairs;
 mod random;
 mod records;
+mod rivals;
 mod sound_machines;
 mod timing;
 mod units;
