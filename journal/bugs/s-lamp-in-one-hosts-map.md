@@ -17,6 +17,8 @@ We argued these, and built none, since none was sure in the time that was left b
 | Light no lamp that the standby's gateway lacks. | The digest does not say which lamp or which unit differs, so one more repeater would keep all lamps out. |
 | Tell the other host a digest for each unit. | That is likeliest to be right. It changes the protocol, and a status has no room. |
 
+We ran the manual's order for editing a pair's maps once, and then killed the leader's gateway. The new lamp was out after 175 ms.
+
 ## Test
 
 `a_dead_gateways_lamp_is_put_out_although_the_other_hosts_map_lacks_it` in `crates/lockstep/tests/field/modbus/watchdogs.rs` is expected to fail.

@@ -400,6 +400,7 @@ impl Pulses {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::field::Lamp;
 
     /// The units that seem doubted to a host whose drivers of four units each sit in the opposite order.
     fn seemingly_doubted(count: u64, dead: u64) -> u64 {
@@ -443,5 +444,33 @@ mod tests {
     #[test]
     fn one_more_unit_than_are_told_apart_can_seem_doubted() {
         assert_ne!(seemingly_doubted(UNITS_TOLD_APART as u64 + 1, 3), 3);
+    }
+
+    /// Whether a standby's new driver writes its lamp within 2 s, if its host has so many of the leader's two drivers.
+    fn is_written_beside_a_leader(drivers: usize) -> bool {
+        let (shape, ms) = (Shape { inputs: 0, streams: 2, links: 0 }, Duration::from_millis);
+        let host = |used| {
+            let mut pulses = Pulses { used, ..Pulses::new(shape) };
+            for (number, seat) in (0..).zip(&mut pulses.seats[..used]) {
+                let (wiring, followed) = (Wiring(1 + number), 1 << number);
+                seat.shown = Shown { wiring, followed, epoch: 2, ..seat.shown };
+                seat.is_alive = true;
+            }
+            pulses
+        };
+        let other = host(2).written(2, Duration::ZERO);
+        let role = Role { other, alike: host(drivers).alike(other), ..Role::default() };
+        let (mut pulse, mut lamp) = (Pulse::new(shape, 0), Lamp::new(ms(500), Duration::ZERO));
+        pulse.add(0, true, Some(Wiring(1)));
+        (0..2_000).step_by(10).map(ms).any(|now| {
+            lamp.follow(pulse.view(role, 0), 0, now);
+            lamp.begin_write(Some(0), now)
+        })
+    }
+
+    #[test]
+    #[ignore = "expected to fail: journal/bugs/t-standbys-drivers-start-apart.md"]
+    fn a_standbys_first_driver_leaves_the_leaders_lamp_alone_until_its_second_has_started() {
+        assert_eq!([2, 1].map(is_written_beside_a_leader), [false, false]);
     }
 }
