@@ -18,7 +18,7 @@ unit's other lamps fed the watchdog. A new leader bounded that by the lamp's pla
 All that is known of such a lamp is that it lasts until the watchdog trips after the last gateway's last write.
 
 - A lamp is *inherited* from when its instance leads until its first write. The unit's writes then wait for a heartbeat from after the takeover. Without one, the lamp is put out with the write that the watchdog needs. That time runs from
-  the last heartbeat, and no longer from the new leader's own last write.
+  the last heartbeat, and no longer from the new leader's own last write. If it was over before the takeover, while the new leader fed the watchdog for its own lamps, the writes wait for 100 ms.
 - A new gateway counts a lamp of its own as late until it has a value for it. The unit's first write waits for 60 ms at most, and then carries that lamp's safe value.
 
 ## What was tried
@@ -28,13 +28,14 @@ All that is known of such a lamp is that it lasts until the watchdog trips after
 | Only count the lamp as left alone as soon as its instance leads. | By reading, that leaves two ways to feed the watchdog: within a lease of the last heartbeat, and for the gateway's own lamp before the takeover. The fix closes the first, and no longer lets the second put the rescue off. |
 | Keep a lamp that was on time lit for longer than the watchdog's time. | We had dropped the first attempt for want of that. But the new leader sees the same of a lamp that was on time as of a late one, so it cannot keep both promises. That needs ages in the heartbeat. |
 | Hold a unit's writes for as long as a new gateway awaits one of its lamps. | The watchdog then puts out the sound neighbours. |
+| Put the lamp out at once if that time was over before the takeover. | A lead leaves a dead gateway only after half the limit. Model-run outside testing saw a fall at 21 of 21 such deaths under a limit of 1,000 ms, and at 8 of 11 under 700, where there had been none. With the wait of 100 ms, there was none in 10 under either. |
 | Give such a lamp its safe value with no wait. | Argued. It would blink a lamp whose value comes a tick after its neighbour's. |
 
 We guessed that a living gateway's heartbeat would keep an inherited lamp lit for good after a switch. In the simulation it did for 200 ms, and not for 600. By the code, a deposed gateway with lit lamps stops vouching soon after its last write.
 
 ## Cost
 
-A raised limit no longer lets a lamp on a shared unit outlast a takeover that is slower than the watchdog, as it never did for a lamp with a unit of its own. Every accepted watchdog has room for a usual takeover.
+After a host's death, a raised limit no longer lets a lamp on a shared unit outlast a takeover that is slower than the watchdog, as it never did for a lamp with a unit of its own.
 
 We ran three hosts on real processes, with a limit of 1,000 ms and a watchdog of 300, and lamps up to two wires from their sensors. An ordinary trial switched the lead, killed the leader, killed its host or restarted its gateway.
 Half of them had split leads. Both builds ran side by side.
@@ -52,6 +53,7 @@ So a stall and a death together may now cost the unit's other lamps a blink. We 
 ## What is left
 
 A lamp that was already late when its gateway died can still outlast the limit if the other gateway fed the watchdog before its own instance led that lamp, or on a heartbeat from just before that death. The known issues have that case. We found it by reading.
+Also by reading, a gateway that restarts in a gap of all its streams has spent its 60 ms before the first value comes, and blinks a lamp whose value is a tick later.
 
 ## Tests
 

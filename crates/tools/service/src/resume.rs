@@ -56,7 +56,7 @@ impl Resumption {
 
     fn with(cluster: &Cluster, purpose: Purpose, tell: Tell) -> Result<Self, Error> {
         let scratch = Arc::new(tempfile::tempdir().at(&std::env::temp_dir())?);
-        let (mut timeline, began) = (Timeline::new(cluster), Instant::now());
+        let mut timeline = Timeline::new(cluster);
         let mut saved = Ends::ask(&mut timeline)?;
         let (restated, is_backup) = match purpose {
             Purpose::GoingOn(restated) => (restated, false),
@@ -70,7 +70,7 @@ impl Resumption {
         // Logs or an earlier release's files may differ because this version reads the model in another way.
         let may_differ = is_backup || (cluster.form == Form::Backup && restated.is_none());
         // A restore latches the later inputs again, and reads no sensor meanwhile. So a backup has few, unless its streams need more.
-        let mut lead = LAG;
+        let (mut lead, began) = (LAG, Instant::now());
         loop {
             let mut past = timeline.pruned_past()?;
             past.editions
@@ -85,7 +85,7 @@ impl Resumption {
             let ended = cluster.ended(past, scratch.clone());
             let outcome = match is_backup {
                 true => {
-                    let inputs = saved.inputs.iter().map(|it| Some(it.end().saturating_add(lead)));
+                    let inputs = saved.inputs.iter().map(|it| Some(it.end() + lead));
                     let ends = inputs.chain(saved.streams.iter().map(|_| None));
                     Self::check(cut(&ended, ends.collect())?, may_differ, tell)
                 }
@@ -93,10 +93,11 @@ impl Resumption {
             };
             match outcome {
                 // An input is committed before any recorder knows it.
-                Err(Error::Unfounded { .. })
+                Err(Error::Unfounded { stream, tick })
                     if !cluster.is_stopped() && began.elapsed() < PATIENCE =>
                 {
-                    lead += LAG;
+                    let stream = saved.streams.iter().find(|it| it.column.name == stream);
+                    lead += stream.map_or(LAG, |it| it.end().saturating_sub(tick));
                     std::thread::sleep(RETRY)
                 }
                 outcome => return outcome,

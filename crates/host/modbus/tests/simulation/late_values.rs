@@ -191,6 +191,20 @@ fn a_new_leader_keeps_a_dead_hosts_lamp_lit_until_its_first_value_while_the_watc
     }
 }
 
+/// A lead leaves a living host only once its gateway has been silent for half the limit.
+#[test]
+fn a_takeover_that_is_slower_than_the_watchdog_keeps_a_lamp_lit_that_the_new_leader_has_fed() {
+    for moment in 0..40 {
+        let mut pair = raised(moment, 0);
+        pair.take_over(1, 0);
+        pair.relieve(1, 1);
+        pair.run(200);
+        pair.sides[1].cycle = None;
+        await_first_value(&mut pair, 500, 60);
+        assert!(pair.lamps.iter().all(|it| it.changes.is_empty() && it.late == 0), "at {moment}");
+    }
+}
+
 #[test]
 fn a_switch_keeps_a_lamp_lit_whose_first_value_takes_200_ms() {
     for moment in 0..40 {

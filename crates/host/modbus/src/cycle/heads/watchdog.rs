@@ -99,8 +99,13 @@ impl Watchdog {
     /// later writes give an inherited lamp no more time.
     fn can_wait(&self, word: Word, timing: &Timing, now: Duration) -> bool {
         let fed = if now < self.fed + word.watchdog { self.fed } else { word.known };
-        let fed = if word.inherited.is_some() { fed.min(word.known) } else { fed };
-        now + timing.next_chance() < fed + word.watchdog
+        let lasts = |fed: Duration| now + timing.next_chance() < fed + word.watchdog;
+        match word.inherited {
+            None => lasts(fed),
+            Some(since) if since < word.known + word.watchdog => lasts(fed.min(word.known)),
+            // That time was over before the takeover, so a rescue at once would only blink a lamp whose value is about to come.
+            Some(since) => lasts(fed) && now < since + LEASE,
+        }
     }
 
     /// Settles which heads of a `block` among a `unit`'s wait, and which are rescued. Returns whether that is a trouble.
