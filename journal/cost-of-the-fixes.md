@@ -11,7 +11,7 @@ This railway has no links and no Modbus gateway. [Real ages](modbus-real-ages.md
 
 ## 0.6.0
 
-This is the code of "Run the tests that need an idle machine one at a time". Only two small changes to how `change` carries trains came later.
+This is the code of "Run the tests that need an idle machine one at a time". Later came small changes to how `change` carries trains, to lamps at a takeover, and to backups and stops. They were not timed here, and their own files have what they cost.
 
 | | `4187ddea` | 0.6.0 |
 |---|---|---|

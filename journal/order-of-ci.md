@@ -56,3 +56,11 @@ Two were [races in the product](bugs/n-two-races-on-a-starved-machine.md). These
 | `a_train_moves_although_the_host_that_is_to_latch_it_is_slow` | The recorders did not answer `change` in time. |
 | `a_green_is_not_left_to_a_program_of_other_lamps` | The lead probably went home again before the home's program had seen it leave. |
 | `a_green_never_outlives_its_time_behind_one_request_…` | Not found. At 8 Hz, a Green was served 231 ms before its limit, and the request before it less than 250 ms before. |
+
+## Half as many tests at once
+
+Two of three whole runs had each failed one test of real processes, by a race in its set-up. Such races are met more often when the cores are short: [one of them](bugs/t-prune-seals-less-than-is-saved.md) showed in 2 of 242 runs at a load of 200.
+With 24 threads on 20 cores that builds shared, at a load of up to 650, 28 of the 352 tests of `service` failed. Most gave up waiting for work that the product does only with idle cores, such as moving the floor. We did not trace each.
+
+So CI now runs those tests on 16 threads of its 32 cores. No test's limit, timing or seed has changed, but they meet less contention, and so may find fewer races in the product. `service` took 269 s in place of 219, and the whole 1,711 s.
+With 12 threads on 16 cores, `field` and `cluster` each passed twice. We have too few runs to say how much rarer a failure has become.

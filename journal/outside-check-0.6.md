@@ -1,6 +1,28 @@
 # Checking 0.6.0 from outside
 
-All of this ran on a release build of the final product code, on one virtual machine of 32 cores. The verdicts are model-labelled.
+All of this ran on release builds, on one virtual machine of 32 cores. The verdicts are model-labelled. The first section is of the final product code. The others are of `259f6a52`, before the last fixes to lamps, backlogs, backups and stops.
+
+## After the last fix
+
+A model that wrote none of the product made a new recorded load, with two checkers. Its files were in memory. It judges no Modbus lamps.
+
+| | 640 controllers on 8 hosts | 6 to 12 controllers |
+|---|---|---|
+| Runs | 2 | 4 |
+| Faults and operations | 74 | 218 |
+| Values shown to clients | 39,216,956 | 5,517,888 |
+| Distinct values, all equal to the model's | 4,825,714 | 353,439 |
+| Commands | 4,360 | 10,405 |
+| Trains | 7,986 | 335 |
+| Runs with no complaint | 1 | 4 |
+
+The one complaint was a rate of 32 Hz with no fault. The checker had counted up to a time 5 s after its own export of the saved times, which show 50 Hz up to their end.
+
+Of the 126 scripts of table K, 125 held, and K140 can no longer set its case up. The older tables, the earlier releases' data and the packages were not checked again.
+
+Trials of these fixes found three regressions. [A blink at a gateway's death](bugs/s-awaited-lamp-outlasts-the-limit.md) and [a refused backup](bugs/t-held-up-backup-has-a-backlog.md) are mended, and only their own scripts have tried those mends.
+The third is the price of [losing no train](bugs/s-paused-new-driver-repeats-trains.md): a paused new driver's trains from before a change can be repeated, which gave six pulses for three trains.
+[The refusal of a second gateway](../docs/reference/modbus.md) had a second reading, but no trial from outside.
 
 ## A recorded load
 
