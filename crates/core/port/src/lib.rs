@@ -16,7 +16,7 @@ pub use sealed::{SEAL_BYTES, Sealed};
 
 /// Builds with the same number run side by side. Builds with different numbers refuse each other's requests and hear
 /// nothing of each other's cells. `scripts/record-protocol` raises it when a message has changed.
-pub const PROTOCOL: u32 = 7;
+pub const PROTOCOL: u32 = 8;
 
 /// The most that a state machine may write in one cell. With its seal, the cell's number and a
 /// datagram's header and tag, it fits 1,200 bytes.
