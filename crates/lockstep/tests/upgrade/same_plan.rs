@@ -8,7 +8,7 @@ use std::net::UdpSocket;
 
 const VERSION_0_4: &str = "09e9a1b";
 /// Their archives have a run with a driver too.
-const LATER: [&str; 2] = ["18f93c1", "4187dde"];
+const LATER: [&str; 3] = ["18f93c1", "4187dde", "f04df5c"];
 
 fn for_each_release(test: impl Fn(Sandbox) + Sync) {
     client::at_once([VERSION_0_4].into_iter().chain(LATER), |release| test(unpack(release)));
