@@ -9,7 +9,7 @@ use port::NodeId;
 use provision::Planned;
 use railway::{Kind, Railway};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Field, Figures, Hardware, Reactions, Site, Timeline, Trial};
+use small_machines::{Field, Figures, Hardware, Reactions, Site, Stalls, Timeline, Trial};
 use std::cmp::Reverse;
 use std::fs::read_to_string;
 use std::path::PathBuf;
@@ -34,6 +34,12 @@ struct Args {
     /// Machines with no busy neighbours, in place of rented ones.
     #[arg(long)]
     quiet: bool,
+    /// Replays the stalls in `FOLDER/h0/FILE`, `FOLDER/h1/FILE` and so on, on quiet machines.
+    #[arg(long, num_args = 2, value_names = ["FOLDER", "FILE"])]
+    stalls: Option<Vec<String>>,
+    /// Replays stalls that are drawn from the seed, on quiet machines of which one in six is late.
+    #[arg(long, conflicts_with = "stalls")]
+    drawn_stalls: bool,
     /// How many machines lose half their core.
     #[arg(long)]
     bad: Option<usize>,
@@ -76,7 +82,14 @@ fn main() -> Result<()> {
         Ok(count) => small_machines::one_core_hosts(count, 1.0),
         Err(_) => read_to_string(&args.hosts)?,
     };
-    let usual = if args.quiet { Hardware::QUIET } else { Hardware::LOADED };
+    let stalls = match args.stalls.as_deref() {
+        Some([folder, file]) => Stalls::read(folder.as_ref(), file)?,
+        _ if args.drawn_stalls => {
+            Vec::from_iter((0..60).map(|it| Stalls::drawn(it % 6 == 0, args.seed << 8 | it)))
+        }
+        _ => Vec::new(),
+    };
+    let usual = if args.quiet || !stalls.is_empty() { Hardware::QUIET } else { Hardware::LOADED };
     let trial = Trial {
         model: &read_to_string(folder.join("model.lus"))?,
         placement: &read_to_string(folder.join("placement.csv"))?,
@@ -99,6 +112,7 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let mut site = Site::new(&trial, (model, planned))?;
+    site.replay(&stalls, args.seed);
     let mut field = Field::new(&mut site, &folder)?;
     simulate(&mut site, &mut field, &args)?;
     check::equals_reference(&site.cluster, &site.model)?;

@@ -9,12 +9,14 @@ mod figures;
 mod machines;
 mod processor;
 mod reactions;
+mod stalls;
 mod station;
 mod timeline;
 
 pub use field::Field;
 pub use figures::{Breakdown, Figures};
 pub use reactions::Reactions;
+pub use stalls::{Queue, Stalls};
 pub use timeline::Timeline;
 
 use anyhow::Result;
@@ -22,10 +24,11 @@ use deploy::share::{Job, Share};
 use machines::{Machines, Network, Port, Prices};
 use planner::{Options, Placement};
 use port::NodeId;
-use processor::{Processor, Stalls};
+use processor::{Pauses, Processor};
 use protocol::wiring::Wiring;
 use provision::{Blueprint, Deployment, Planned};
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use sim::{Cluster, Inputs, Setup};
 use station::Station;
@@ -130,16 +133,16 @@ impl Site {
             if is_loaded {
                 cores /= random.random_range(SLOWNESS[usize::from(place.is_some())].clone());
             }
-            let stalls = match place {
-                Some(place) if place < bad => Stalls::BAD,
-                Some(_) if is_loaded => Stalls::LOADED_AND_CROWDED,
-                None if is_loaded => Stalls::LOADED,
-                Some(_) => Stalls::CROWDED,
-                None => Stalls::USUAL,
+            let pauses = match place {
+                Some(place) if place < bad => Pauses::BAD,
+                Some(_) if is_loaded => Pauses::LOADED_AND_CROWDED,
+                None if is_loaded => Pauses::LOADED,
+                Some(_) => Pauses::CROWDED,
+                None => Pauses::USUAL,
             };
             Processor::new(
                 cores,
-                Stalls { are_also_common: stall_together, ..stalls },
+                Pauses { are_also_common: stall_together, ..pauses },
                 random.random(),
             )
         };
@@ -163,7 +166,9 @@ impl Site {
                         .map(|it| (it, shape.proof_cell()))
                 });
                 let lamps = lamps.transpose()?;
-                ports.insert(node, Port { host, side, layout, lamps, work_ns, is_admitted: false });
+                let port =
+                    Port { host, side, layout, lamps, work_ns, is_admitted: false, synced_ns: 0 };
+                ports.insert(node, port);
             }
         }
         stations.iter_mut().try_for_each(Station::start)?;
@@ -191,6 +196,20 @@ impl Site {
         let nodes = shares.iter().map(nodes_of).collect();
         let is_on = vec![true; shares.len()];
         Ok(Self { cluster, model, planned, nodes, is_on, machines, _memory: memory })
+    }
+
+    /// From now on, each host is also as late as one of `machines`. The seed chooses which, and from which moment on.
+    pub fn replay(&mut self, machines: &[Stalls], seed: u64) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut order = Vec::from_iter(machines);
+        order.shuffle(&mut random);
+        for (host, stalls) in order.into_iter().cycle().take(self.nodes.len()).enumerate() {
+            self.stall(host, stalls.clone().shifted(&mut random));
+        }
+    }
+
+    pub fn stall(&mut self, host: usize, stalls: Stalls) {
+        self.machines.borrow_mut().processors[host].stalls = stalls;
     }
 
     /// For each host, how many datagrams it has sent and received so far.

@@ -4,6 +4,7 @@
 //! which the real media carry, and what those deliver is copied back before each trigger.
 
 use crate::processor::{MICROSECOND, Processor};
+use crate::stalls::Queue;
 use crate::station::Station;
 use cells::{DriverSide, NodeSide};
 use planner::{Conditions, Hosts};
@@ -73,6 +74,8 @@ pub(crate) struct Port {
     pub work_ns: Option<u64>,
     /// Whether the node has waited for the processor already, and runs at its next call.
     pub is_admitted: bool,
+    /// For a recorder, when its disk has finished.
+    pub synced_ns: u64,
 }
 
 enum Event {
@@ -110,6 +113,8 @@ pub struct Machines {
     /// By time, and then by the order of scheduling.
     events: BTreeMap<(u64, u64), Event>,
     scheduled: u64,
+    /// When the latest datagram from one host to another arrives. No later one passes it.
+    arrivals_ns: FxHashMap<(usize, usize), u64>,
 }
 
 impl Machines {
@@ -134,6 +139,7 @@ impl Machines {
             now_ns: 0,
             events: BTreeMap::new(),
             scheduled: 0,
+            arrivals_ns: FxHashMap::default(),
         };
         for station in 0..machines.stations.len() {
             machines.schedule(0, Event::Refresh { station, is_admitted: false });
@@ -194,8 +200,13 @@ impl Machines {
                 && !self.random.random_bool(self.network.loss)
                 && !self.network.is_cut(host, other)
             {
-                let wire_ns = self.network.wire_ns(host, other);
-                self.schedule(left_ns + wire_ns, Event::Reach { station, datagram });
+                let left_ns = self.processors[host].stalls.leaves_ns(Queue::Outgoing, left_ns);
+                let there_ns = left_ns + self.network.wire_ns(host, other);
+                let at_ns = self.processors[other].stalls.leaves_ns(Queue::Incoming, there_ns);
+                let latest_ns = self.arrivals_ns.entry((host, other)).or_default();
+                *latest_ns = at_ns.max(*latest_ns);
+                let at_ns = *latest_ns;
+                self.schedule(at_ns, Event::Reach { station, datagram });
             }
         }
     }
@@ -208,7 +219,7 @@ impl Carrier for Machines {
         if std::mem::take(&mut port.is_admitted) {
             return now_ns;
         }
-        let admitted_ns = self.processors[port.host].admit(now_ns);
+        let admitted_ns = self.processors[port.host].admit(now_ns).max(port.synced_ns);
         port.is_admitted = admitted_ns > now_ns;
         admitted_ns
     }
@@ -250,7 +261,11 @@ impl Carrier for Machines {
         let work_ns = wake * MICROSECOND + own_ns + CELL_NS * cells.len() as u64;
         let processor = &mut self.processors[port.host];
         processor.spend(self.now_ns, work_ns + if has_synced { fsync * MICROSECOND } else { 0 });
-        let ready_ns = if has_synced { times.ready_ns } else { self.now_ns + work_ns };
+        let mut ready_ns = self.now_ns + work_ns;
+        if has_synced {
+            ready_ns = times.ready_ns.max(processor.stalls.leaves_ns(Queue::Disk, self.now_ns));
+            self.ports.get_mut(&node).expect("it has a port").synced_ns = ready_ns;
+        }
         self.schedule(ready_ns, Event::Show { node, cells, next_ns: times.next_ns });
     }
 

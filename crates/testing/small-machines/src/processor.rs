@@ -2,6 +2,7 @@
 //!
 //! The figures are those of rented virtual machines of one core (journal/small-machine-simulator.md).
 
+use crate::stalls::{Queue, Stalls};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sim::{MILLISECOND, SECOND};
@@ -28,7 +29,7 @@ const SPAN_NS: u64 = 100 * MILLISECOND;
 
 /// Stalls whose lengths have a Pareto distribution.
 #[derive(Clone, Copy)]
-pub struct Stalls {
+pub struct Pauses {
     pub mean_gap_ms: f64,
     pub shortest_ms: f64,
     pub shape: f64,
@@ -40,7 +41,7 @@ const LONGEST_STALL_MS: f64 = 183.0;
 const COMMON_EVERY_NS: u64 = 2 * SECOND;
 const COMMON_STALL_NS: RangeInclusive<u64> = 25 * MILLISECOND..=40 * MILLISECOND;
 
-impl Stalls {
+impl Pauses {
     /// 640 machines have 720 over 5 ms in 20 s, 73 over 10, and 2 over 30.
     pub const USUAL: Self =
         Self { mean_gap_ms: 865.0, shortest_ms: 2.0, shape: 3.3, are_also_common: false };
@@ -59,7 +60,9 @@ impl Stalls {
 pub struct Processor {
     /// As so many usual ones.
     cores: f64,
-    stalls: Stalls,
+    pauses: Pauses,
+    /// What is replayed on top of those.
+    pub stalls: Stalls,
     /// In order. Those that are over have been dropped, and later ones are drawn when needed.
     coming: VecDeque<Range<u64>>,
     /// When its queue of work is done.
@@ -76,10 +79,11 @@ pub struct Processor {
 }
 
 impl Processor {
-    pub fn new(cores: f64, stalls: Stalls, seed: u64) -> Self {
+    pub fn new(cores: f64, pauses: Pauses, seed: u64) -> Self {
         Self {
             cores,
-            stalls,
+            pauses,
+            stalls: Stalls::none(),
             coming: VecDeque::from_iter(std::iter::once(0..0)),
             busy_until_ns: 0,
             overloaded_until_ns: 0,
@@ -95,7 +99,7 @@ impl Processor {
     /// When a process that wakes now gets to run.
     pub fn admit(&mut self, now_ns: u64) -> u64 {
         let queued_ns = self.busy_until_ns.clamp(now_ns, now_ns + TIME_SLICE_NS);
-        self.running_from(now_ns, queued_ns)
+        self.running_from(now_ns, queued_ns.max(self.stalls.leaves_ns(Queue::Process, now_ns)))
     }
 
     /// Takes the time of a process that has just run.
@@ -137,7 +141,7 @@ impl Processor {
     fn running_from(&mut self, now_ns: u64, from_ns: u64) -> u64 {
         let from_ns = from_ns.max(self.overloaded_until_ns);
         while let Some(last) = self.coming.back().filter(|last| last.end <= from_ns) {
-            let Stalls { mean_gap_ms, shortest_ms, shape, are_also_common } = self.stalls;
+            let Pauses { mean_gap_ms, shortest_ms, shape, are_also_common } = self.pauses;
             let [gap, length]: [f64; 2] = [(); 2].map(|()| 1.0 - self.stall_random.random::<f64>());
             let length_ms = (shortest_ms * length.powf(-1.0 / shape)).min(LONGEST_STALL_MS);
             let start_ns = last.end + 1 + (-mean_gap_ms * gap.ln() * 1e6) as u64;
@@ -159,8 +163,8 @@ mod tests {
     use super::*;
 
     /// The waits of a process that wakes every millisecond, as the real machines were measured.
-    fn waits_ms(stalls: Stalls, seconds: u64) -> Vec<u64> {
-        let (mut processor, mut now_ns) = (Processor::new(1.0, stalls, 1), 0);
+    fn waits_ms(pauses: Pauses, seconds: u64) -> Vec<u64> {
+        let (mut processor, mut now_ns) = (Processor::new(1.0, pauses, 1), 0);
         let mut waits = Vec::new();
         while now_ns < seconds * SECOND {
             let running_ns = processor.admit(now_ns);
@@ -176,14 +180,14 @@ mod tests {
 
     #[test]
     fn idle_machines_wait_about_as_often_as_real_ones() {
-        let waits = waits_ms(Stalls::USUAL, 640 * 20);
+        let waits = waits_ms(Pauses::USUAL, 640 * 20);
         assert!((450..900).contains(&over(&waits, 5)), "{}", over(&waits, 5));
         assert!((45..140).contains(&over(&waits, 10)), "{}", over(&waits, 10));
     }
 
     #[test]
     fn a_bad_machine_loses_half_its_time_and_stalls_each_second() {
-        let waits = waits_ms(Stalls::BAD, 200);
+        let waits = waits_ms(Pauses::BAD, 200);
         assert!((85_000..110_000).contains(&waits.iter().sum::<u64>()));
         assert!((150..250).contains(&over(&waits, 30)), "{}", over(&waits, 30));
     }
