@@ -91,6 +91,8 @@ pub(crate) struct Promise {
     pub settled: u64,
     /// How much of the promised epoch's log it has gathered.
     pub gathered: u64,
+    /// For at least so many milliseconds before this promise, its log had not changed. It serves pacing alone.
+    pub silent_ms: u8,
 }
 
 impl Promise {

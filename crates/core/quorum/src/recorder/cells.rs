@@ -57,10 +57,39 @@ struct LogCells {
     read_back: RunCells,
     /// The clock in the demand of a starting writer, with its epoch.
     asked_at: Option<(Epoch, u32)>,
-    /// The clock in the status, and the rank, promise and call then. It moves only when the status does anyway.
-    clock: Option<(i64, (Rank, Epoch, Call))>,
+    dates: Option<Dates>,
     /// Each peer's latest word on the log.
     heard: [(Starts, Holding); 2],
+}
+
+/// Readings of the recorder's clock, in milliseconds. They move only when the status does anyway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Dates {
+    /// The rank, promise and call that were first shown at `shown_at`.
+    shown: (Rank, Epoch, Call),
+    shown_at: i64,
+    /// When that rank was first shown. Its last entry had been sampled by then.
+    ranked_at: i64,
+}
+
+impl Dates {
+    /// Readings that are further apart than this may be of two dials.
+    const ONE_DIAL_MS: i64 = 60_000;
+
+    fn next(last: Option<Self>, shown: (Rank, Epoch, Call), clock: Option<i64>) -> Option<Self> {
+        last.filter(|it| it.shown == shown).or_else(|| {
+            let ranked_at = last.filter(|it| it.shown.0 == shown.0).map(|it| it.ranked_at);
+            clock.map(|shown_at| Self { shown, shown_at, ranked_at: ranked_at.unwrap_or(shown_at) })
+        })
+    }
+
+    /// Both readings are rounded down, so their difference may be nearly 1 too high.
+    fn silent_ms(self) -> u8 {
+        match self.shown_at - self.ranked_at {
+            ms @ 1..Self::ONE_DIAL_MS => u8::try_from(ms - 1).unwrap_or(u8::MAX),
+            _ => 0,
+        }
+    }
 }
 
 impl Cells {
@@ -73,7 +102,7 @@ impl Cells {
             read_from: None,
             read_back: RunCells::default(),
             asked_at: None,
-            clock: None,
+            dates: None,
             heard: Default::default(),
         };
         let mut logs: Vec<_> = wiring.logs.iter().map(log).collect();
@@ -99,7 +128,7 @@ impl Cells {
 
     pub fn revisit_all(&mut self) {
         for cells in &mut self.logs {
-            (cells.revisit, cells.heard) = (true, Default::default());
+            (cells.revisit, cells.heard, cells.dates) = (true, Default::default(), None);
         }
         (self.shown_starts, self.sample_all_peers) = (None, true);
     }
@@ -420,6 +449,7 @@ impl LogCells {
                 replay_from,
                 settled,
                 gathered,
+                silent_ms: 0,
             });
         }
         let cells = &self.link.read_back;
@@ -440,10 +470,9 @@ impl LogCells {
             }
             _ => Call::None,
         };
-        if self.clock.is_none_or(|(_, shown)| shown != (rank, meta.promised, call)) {
-            self.clock = ledger.clock.map(|clock| (clock, (rank, meta.promised, call)));
-        }
-        let clock = self.clock.map(|(clock, _)| clock);
+        self.dates = Dates::next(self.dates, (rank, meta.promised, call), ledger.clock);
+        let (clock, silent_ms) = self.dates.map(|it| (it.shown_at, it.silent_ms())).unzip();
+        let promise = promise.map(|it| Promise { silent_ms: silent_ms.unwrap_or(0), ..it });
         let note = self.election.as_ref().map(|it| it.others_note()).unwrap_or_default();
         let digest = replica.ranked().digest;
         let status = Status { call, starts, rank, digest, promise, clock, echo, note };

@@ -47,7 +47,14 @@ fn the_largest_of_everything_fits() {
                 <= crate::CONTROL_BYTES
         );
     }
-    let promise = Some(Promise { epoch, era, replay_from: most, settled: most, gathered: most });
+    let promise = Some(Promise {
+        epoch,
+        era,
+        replay_from: most,
+        settled: most,
+        gathered: most,
+        silent_ms: u8::MAX,
+    });
     let (clock, echo) = (Some(1 << 47), u8::MAX);
     let status = Status { call: Call::None, note, starts, rank, digest, promise, clock, echo };
     for status in [status, status.calling(Call::Alert(u8::MAX, era), note)] {

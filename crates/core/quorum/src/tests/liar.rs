@@ -292,7 +292,8 @@ fn a_recorder_whose_receipts_have_wild_lengths_or_digests_is_shunned() {
 
 fn promise(status: &mut Status, counter: u64) {
     let epoch = Epoch { counter, ..status.promised() };
-    let blank = Promise { epoch, era: [0; 8], replay_from: 0, settled: 0, gathered: 0 };
+    let blank =
+        Promise { epoch, era: [0; 8], replay_from: 0, settled: 0, gathered: 0, silent_ms: 0 };
     status.promise = Some(Promise { epoch, ..status.promise.unwrap_or(blank) });
 }
 

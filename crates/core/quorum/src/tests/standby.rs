@@ -454,3 +454,34 @@ fn stalls_that_outlast_their_takeovers_never_lengthen_the_time_out() {
     zone.controllers[HOME] = None;
     assert_eq!(zone.run_until(100, |zone| leads(zone, STANDBY)), 3);
 }
+
+/// Runs with a clock, until the standby leads. Returns the silence that it is told of.
+fn silence_ms(zone: &mut Zone, mut change: impl FnMut(&mut Zone, usize)) -> u128 {
+    for trigger in 0..100 {
+        zone.clock = Some(zone.clock.unwrap_or(0) + 20);
+        change(zone, trigger);
+        zone.run(1);
+        if leads(zone, STANDBY) {
+            return zone.writer(STANDBY).silence().as_millis();
+        }
+    }
+    panic!("the standby does not lead");
+}
+
+#[test]
+fn a_new_leader_is_told_how_long_ago_the_recorders_took_the_last_entry() {
+    let dies = |zone: &mut Zone, trigger| _ = zone.controllers[HOME].take_if(|_| trigger == 10);
+    assert_eq!(silence_ms(&mut running(), dies), 39);
+
+    let silence = silence_ms(&mut running(), |zone, trigger| {
+        zone.load.entries = usize::from(trigger < 5);
+        dies(zone, trigger);
+    });
+    assert_eq!(silence, 139, "a beat is no entry");
+
+    let silence = silence_ms(&mut running(), |zone, trigger| {
+        zone.clock = zone.clock.map(|it| it + if trigger == 10 { 1 << 44 } else { 0 });
+        dies(zone, trigger);
+    });
+    assert_eq!(silence, 0, "the recorders have new dials");
+}

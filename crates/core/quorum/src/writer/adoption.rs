@@ -29,7 +29,9 @@ impl Writer {
         let includes = (is_fork_seen && !without!(AdoptsNoFork)).then(|| other.tip());
         let settled = promise.settled.min(rank.length);
         let seats = self.patience.and(best).map(|pair| pair.map(|(seat, _)| seat));
-        self.adopted = Adopted { rank, digest, era: promise.era, settled, includes, seats };
+        let silent_ms = promise.silent_ms.min(other.promise.map_or(0, |it| it.silent_ms));
+        self.adopted =
+            Adopted { rank, digest, era: promise.era, settled, includes, seats, silent_ms };
         self.replay_from = promise.replay_from.min(rank.length);
         // If there is anything to read, the first run has the digest to begin with.
         let before = Prefix { length: promise.read_from().min(rank.length), digest };
@@ -82,5 +84,28 @@ impl Writer {
         (self.tail.epoch, self.asked_at) = (self.epoch, self.clock);
         self.beats.begin(self.echoes());
         self.enter(WriterPhase::Committing);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::frames::{Promise, Status};
+    use crate::tests::standby::{STANDBY, running};
+
+    #[test]
+    fn the_shorter_of_two_silences_counts() {
+        for silences in [[30, 200], [200, 30]] {
+            let mut zone = running();
+            let writer = &mut zone.controllers[STANDBY].as_mut().unwrap().writer;
+            let (epoch, status) = (writer.epoch, writer.statuses[0].unwrap());
+            let (era, replay_from, settled, gathered) = Default::default();
+            writer.statuses = [None; 3];
+            for (seat, silent_ms) in silences.into_iter().enumerate() {
+                let promise = Promise { epoch, era, replay_from, settled, gathered, silent_ms };
+                writer.statuses[seat] = Some(Status { promise: Some(promise), ..status });
+            }
+            writer.adopt();
+            assert_eq!(writer.silence().as_millis(), 30);
+        }
     }
 }

@@ -57,6 +57,8 @@ struct Adopted {
     includes: Option<Prefix>,
     /// Those of the two recorders, unless the writer waits for ever.
     seats: Option<[usize; 2]>,
+    /// The shorter of their two silences.
+    silent_ms: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -138,6 +138,7 @@ mod tests {
             replay_from: Default::default(),
             settled: Default::default(),
             gathered: Default::default(),
+            silent_ms: 0,
         };
         let stale = Status {
             promise: Some(promise),

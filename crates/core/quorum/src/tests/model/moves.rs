@@ -395,6 +395,7 @@ impl Rules {
                 replay_from: 0,
                 settled: 0,
                 gathered,
+                silent_ms: 0,
             };
             let status = Status {
                 clock: None,
