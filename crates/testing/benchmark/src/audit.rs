@@ -2,7 +2,7 @@
 
 use crate::observer::is_echo;
 use crate::program::{Process, output};
-use crate::record::{self, Entry, Record, select};
+use crate::record::{self, Entry, MILESTONE_TICKS, Record, select};
 use crate::sensors::{SCAN_MS, Sensors};
 use crate::trial::{SafeSignals, Trial};
 use anyhow::{Context, Result, ensure};
@@ -82,6 +82,7 @@ struct Stream {
     ticks: u64,
     last_saved: u64,
     ticks_by_second: Vec<u16>,
+    milestones: Vec<u64>,
 }
 
 /// `saved` is what `export --times` prints, and `expected` what `reference` prints.
@@ -103,6 +104,7 @@ fn compare(
         ticks: 0,
         last_saved: window.start * 1_000,
         ticks_by_second: vec![0; seconds],
+        milestones: Vec::new(),
     }));
     let (mut gaps, mut wrong, mut first_wrong) = (vec![0; seconds], 0, None);
     let (mut row, mut truth, mut tick) = (ByteRecord::new(), ByteRecord::new(), 0);
@@ -130,6 +132,9 @@ fn compare(
             let time = str::from_utf8(&row[2 + 2 * place])?.parse::<u64>();
             let time =
                 time.with_context(|| format!("tick {tick} of {} has no time", stream.name))?;
+            if stream.changes.is_some() && tick.is_multiple_of(MILESTONE_TICKS) {
+                stream.milestones.push(time);
+            }
             if window.contains(&(time / 1_000)) {
                 let second = (time / 1_000 - window.start) as usize;
                 stream.ticks_by_second[second] += 1;
@@ -145,10 +150,10 @@ fn compare(
     let unended = streams.iter().map(|it| window.end * 1_000 - it.last_saved).max();
     let gaps = window.clone().zip(gaps).chain(unended.map(|ms| (window.end - 1, ms)));
     entries.extend(gaps.map(|(second, ms)| Entry::Gap { second, ms }));
-    for Stream { name, changes, ticks, ticks_by_second, .. } in streams {
+    for Stream { name, changes, ticks, ticks_by_second, milestones, .. } in streams {
         let stream = name.clone();
         entries.extend(changes.map(|changes| Entry::Expected { stream, changes, ticks }));
-        entries.push(Entry::Saved { stream: name, ticks: ticks_by_second });
+        entries.push(Entry::Saved { stream: name, ticks: ticks_by_second, milestones });
     }
     Ok(entries)
 }

@@ -1,7 +1,7 @@
 //! One machine: its hosts, and its record of the probes.
 
 use crate::probes::{self, Ring, Worst};
-use crate::record::{Entry, Record, await_multiple};
+use crate::record::{Cpu, Entry, Record, Sample, await_multiple};
 use crate::trial::Trial;
 use crate::{host, usage};
 use anyhow::{Result, ensure};
@@ -38,11 +38,11 @@ pub fn probe_during(
     work: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let record = Record::create(trial, &format!("machine-{name}"))?;
-    let delays @ [timer, fsync, silence] = &<[Worst; 3]>::default();
+    let delays @ [timer, fsync, network] = &<[Worst; 3]>::default();
     let working = Arc::new(());
     let alive = Arc::downgrade(&working);
     std::thread::scope(|scope| {
-        scope.spawn(|| probes::tick(ring, timer, silence, &alive));
+        scope.spawn(|| probes::tick(ring, timer, network, &alive));
         let writer = scope.spawn(|| probes::write(&trial.data, fsync, &alive));
         let keeper = scope.spawn(|| keep(&record, name, delays, &alive));
         let outcome = work();
@@ -54,19 +54,35 @@ pub fn probe_during(
 
 fn keep(record: &Record, name: &str, delays: &[Worst; 3], alive: &Weak<()>) -> Result<()> {
     let myself = procfs::process::Process::myself()?;
-    let totals = || -> Result<[u64; 3]> {
+    let totals = || -> Result<[u64; 7]> {
         // Only the busiest device counts, since a tunnel's packets pass through two.
         let packets = procfs::net::dev_status()?.values().map(|it| it.sent_packets).max();
-        let stolen_ms = procfs::KernelStats::current()?.total.steal_ms();
-        Ok([packets.unwrap_or(0), usage::cpu_ms(&myself)?, stolen_ms.unwrap_or(0)])
+        let cpu = procfs::KernelStats::current()?.total;
+        Ok([
+            packets.unwrap_or(0),
+            usage::cpu_ms(&myself)?,
+            cpu.user_ms() + cpu.nice_ms() + cpu.system_ms(),
+            cpu.irq_ms().unwrap_or(0) + cpu.softirq_ms().unwrap_or(0),
+            cpu.iowait_ms().unwrap_or(0),
+            cpu.idle_ms(),
+            cpu.steal_ms().unwrap_or(0),
+        ])
     };
     let mut before = totals()?;
     while alive.strong_count() > 0 {
         let (second, after) = (await_multiple(1_000) - 1, totals()?);
-        let [packets, own_cpu_ms, stolen_ms] =
-            [0, 1, 2].map(|it| after[it].saturating_sub(before[it]));
+        let [packets, own_cpu_ms, processes_ms, interrupts_ms, disk_ms, idle_ms, stolen_ms] =
+            std::array::from_fn(|it| after[it].saturating_sub(before[it]));
+        let cpu = Cpu { processes_ms, interrupts_ms, disk_ms, idle_ms, stolen_ms };
         let (name, late_ms) = (name.into(), delays.each_ref().map(Worst::take_ms));
-        record.write([Entry::Machine { name, second, late_ms, packets, own_cpu_ms, stolen_ms }])?;
+        record.write([Entry::Machine(Sample {
+            name,
+            second,
+            late_ms,
+            packets,
+            own_cpu_ms,
+            cpu,
+        })])?;
         before = after;
     }
     Ok(())

@@ -4,6 +4,7 @@
 //! docs/guides/benchmark.md defines each figure.
 
 mod audit;
+mod breakdown;
 mod conductor;
 mod deployment;
 mod histogram;

@@ -1,6 +1,7 @@
 //! A bare timer, a bare fsync and a bare stream of datagrams. They show how long a machine itself, its disk
 //! and its network stood still.
 
+use crate::record::now_ms;
 use anyhow::{Context, Result};
 use cells::priority::{self, Rank};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
@@ -52,11 +53,13 @@ impl Ring {
     }
 }
 
-/// Notes how `late` the timer is, and each `silence` of the machine before this one in the ring.
-pub fn tick(ring: Option<Ring>, late: &Worst, silence: &Worst, alive: &Weak<()>) {
+/// Notes how `late` the timer is, and how late the `network` is from the machine before this one in the ring. That is a
+/// datagram's delay beyond the least so far, or a silence.
+pub fn tick(ring: Option<Ring>, late: &Worst, network: &Worst, alive: &Weak<()>) {
     // The nodes may have real-time priority, and must not hold it up.
     priority::raise(Rank::Medium);
     let (mut woken, mut sent, mut heard) = (Instant::now(), Instant::now(), None);
+    let mut least_ms = i64::MAX;
     while alive.strong_count() > 0 {
         std::thread::sleep(TIMER);
         let before = std::mem::replace(&mut woken, Instant::now());
@@ -64,10 +67,14 @@ pub fn tick(ring: Option<Ring>, late: &Worst, silence: &Worst, alive: &Weak<()>)
         let Some(Ring { socket, next }) = &ring else { continue };
         if woken - sent >= DATAGRAMS {
             // A failure shows as silence.
-            (_, sent) = (socket.send_to(&[0], next), woken);
+            (_, sent) = (socket.send_to(&now_ms().to_le_bytes(), next), woken);
         }
-        while socket.recv(&mut [0]).is_ok() {
-            silence.note(woken - heard.replace(woken).unwrap_or(woken));
+        let mut stamp = [0; 8];
+        while socket.recv(&mut stamp).is_ok() {
+            let took_ms = (now_ms() as i64).saturating_sub(i64::from_le_bytes(stamp));
+            least_ms = least_ms.min(took_ms);
+            network.note(Duration::from_millis(took_ms.abs_diff(least_ms)));
+            network.note((woken - heard.replace(woken).unwrap_or(woken)).saturating_sub(DATAGRAMS));
         }
     }
 }

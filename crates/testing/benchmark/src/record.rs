@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 const SUFFIX: &str = ".jsonl.zst";
+pub const MILESTONE_TICKS: u64 = 50;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -78,17 +80,7 @@ pub enum Entry {
         host: String,
         time: u64,
     },
-    /// How late a bare timer was at worst, how many packets were sent, and this program's own CPU.
-    Machine {
-        name: String,
-        second: u64,
-        /// The worst delays of the bare timer, fsync and datagrams.
-        late_ms: [u64; 3],
-        packets: u64,
-        own_cpu_ms: u64,
-        /// The CPU time that a hypervisor gave to others while this machine had work.
-        stolen_ms: u64,
-    },
+    Machine(Sample),
     /// Each tick at which a stream that drivers follow changes in the reference, with its new value.
     Expected {
         stream: String,
@@ -99,6 +91,8 @@ pub enum Entry {
     Saved {
         stream: String,
         ticks: Vec<u16>,
+        /// For a stream that drivers follow, when each tick was saved that is a multiple of [`MILESTONE_TICKS`].
+        milestones: Vec<u64>,
     },
     /// The longest wait between two saved ticks of any stream that ended in this second.
     Gap {
@@ -111,6 +105,62 @@ pub enum Entry {
         wrong: u64,
         first_wrong: Option<String>,
     },
+}
+
+/// What one machine did in one second.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    pub name: String,
+    pub second: u64,
+    /// The worst delay of each [`Probe`].
+    pub late_ms: [u64; 3],
+    pub packets: u64,
+    /// What this program took.
+    pub own_cpu_ms: u64,
+    pub cpu: Cpu,
+}
+
+impl Sample {
+    pub fn late_ms(&self, probe: Probe) -> u64 {
+        self.late_ms[probe as usize]
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Probe {
+    Timer,
+    Fsync,
+    Network,
+}
+
+impl Probe {
+    pub const ALL: [Self; 3] = [Self::Timer, Self::Fsync, Self::Network];
+
+    pub fn name(self) -> &'static str {
+        ["timer", "fsync", "network"][self as usize]
+    }
+}
+
+/// The time of all of a machine's cores, as the kernel divides it.
+#[derive(Serialize, Deserialize)]
+pub struct Cpu {
+    pub processes_ms: u64,
+    pub interrupts_ms: u64,
+    /// Idle while a process waits for the disk.
+    pub disk_ms: u64,
+    pub idle_ms: u64,
+    /// Given to others by a hypervisor while this machine had work.
+    pub stolen_ms: u64,
+}
+
+impl Cpu {
+    pub fn busy_ms(&self) -> u64 {
+        self.processes_ms + self.interrupts_ms
+    }
+
+    pub fn all_ms(&self) -> u64 {
+        self.busy_ms() + self.disk_ms + self.idle_ms + self.stolen_ms
+    }
 }
 
 /// What one host's driver saw in one second.
@@ -150,6 +200,16 @@ pub struct Event {
     pub time_ms: u64,
     #[serde(default)]
     pub controllers: Vec<String>,
+    #[serde(default)]
+    pub cause: Option<String>,
+}
+
+impl Event {
+    /// Whether a takeover's old leader gave up its lead, so that no time-out was waited for.
+    pub fn is_handover(&self) -> bool {
+        let causes = ["handed_over", "went_home", "switched", "no_driver", "faulty_host"];
+        self.cause.as_deref().is_some_and(|it| causes.contains(&it))
+    }
 }
 
 pub fn now() -> Duration {
@@ -226,3 +286,15 @@ macro_rules! select {
     };
 }
 pub(crate) use select;
+
+/// Each host's samples that lie wholly within these seconds.
+pub fn usages<'a>(
+    entries: &'a [Entry],
+    seconds: &Range<u64>,
+) -> impl Iterator<Item = (&'a str, &'a Usage)> {
+    let all = select!(entries, Entry::Usage { host, time, usage } => (host.as_str(), *time, usage));
+    all.filter(|&(_, time, usage)| {
+        (time - usage.ms) / 1_000 >= seconds.start && time / 1_000 < seconds.end
+    })
+    .map(|it| (it.0, it.2))
+}

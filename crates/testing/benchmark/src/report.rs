@@ -1,8 +1,9 @@
 //! Prints the figures from a trial's records.
 
+use crate::breakdown::Breakdown;
 use crate::histogram::Histogram;
 use crate::lamps::{self, Break, Outcome};
-use crate::record::{self, Entry, Path, select};
+use crate::record::{self, Entry, Path, Probe, select};
 use crate::trial::Setup;
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, HashSet};
@@ -47,6 +48,9 @@ pub fn print(dirs: &[PathBuf], faults: &[f64]) -> Result<()> {
     report.print_calm(&phases[0].seconds);
     report.print_costs(&phases[0].seconds);
     report.print_clients();
+    let spans = Vec::from_iter(phases.iter().map(|it| (it.label.as_str(), &it.seconds)));
+    Breakdown::new(entries, setup, report.window.start).print(&spans);
+    println!();
 
     if let Some(first) = first_wrong {
         bail!("{wrong} of {saved} saved values are WRONG: {first}");
@@ -117,7 +121,7 @@ impl Report<'_> {
         let rate = |ticks: &[u16]| {
             ticks[from..to].iter().map(|&it| f64::from(it)).sum::<f64>() / (to - from) as f64
         };
-        select!(self.entries, Entry::Saved { stream, ticks } => (rate(ticks), stream)).collect()
+        select!(self.entries, Entry::Saved { stream, ticks, .. } => (rate(ticks), stream)).collect()
     }
 
     fn slowest(&self, seconds: &Range<u64>) -> Option<(f64, &String)> {
@@ -146,7 +150,7 @@ impl Report<'_> {
 
     fn print_phases(&self, phases: &[Phase]) {
         println!(
-            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network"
+            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  elections  handovers  timer  fsync  network"
         );
         let (mut fault_gaps, mut unknown) = (Histogram::default(), 0);
         for Phase { label, seconds, is_fault } in phases {
@@ -159,21 +163,27 @@ impl Report<'_> {
             let lamp_gap = breaks.clone().filter_map(|it| it.gap_ms).fold(seen.gap_ms, u64::max);
             let within = |(second, ms): (&u64, &u64)| seconds.contains(second).then_some(*ms);
             let gaps = select!(self.entries, Entry::Gap { second, ms } => (second, ms));
-            let [timer, fsync, network] = [0, 1, 2].map(|probe| {
-                let delays = select!(self.entries, Entry::Machine { second, late_ms, .. } => (second, &late_ms[probe]));
-                or_dash(delays.filter_map(within).max())
+            let [timer, fsync, network] = Probe::ALL.map(|probe| {
+                let samples =
+                    select!(self.entries, Entry::Machine(it) if seconds.contains(&it.second) => it);
+                or_dash(samples.map(|it| it.late_ms(probe)).max())
             });
-            let takeovers = self.events(seconds).filter(|it| it.kind == "takeover");
+            let [elections, handovers] = [false, true].map(|is_handover| {
+                let takeovers = self.events(seconds).filter(|it| it.kind == "takeover");
+                takeovers
+                    .filter(|it| it.is_handover() == is_handover)
+                    .map(|it| it.controllers.len())
+                    .sum::<usize>()
+            });
             let saved_gap = gaps.filter_map(within).max();
             println!(
-                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8}",
+                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {elections:>10} {handovers:>10} {timer:>6} {fsync:>6} {network:>8}",
                 seconds.start - self.window.start,
                 or_dash(self.slowest(seconds).map(|it| format!("{:.2}", it.0))),
                 or_dash(seen.ages.percentile(99)),
                 or_dash(saved_gap),
                 count(Outcome::Fell),
                 count(Outcome::Blinked),
-                takeovers.map(|it| it.controllers.len()).sum::<usize>(),
             );
             unknown += count(Outcome::Unknown);
             saved_gap.into_iter().filter(|_| *is_fault).for_each(|it| fault_gaps.add(it));
@@ -216,10 +226,7 @@ impl Report<'_> {
     }
 
     fn print_costs(&self, calm: &Range<u64>) {
-        let is_calm = |from: u64, to: u64| from / 1_000 >= calm.start && to / 1_000 < calm.end;
-        let samples = Vec::from_iter(
-            select!(self.entries, Entry::Usage { host, time, usage } if is_calm(time - usage.ms, *time) => (host, usage)),
-        );
+        let samples = Vec::from_iter(record::usages(self.entries, calm));
         let spans = totals(samples.iter().map(|(host, it)| (*host, it.ms as f64)));
         let cores = samples.iter().flat_map(|&(host, usage)| {
             let span = spans[host];
@@ -242,24 +249,13 @@ impl Report<'_> {
         if let Some(((host, _), most)) = greatest(totals(bytes_a_ms)) {
             println!("busiest recorder: {:.0} GB written a day, at {host}", most * 86.4e6 / 1e9);
         }
-
-        let machines = Vec::from_iter(
-            select!(self.entries, Entry::Machine { name, second, late_ms, packets, own_cpu_ms, stolen_ms } if calm.contains(second) => (name, *late_ms, [*packets, *own_cpu_ms, *stolen_ms])),
-        );
-        let probes = ["timer's worst delay", "fsync's worst time", "datagrams' longest silence"];
-        for (probe, label) in probes.into_iter().enumerate() {
+        for probe in Probe::ALL {
             let mut delays = Histogram::default();
-            machines.iter().for_each(|it| delays.add(it.1[probe]));
-            println!("bare {label} in each second: {delays}");
+            let samples =
+                select!(self.entries, Entry::Machine(it) if calm.contains(&it.second) => it);
+            samples.for_each(|it| delays.add(it.late_ms(probe)));
+            println!("bare {}, the worst delay of each machine and second: {delays}", probe.name());
         }
-        let [packets, own_cpu_ms, stolen_ms] = [0, 1, 2].map(|figure| {
-            let most = greatest(totals(machines.iter().map(|it| (it.0, it.2[figure] as f64))));
-            most.map_or(0.0, |it| it.1 / calm.clone().count() as f64)
-        });
-        let (own_cores, stolen_cores) = (own_cpu_ms / 1e3, stolen_ms / 1e3);
-        println!(
-            "a machine at most: {packets:.0} packets sent a second, {own_cores:.3} cores for this program, {stolen_cores:.2} taken by its hypervisor"
-        );
     }
 
     fn print_clients(&self) {

@@ -40,7 +40,7 @@ pub struct Recipe {
     options: Vec<String>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Setup {
     /// Tells the records of one trial from those of another.
     pub id: u32,
