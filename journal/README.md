@@ -177,6 +177,7 @@ outdated, with the test that keeps its scenario.
 | [scale](scale.md) | What broke on the way from one machine to 10,000 controllers? |
 | [small-hosts](small-hosts.md) | What does it cost to give each controller a host? |
 | [small-machine-simulator](small-machine-simulator.md) | How is a small machine simulated, and how true is that? |
+| [replayed-stalls](replayed-stalls.md) | How are the late datagrams of real machines simulated? |
 | [real-machines](real-machines.md) | What broke on 16, 64 and 670 separate machines? |
 | [three-sites](three-sites.md) | What limits 63 real one-core machines at three sites? |
 | [country-on-real-machines](country-on-real-machines.md) | How does a country run on its own machines? |
@@ -213,6 +214,7 @@ outdated, with the test that keeps its scenario.
 | [outside-check-0.6](outside-check-0.6.md) | Do they hold, and do the scripts of earlier bugs pass, after the fixes of 0.5.0's bugs? |
 | [outside-scripts-0.5](outside-scripts-0.5.md) | Do the scripts of earlier bugs pass on 0.5.0? |
 | [order-of-ci](order-of-ci.md) | In which order do the checks finish soonest? |
+| [quick-builds](quick-builds.md) | Why was everything built again for each choice of tests? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |
 
 ## Figures
@@ -220,6 +222,7 @@ outdated, with the test that keeps its scenario.
 | File | Has |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | each phase of 640 controllers beside its limit, and the size at which the rate breaks |
+| [starting-point-of-0.7](starting-point-of-0.7.md) | one machine, three sites and the country with `f04df5c6`, beside their limits |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 0.5.0 timed in turn with the fixes of its bugs |
 | [figures-of-0.5](figures-of-0.5.md) | each timed run of 0.5.0, with its commit |
 | [figures-of-0.4](figures-of-0.4.md) | each timed run of 0.4.0, with its commit |
