@@ -4,6 +4,7 @@ use crate::age::{Code, Dial, Stamp};
 use crate::entry::LogAges;
 use crate::entry::{Encoder, MAX_RECORD, Record};
 use crate::gate::Tips;
+use crate::ring::Tick;
 use core::time::Duration;
 use port::bytes::MAX_VARINT;
 use quorum::{MAX_ENTRY, Writer};
@@ -26,6 +27,8 @@ pub struct Appender {
     room: usize,
     /// Of all entries that this boot has appended.
     bytes: u64,
+    /// The buffer and tick of a sign of two histories, and the first entry that was appended after it.
+    sign: Option<((usize, Tick), u64)>,
 }
 
 impl Appender {
@@ -43,12 +46,14 @@ impl Appender {
             replay_from: 0,
             room: 0,
             bytes: 0,
+            sign: None,
         }
     }
 
     /// Call it once the writer has started, and before the first record.
     pub fn resume(&mut self) {
         self.tips.clear();
+        self.sign = None;
         self.ages.resume();
         self.replay_from = self.writer.replay().last().map_or(0, |(_, entry)| entry.replay_from);
     }
@@ -144,9 +149,21 @@ impl Appender {
         self.record(output)
     }
 
-    /// Makes sure that there is an entry, if an echo waits for a [roll call](crate::age::RollCall).
+    /// Whether an entry has been committed that is later than the first call with this `sign`. No successor had been
+    /// elected at that call, then. Call it only while no entry is open.
+    pub fn has_led_since(&mut self, sign: (usize, Tick)) -> bool {
+        let entry = self.sign.filter(|it| it.0 == sign).map_or(self.next_index(), |it| it.1);
+        self.sign = Some((sign, entry));
+        self.committed() > entry
+    }
+
+    /// Makes sure that there is an entry, if an echo waits for a [roll call](crate::age::RollCall) or a sign waits for
+    /// [a commit](Self::has_led_since).
     #[inline]
     pub fn call_roll(&mut self, clock: impl Fn() -> Duration) {
+        if self.sign.is_some_and(|(_, entry)| entry == self.next_index()) && self.has_room() {
+            self.record(Record::Born(None));
+        }
         if self.ages.calls.is_due() && self.has_room() {
             let entry = self.record(Record::Born(None));
             self.ages.calls.open(entry, clock());

@@ -579,7 +579,7 @@ impl Controller {
             let other = self.other_instance().map(Item::Other);
             let engine = self.running.as_mut().map(|(Running { engine, speedometer, .. }, _)| {
                 let speeds = speedometer.read(now, self.summary.triggers, engine.rings());
-                engine.health(&self.log).chain(speeds)
+                engine.health(&mut self.log).chain(speeds)
             });
             let items = [Item::Summary(self.summary)]
                 .into_iter()

@@ -47,6 +47,7 @@ pub use entry::{Entry, MAX_ENTRY};
 pub use epoch::{Epoch, EraTag, Instance};
 pub use era::auditor::{Audit, Auditor, Findings, LogEnd};
 pub use era::ending::{Setback, settle_ending};
+pub use era::reason::{Cause, Reason, Sign};
 pub use lineage::{Ending, Lineage};
 pub use memory::{DiskFault, MemoryStore};
 pub use message::{Address, MAX_MESSAGE, Reply, Request};

@@ -5,6 +5,7 @@ use crate::chain::{Digest, Prefix};
 use crate::entry::Entry;
 use crate::epoch::{Epoch, Starts};
 use crate::era::audit::Opening;
+use crate::era::reason::Reason;
 use crate::era::report::{Evidence, Inquiry, Report};
 use crate::lineage::{Ending, Lineage};
 use crate::standing::Standing;
@@ -105,6 +106,9 @@ pub(crate) enum Question {
     /// Serve no earlier era, and report.
     Promise {
         era: Epoch,
+        reason: Reason,
+        /// Not if you serve with the third recorder of our zone, in this era or a later one.
+        unless_served: Option<Epoch>,
     },
     /// For the start that reported: what the audit needs besides.
     Examine {
@@ -132,7 +136,8 @@ pub(crate) enum Question {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Starts(Standing),
+    /// With whether it serves with the third recorder.
+    Starts(Standing, bool),
     Survey(Standing, Vec<LogMeta>, Option<OpenPeer>),
     /// For as many of the wanted logs as fit.
     Fetch {
@@ -173,6 +178,8 @@ pub(crate) struct OpenPeer {
     pub settled: Vec<Prefix>,
     /// By log, the digest of what its rank counts.
     pub ends: Vec<Digest>,
+    /// Whether it serves with the third recorder.
+    pub is_served: bool,
 }
 
 /// The zones that keep an era from opening.
@@ -196,6 +203,8 @@ pub(crate) struct EraStatus {
     pub missed: Option<u8>,
     /// Whether it sees no need for another recorder to open an era.
     pub is_content: bool,
+    /// Whether it serves with a peer other than the asker.
+    pub is_served: bool,
     /// Whose turn it is, of those from which it has lately heard that an era is being opened.
     pub first_opener: Option<Address>,
     /// The latest time that the asker's start had told it before.
@@ -223,6 +232,16 @@ pub(crate) enum Stage {
     Open {
         era: Epoch,
     },
+}
+
+impl Stage {
+    /// The era in which it is open, or for which it is marked.
+    pub fn era(self) -> Option<Epoch> {
+        match self {
+            Self::Marking { era, .. } | Self::Open { era } => Some(era),
+            Self::Starting | Self::Closed => None,
+        }
+    }
 }
 
 /// The asker has `gathered` entries of the log of `epoch`, and `settled` of any later epoch's.

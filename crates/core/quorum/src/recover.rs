@@ -9,8 +9,9 @@ use crate::claim::Claim;
 use crate::epoch::Epoch;
 use crate::era::audit::{Memo, Motion, Objection, audit};
 use crate::era::auditor::Audit;
+use crate::era::reason::{Cause, Reason};
 use crate::era::report::Testimony;
-use crate::message::Answer;
+use crate::message::{Address, Answer};
 use crate::recorder::{Recorder, RecorderPhase, Tuning};
 use crate::store::Store;
 use crate::wiring::{Link, PeerLink, RecorderWiring};
@@ -150,8 +151,9 @@ fn is_at_rest<S: Store>(nodes: &mut [(Recorder, &mut S)]) -> Result<bool, S::Err
         return Ok(without!(Recovery));
     }
     let by = nodes[0].0.audit().clone();
-    let motion =
-        Motion { id: Epoch { counter: u64::MAX, nonce: 0 }, unix_ms: 0, by: &by, is_doubted };
+    let reason = Reason { by: Address { zone: 0, seat: 0 }, cause: Cause::Stopped };
+    let id = Epoch { counter: u64::MAX, nonce: 0 };
+    let motion = Motion { id, unix_ms: 0, by: &by, reason, is_doubted };
     loop {
         let zones = Vec::from_iter(disks.chunks(SEATS).map(Vec::from_iter));
         let inquiries = match audit(&zones, &motion, &mut Memo::default()) {

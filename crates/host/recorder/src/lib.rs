@@ -84,6 +84,19 @@ impl Config {
         }
     }
 
+    /// A recorder knows only its own zone's controllers.
+    fn describe(&self, reason: quorum::Reason) -> String {
+        let recorder = |quorum::Address { zone, seat }| {
+            let seat = self.zones.get(&zone).and_then(|it| it.get(usize::from(seat)));
+            let host = seat.and_then(|it| self.network.directory.hosts.get(&it.host));
+            format!("zone {zone}'s recorder on {}", host.map_or("an unknown host", |it| &it.name))
+        };
+        reason.describe(recorder, |zone, log| {
+            let log = self.image.logs.get(log).filter(|_| zone == self.image.zone);
+            log.map_or("a controller".into(), |it| format!("controller {}", it.controller))
+        })
+    }
+
     /// By seat, the [id](quorum::Machine::id) of each machine of its zone. A replacement's serial number ends
     /// in the time and in random bits.
     fn machines(&self) -> [u32; quorum::SEATS] {

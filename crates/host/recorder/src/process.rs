@@ -132,6 +132,11 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             store::say(format!("zone {zone} has written off its silent recorder in seat {seat}"));
         }
         requests.into_iter().for_each(|request| peers.send(request, core.era().is_some()));
+        if let Some((era, reason)) = core.era().zip(core.reason())
+            && readiness.era != Some(era)
+        {
+            store::say(format!("era {} has opened: {}", era.counter, config.describe(reason)));
+        }
         if update(&mut readiness, &core, &config) {
             store.announce(readiness.clone());
         }

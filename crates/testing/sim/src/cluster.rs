@@ -549,7 +549,8 @@ impl Cluster {
     fn reach(&mut self, Route { from, to, plan }: Route) -> Option<&mut RecorderBoot> {
         self.carrier.iter().for_each(|it| it.borrow_mut().message(self.now_ns, from, to));
         let medium = self.medium.borrow();
-        if medium.cuts.contains(&(from, to)) || self.random.random_bool(medium.noise.lost) {
+        let is_cut = [&medium.cuts, &medium.message_cuts].iter().any(|it| it.contains(&(from, to)));
+        if is_cut || self.random.random_bool(medium.noise.lost) {
             return None;
         }
         match &mut self.boots[self.newest[&to]] {

@@ -85,6 +85,19 @@ impl Cluster {
         self.medium.borrow_mut().cuts.insert((from, to));
     }
 
+    pub fn mend(&mut self, from: NodeId, to: NodeId) {
+        self.medium.borrow_mut().cuts.remove(&(from, to));
+    }
+
+    /// Loses one recorder's messages to another, as if that were too busy to take them. Their cells go on.
+    pub fn cut_messages(&mut self, from: NodeId, to: NodeId) {
+        self.medium.borrow_mut().message_cuts.insert((from, to));
+    }
+
+    pub fn mend_messages(&mut self, from: NodeId, to: NodeId) {
+        self.medium.borrow_mut().message_cuts.remove(&(from, to));
+    }
+
     /// From now on, the samples that `from` sends to `to` take so much longer.
     pub fn delay(&mut self, from: NodeId, to: NodeId, ns: u64) {
         self.medium.borrow_mut().delays_ns.insert((from, to), ns);

@@ -62,6 +62,8 @@ pub struct Medium {
     pub traffic: Traffic,
     /// Nothing passes from the first node of a pair to the second.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// The same for recorders' messages alone.
+    pub message_cuts: BTreeSet<(NodeId, NodeId)>,
     /// What samples from the first to the second take beyond the usual time.
     pub delays_ns: BTreeMap<(NodeId, NodeId), u64>,
     /// What a node wrote in its cells that have no reader.

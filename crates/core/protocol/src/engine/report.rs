@@ -4,8 +4,8 @@ use super::{Engine, Source};
 use crate::appender::Appender;
 use crate::health::{BufferHealth, HEALTH_INTERVAL, Item, StreamHealth, Wait};
 
-/// A boot that has been superseded finds rows gone too, and has heard so within this many triggers.
-const SUPERSEDED_TRIGGERS: u32 = 25;
+/// A buffer that lacks rows which are gone is given so many triggers to get them from another source.
+const GONE_TRIGGERS: u32 = 25;
 
 impl Engine {
     /// The most triggers for which a buffer has not moved, as of the last report.
@@ -14,20 +14,24 @@ impl Engine {
     }
 
     /// Call it once every `HEALTH_INTERVAL` triggers.
-    pub(crate) fn health(&mut self, log: &Appender) -> impl Iterator<Item = Item> {
+    pub(crate) fn health(&mut self, log: &mut Appender) -> impl Iterator<Item = Item> {
         for (idle, ring) in self.idle.iter_mut().zip(self.rings.iter()) {
             let triggers = idle.1.saturating_add(HEALTH_INTERVAL as u32);
             *idle = (ring.head(), if idle.0 == ring.head() { triggers } else { 0 });
         }
-        for (buffer, &(tick, idle)) in self.idle.iter().enumerate() {
-            let is_gone = || match &self.sources[buffer] {
-                Source::Mirror(mirror) => mirror.has_gap,
-                _ => self.obstacle(buffer, log) == Some(Wait::Forgotten),
-            };
-            if idle >= SUPERSEDED_TRIGGERS && is_gone() {
-                self.fork = Some((buffer, tick));
-            }
+        let is_gone = |buffer: usize| match &self.sources[buffer] {
+            Source::Mirror(mirror) => mirror.has_gap,
+            _ => self.obstacle(buffer, log) == Some(Wait::Forgotten),
+        };
+        let mut idle = self.idle.iter().enumerate();
+        let gone = idle.rfind(|&(buffer, &(_, idle))| idle >= GONE_TRIGGERS && is_gone(buffer));
+        // A leader that has been deposed, and has yet to hear so, finds rows gone too (rule 17).
+        if let Some(sign) = gone.map(|(buffer, &(tick, _))| (buffer, tick))
+            && log.has_led_since(sign)
+        {
+            self.fork = Some(sign);
         }
+        let log = &*log;
         let buffers = (0..self.rings.len()).map(|buffer| {
             let wait = match self.sources[buffer] {
                 Source::Mirror(mirror) if mirror.has_forked => Some(Wait::Forked(mirror.of)),

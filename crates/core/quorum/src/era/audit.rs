@@ -4,6 +4,7 @@
 //! committed. Otherwise they may stand in for other ones, and only a replay can tell (rule 17).
 
 use super::auditor::{Audit, Auditor, Findings, LogEnd};
+use super::reason::Reason;
 use super::report::{Inquiry, Testimony};
 use super::side::{Side, has_fork, is_split, open_comparisons};
 use crate::SEATS;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Opening {
     /// It ends with that era.
     pub lineage: Lineage,
+    pub reason: Reason,
     /// By log.
     pub bases: Vec<Base>,
     /// Whether the audit has replayed the logs, which answers any doubt.
@@ -65,6 +67,7 @@ pub(crate) struct Motion<'a> {
     pub id: Epoch,
     pub unix_ms: u64,
     pub by: &'a Audit,
+    pub reason: Reason,
     /// Whether some recorder has met a sign of two histories.
     pub is_doubted: bool,
 }
@@ -196,6 +199,7 @@ fn judge(
             side.bases().map(|(log, it)| Base { log: it.end(), settled: side.settled(log) });
         Opening {
             lineage,
+            reason: motion.reason,
             bases: bases.collect(),
             is_replayed,
             keeps_write_off: side.is_paired(),

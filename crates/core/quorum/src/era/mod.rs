@@ -8,5 +8,6 @@ pub(crate) mod audit;
 pub(crate) mod auditor;
 mod branches;
 pub(crate) mod ending;
+pub(crate) mod reason;
 pub(crate) mod report;
 mod side;

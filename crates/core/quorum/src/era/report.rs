@@ -1,5 +1,6 @@
 //! What a recorder tells an opener once it has promised an era. Its logs then stand still.
 
+use super::reason::Reason;
 use crate::chain::{Digest, Prefix};
 use crate::claim::Claims;
 use crate::epoch::{Epoch, Vote};
@@ -20,6 +21,8 @@ pub(crate) struct Report {
     /// Whether it knows that its disk has lost nothing, even if it has started since.
     pub is_intact: bool,
     pub lineage: Lineage,
+    /// Why it is closed, if it knows.
+    pub reason: Option<Reason>,
     pub logs: Vec<LogReport>,
 }
 

@@ -2,8 +2,9 @@
 
 use super::{Ledger, Recorder, catch_up};
 use crate::chain::Prefix;
+use crate::epoch::Epoch;
 use crate::lineage::Fate;
-use crate::message::{Answer, OpenPeer, Question, Reply, Request};
+use crate::message::{Answer, OpenPeer, Question, Reply, Request, Stage};
 use crate::standing::Standing;
 use crate::store::Store;
 use alloc::boxed::Box;
@@ -29,11 +30,20 @@ impl Recorder {
             return Ok(None);
         }
         self.unless_stopped(|this| {
+            let stage = this.membership.stage;
             let clock = this.membership.note(route, question, &this.ledger, &this.tuning, this.now);
             if *question != Question::Starts || without!(StartsAreNoLife) {
                 this.note_life(route.from);
             }
-            let standing = this.standing();
+            if let (Some(peer), Question::Starts | Question::Survey { .. }) = (peer, question) {
+                this.heard.note_stage(peer, [Stage::Starting; 2], this.now);
+            }
+            let (standing, is_served) = (this.standing(), this.is_served_without(route.from));
+            let is_needless = |since: Option<Epoch>| {
+                is_served
+                    && since.is_some_and(|it| Some(it) <= stage.era())
+                    && !without!(NeedAtPromise)
+            };
             let Self { ledger, .. } = this;
             let answer = match *question {
                 Question::Starts
@@ -44,12 +54,15 @@ impl Recorder {
                 {
                     return Ok(None);
                 }
-                Question::Starts => Some(Answer::Starts(standing)),
+                Question::Starts => Some(Answer::Starts(standing, is_served)),
                 Question::Survey { start, served, ref settled } => {
                     ledger.disk.note_return(route.from.seat.into(), served);
                     ledger.disk.note_start(route.from.seat, start);
                     let standing = Standing { disk: ledger.disk, ..standing };
-                    let open = this.membership.is_open().then(|| open_peer(ledger, store, settled));
+                    let open = this
+                        .membership
+                        .is_open()
+                        .then(|| open_peer(ledger, store, settled, is_served));
                     Some(Answer::Survey(standing, ledger.metas(), open.transpose()?))
                 }
                 Question::Fetch(ref wants) => {
@@ -63,10 +76,12 @@ impl Recorder {
                 Question::Poll | Question::Canvass { .. } => {
                     return Ok(Some(Reply {
                         route,
-                        answer: Answer::EraStatus(this.era_status(clock)),
+                        answer: Answer::EraStatus(this.era_status(route.from, clock)),
                     }));
                 }
-                Question::Promise { era } if this.promise(era) => {
+                Question::Promise { era, reason, unless_served }
+                    if !is_needless(unless_served) && this.promise(era, reason) =>
+                {
                     Some(Answer::Report(Box::new(this.report(store)?)))
                 }
                 Question::Examine { attempt, era, ref inquiry }
@@ -94,7 +109,8 @@ impl Recorder {
                 | Question::Go { .. } => None,
             };
             this.ledger.commit(store)?;
-            let answer = answer.unwrap_or_else(|| Answer::EraStatus(this.era_status(clock)));
+            let answer =
+                answer.unwrap_or_else(|| Answer::EraStatus(this.era_status(route.from, clock)));
             Ok(Some(Reply { route, answer }))
         })
     }
@@ -105,11 +121,18 @@ fn open_peer<S: Store>(
     ledger: &Ledger,
     store: &mut S,
     theirs: &[Prefix],
+    is_served: bool,
 ) -> Result<OpenPeer, S::Error> {
     let logs = (0..ledger.replicas.len()).zip(theirs);
     let lacks = logs
         .map(|(log, &prefix)| ledger.replicas[log].lacks(store, log, prefix))
         .collect::<Result<_, _>>()?;
     let ends = ledger.replicas.iter().map(|it| it.ranked().digest).collect();
-    Ok(OpenPeer { lineage: ledger.lineage().clone(), lacks, settled: ledger.settled(), ends })
+    Ok(OpenPeer {
+        lineage: ledger.lineage().clone(),
+        lacks,
+        settled: ledger.settled(),
+        ends,
+        is_served,
+    })
 }

@@ -175,15 +175,15 @@ impl Cells {
         }
     }
 
-    /// Returns false at a sign of two histories.
+    /// Returns a log in which it has met a sign of two histories.
     pub fn sample_writers<S: Store>(
         &mut self,
         port: &mut impl Port,
         store: &mut S,
         ledger: &mut Ledger,
         catch_up: &mut CatchUp,
-    ) -> Result<bool, S::Error> {
-        let (mut is_one_history, era) = (true, ledger.lineage().opened);
+    ) -> Result<Option<usize>, S::Error> {
+        let (mut doubted, era) = (None, ledger.lineage().opened);
         warm(&self.logs);
         warm(&ledger.replicas);
         for (log, cells) in self.logs.iter_mut().enumerate() {
@@ -197,10 +197,8 @@ impl Cells {
                 let before = replica.gathered();
                 match cells.sample_writer(port, replica, era) {
                     Some(Lack::Dropped) => catch_up.left_behind(log),
-                    Some(Lack::Unsure(claimed)) => {
-                        is_one_history &= !replica.lacks(store, log, claimed)?
-                    }
-                    Some(Lack::OtherHistory) => is_one_history = false,
+                    Some(Lack::Unsure(claimed)) if !replica.lacks(store, log, claimed)? => {}
+                    Some(Lack::Unsure(_) | Lack::OtherHistory) => doubted = Some(log),
                     None if replica.gathered() != before => catch_up.supplied(log),
                     None => {}
                 }
@@ -210,7 +208,7 @@ impl Cells {
             self.shown_starts = Some(ledger.disk.starts);
             ledger.touched.insert_range(..);
         }
-        Ok(is_one_history)
+        Ok(doubted)
     }
 
     /// Lets a standby take over each log whose leader two recorders find silent.

@@ -10,6 +10,7 @@ use crate::entry::Entry;
 use crate::epoch::{Epoch, Rank};
 use crate::era::audit::Opening;
 use crate::era::ending::{Proposal, Setback};
+use crate::era::reason::Reason;
 use crate::era::report::{Evidence, Inquiry, LogReport, Report};
 use crate::lineage::{Ending, Fate};
 use crate::message::{Address, EraStatus, Stage};
@@ -56,7 +57,13 @@ impl Recorder {
         self.ledger.standing(self.membership.is_current)
     }
 
-    pub(super) fn era_status(&self, your_clock: Duration) -> EraStatus {
+    /// Why the era in which it serves was opened, if it took part in that.
+    pub fn reason(&self) -> Option<Reason> {
+        self.membership.reason.filter(|_| self.era().is_some())
+    }
+
+    pub(super) fn era_status(&self, asker: Address, your_clock: Duration) -> EraStatus {
+        let is_served = self.is_served_without(asker);
         EraStatus {
             attempt: self.attempt,
             standing: self.standing(),
@@ -67,7 +74,8 @@ impl Recorder {
                 _ => None,
             },
             missed: self.heard.missed(&self.ledger, &self.tuning, self.now),
-            is_content: self.membership.is_content(&self.tuning, self.now),
+            is_content: is_served || self.membership.is_led(self.now),
+            is_served,
             first_opener: self.membership.first_opener(self.now),
             your_clock,
         }
@@ -78,7 +86,7 @@ impl Recorder {
     }
 
     /// Returns whether it has promised, and is ready to report.
-    pub(super) fn promise(&mut self, era: Epoch) -> bool {
+    pub(super) fn promise(&mut self, era: Epoch, reason: Reason) -> bool {
         let may_promise = match self.membership.stage {
             Stage::Starting => false,
             Stage::Closed => era >= self.highest(),
@@ -88,7 +96,7 @@ impl Recorder {
         };
         if may_promise {
             self.ledger.remember_receipts();
-            self.membership.promise(era, &self.tuning, self.now);
+            self.membership.promise(era, reason, &self.tuning, self.now);
             (0..self.ledger.replicas.len()).for_each(|log| self.ledger.touch(log).promise(era));
         }
         may_promise && self.has_read_cells
@@ -125,6 +133,7 @@ impl Recorder {
             standing: self.standing(),
             is_intact: self.is_intact && !self.ledger.disk.was_put_back && !without!(Intact),
             lineage: self.ledger.lineage().clone(),
+            reason: self.membership.known_reason(&self.ledger),
             logs: self.ledger.replicas.iter().enumerate().map(log).collect(),
         })
     }
@@ -194,7 +203,7 @@ impl Recorder {
         &mut self,
         store: &mut S,
         opener: Address,
-        Opening { lineage, bases, is_replayed, keeps_write_off, is_covered }: &Opening,
+        Opening { lineage, reason, bases, is_replayed, keeps_write_off, is_covered }: &Opening,
     ) -> Result<(), S::Error> {
         let (logs, id) = (self.ledger.replicas.len(), lineage.last());
         let is_promised =
@@ -222,6 +231,7 @@ impl Recorder {
             return self.set_aside(store);
         }
         self.ledger.set_lineage(lineage.clone());
+        self.membership.reason = Some(*reason);
         (self.catch_up, self.bases) = (CatchUp::new(logs), Vec::new());
         for (log, base) in bases.iter().enumerate() {
             let offer = Offer { epoch: id, covers: base.log.length, settled: base.settled };

@@ -5,7 +5,7 @@
 
 use super::alarmist::{Alarmist, LaterStarts};
 use super::ledger::Ledger;
-use super::opener::{Opener, Outcome, Scope};
+use super::opener::{Need, Opener, Outcome, Scope};
 use super::phase::RecorderPhase;
 use super::tuning::Tuning;
 use super::turns::Place;
@@ -14,6 +14,7 @@ use crate::epoch::{Epoch, Instance};
 use crate::era::audit::Memo;
 use crate::era::auditor::Audit;
 use crate::era::ending::{Proposal, Setback};
+use crate::era::reason::{Cause, Reason, Sign};
 use crate::lineage::Ending;
 use crate::message::{Address, Answer, EraStatus, Hindrance, Question, Route, Stage};
 use alloc::vec;
@@ -35,6 +36,10 @@ pub(super) struct Membership {
     pub promised: Epoch,
     /// The era of which word has closed it. Peers that are open in an earlier one are no help.
     later_era: Epoch,
+    /// Why the era in which it is open was opened, or else why it is closed, as far as it has been told.
+    pub reason: Option<Reason>,
+    /// While it is closed beside two peers that serve, the seats of those that it does not hear.
+    unheard: Vec<u8>,
     /// Each peer's last word, and when that came.
     peers: [Option<(EraStatus, Duration)>; 2],
     /// By member: its start, and the latest time on that one's clock that it has told.
@@ -81,6 +86,8 @@ impl Membership {
             is_current: false,
             promised: Epoch::default(),
             later_era: Epoch::default(),
+            reason: None,
+            unheard: Vec::new(),
             peers: Default::default(),
             clocks: vec![Default::default(); SEATS * *count as usize],
             awaited: Default::default(),
@@ -123,6 +130,7 @@ impl Membership {
     pub fn phase(&self) -> RecorderPhase {
         match self.stage {
             Stage::Marking { missing: entries @ 1.., .. } => RecorderPhase::Merging { entries },
+            _ if !self.unheard.is_empty() => RecorderPhase::Waiting { seats: self.unheard.clone() },
             _ if !self.hindrance.undecided.is_empty() => {
                 RecorderPhase::Undecided { zones: self.hindrance.undecided.clone() }
             }
@@ -147,8 +155,7 @@ impl Membership {
         self.setback = Setback::Interrupted;
         if self.is_open() && proposal.eras.len() == self.scope.count as usize {
             let nonce = self.next_nonce(boot);
-            self.opener =
-                Some(Opener::new(self.address, &self.scope, nonce, now).proposing(proposal));
+            self.opener = Some(Opener::proposing(self.address, &self.scope, proposal, nonce, now));
         }
     }
 
@@ -158,6 +165,7 @@ impl Membership {
     }
 
     pub fn start(&mut self) {
+        self.leave_era();
         (self.stage, self.is_current, self.promised) = (Stage::Starting, false, Epoch::default());
         (self.peers, self.opener) = Default::default();
     }
@@ -165,8 +173,33 @@ impl Membership {
     pub fn close(&mut self, tuning: &Tuning, now: Duration) {
         let place = self.scope.linked.partition_point(|&it| it < self.address.zone);
         let turn = MAX_TURNS.min((SEATS * place) as u32 + u32::from(self.address.seat));
+        self.leave_era();
         (self.stage, self.peers) = (Stage::Closed, Default::default());
         (self.poll_at, self.lead_at) = (now, now + tuning.start_retry / 2 * turn);
+    }
+
+    fn leave_era(&mut self) {
+        self.reason = self.reason.filter(|_| !self.is_open());
+        self.unheard.clear();
+    }
+
+    pub fn note_sign(&mut self, sign: Sign) {
+        self.reason = Some(Reason { by: self.address, cause: Cause::Doubt(sign) });
+    }
+
+    /// Why it is closed, if that is a doubt or another's word.
+    pub fn known_reason(&self, ledger: &Ledger) -> Option<Reason> {
+        let stored = Reason { by: self.address, cause: Cause::Doubt(Sign::Stored) };
+        match self.reason.filter(|_| !self.is_open()) {
+            told if ledger.disk.doubts => told.filter(Reason::is_doubt).or(Some(stored)),
+            told => told,
+        }
+    }
+
+    fn need(&self, ledger: &Ledger) -> Need {
+        let cause = if ledger.disk.is_recalled { Cause::Recall } else { Cause::Stopped };
+        let reason = self.known_reason(ledger).unwrap_or(Reason { by: self.address, cause });
+        Need { reason, unless_served: Some(self.later_era).filter(|_| !ledger.disk.doubts) }
     }
 
     /// Closes, and opens an era without waiting for anybody's turn.
@@ -179,14 +212,16 @@ impl Membership {
         (self.stage, self.is_current) = (Stage::Open { era }, true);
         (self.hindrance, self.memo, self.first_opener, self.later_era) = Default::default();
         self.place = Place::new(self.address, None, Duration::ZERO);
-        self.opener.take_if(|opener| opener.is_canvassing());
+        self.opener.take_if(|opener| opener.has_closed_nobody());
     }
 
-    /// Promises an era, and gives up opening any other.
-    pub fn promise(&mut self, era: Epoch, tuning: &Tuning, now: Duration) {
+    /// Promises an era, and gives up opening any other. The first reason stands, unless a doubt comes.
+    pub fn promise(&mut self, era: Epoch, reason: Reason, tuning: &Tuning, now: Duration) {
         if era > self.promised {
             self.close(tuning, now);
             self.promised = era;
+            self.reason =
+                self.reason.filter(|it| it.is_doubt() || !reason.is_doubt()).or(Some(reason));
         }
         self.opener.take_if(|opener| opener.era() != era);
     }
@@ -231,7 +266,7 @@ impl Membership {
                     }
                 }
             }
-            Question::Promise { era }
+            Question::Promise { era, .. }
             | Question::Examine { era, .. }
             | Question::Go { era, .. }
             | Question::Accept { era, .. }
@@ -264,10 +299,9 @@ impl Membership {
         heard.map(|(it, _)| it).filter(move |it| !is_outdated(it))
     }
 
-    /// Whether its zone needs no further opener: one is at work, or a peer is open with this one.
-    pub fn is_content(&self, tuning: &Tuning, now: Duration) -> bool {
+    /// Whether an opener is at work.
+    pub fn is_led(&self, now: Duration) -> bool {
         now < self.led_until
-            || (self.is_open() && self.heard(tuning, now).any(|peer| peer.stage == self.stage))
     }
 
     /// Whether an answer is to be heard at all (rule 25).
@@ -339,36 +373,20 @@ impl Membership {
     pub fn advance(
         &mut self,
         attempt: Epoch,
-        doubts: bool,
+        ledger: &Ledger,
         audit: &Audit,
         tuning: &Tuning,
         now: Duration,
         unix_ms: u64,
     ) -> Verdict {
-        let is_led = now < self.led_until;
-        if !self.is_open() && self.stage != Stage::Starting {
-            let open = |it: &&EraStatus| matches!(it.stage, Stage::Open { .. });
-            let open = Vec::from_iter(self.heard(tuning, now).filter(open));
-            let may_rejoin = matches!(open[..], [one, other] if one.stage == other.stage);
-            // Two recorders that need an opener outvote a third that sees no such need (rule 28).
-            let is_waiting = |peer: &EraStatus| peer.stage == Stage::Closed && !peer.is_content;
-            let is_seconded = self.heard(tuning, now).any(is_waiting) && !without!(TwoNeedAnOpener);
-            let is_content = |peer: &EraStatus| peer.is_content && !is_seconded;
-            let is_served = may_rejoin || open.iter().copied().any(is_content);
-            let may_wait = self.heard(tuning, now).any(is_content) && !doubts;
-            if may_rejoin && !doubts && !(is_led && self.promised != Epoch::default()) {
-                return Verdict::StartAgain;
-            }
-            if is_served && !doubts && self.promised == Epoch::default() && !is_led {
-                self.opener = None;
-            } else if self.opener.is_none() && !is_led && !may_wait && now >= self.lead_at {
-                let nonce = self.next_nonce(attempt);
-                let opener = Opener::new(self.address, &self.scope, nonce, now);
-                self.opener = Some(opener.after(&self.hindrance));
-            }
+        if self.is_open() {
+            self.opener.take_if(|opener| opener.has_closed_nobody() && !opener.has_proposal());
+        } else if self.stage != Stage::Starting && self.seek_era(attempt, ledger, tuning, now) {
+            return Verdict::StartAgain;
         }
+        let need = self.need(ledger);
         let Some(opener) = &mut self.opener else { return Verdict::Stay };
-        let outcome = opener.advance((audit, &mut self.memo), tuning, now, unix_ms);
+        let outcome = opener.advance(need, (audit, &mut self.memo), tuning, now, unix_ms);
         self.setback = opener.setback.unwrap_or(self.setback);
         match outcome {
             Outcome::Going if opener.is_ending() => self.proposed = opener.era(),
@@ -378,6 +396,47 @@ impl Membership {
             Outcome::Ended(ending) => return Verdict::End(ending),
         }
         Verdict::Stay
+    }
+
+    /// For one that is closed: becomes an opener, or ceases to be one, by what its peers say. Returns whether it is to
+    /// rejoin them.
+    fn seek_era(
+        &mut self,
+        attempt: Epoch,
+        ledger: &Ledger,
+        tuning: &Tuning,
+        now: Duration,
+    ) -> bool {
+        let (is_led, doubts) = (self.is_led(now), ledger.disk.doubts);
+        let heard = || self.heard(tuning, now);
+        let open = Vec::from_iter(heard().filter(|it| matches!(it.stage, Stage::Open { .. })));
+        let may_rejoin = matches!(open[..], [one, other] if one.stage == other.stage);
+        // Two recorders that need an opener outvote a third that sees no such need (rule 28).
+        let is_waiting = |peer: &EraStatus| peer.stage == Stage::Closed && !peer.is_content;
+        let is_outvoted = heard().any(is_waiting) && !without!(TwoNeedAnOpener);
+        let lately = self.peers.iter().flatten().filter(|(_, at)| now < *at + tuning.patience);
+        let eras = Vec::from_iter(lately.filter_map(|(it, _)| it.stage.era()));
+        let is_believed = !doubts && !is_outvoted && eras.iter().all(|&it| it == eras[0]);
+        let may_wait = is_believed && heard().any(|peer| peer.is_content);
+        let served = open.iter().find(|it| is_believed && (may_rejoin || it.is_served));
+        let served = served.and_then(|it| it.stage.era());
+        // The era that it has promised may be about to close its peers, or to take it in.
+        let is_pledged =
+            is_led && self.promised != Epoch::default() && served <= Some(self.promised);
+        self.unheard.clear();
+        if let Some(era) = served {
+            let is_silent = |&peer: &usize| {
+                self.peers[peer].as_ref().is_none_or(|&(_, at)| now >= at + tuning.patience)
+            };
+            self.unheard = (0..2).filter(is_silent).map(|it| ledger.address_of(it).seat).collect();
+            let is_needless = |it: &mut Opener| it.has_closed_nobody() || it.era() < era;
+            self.opener.take_if(|it| is_needless(it) && !without!(ServedNeedsNoEra));
+        } else if self.opener.is_none() && !is_led && !may_wait && now >= self.lead_at {
+            let nonce = self.next_nonce(attempt);
+            let opener = Opener::new(self.address, &self.scope, self.need(ledger), nonce, now);
+            self.opener = Some(opener.after(&self.hindrance));
+        }
+        may_rejoin && !doubts && !is_pledged
     }
 
     /// No two openers share one. It is a home's, so that homes ask first in the new era.
@@ -421,7 +480,7 @@ impl Membership {
         (self.peers, self.opener, self.hindrance) = Default::default();
         self.clocks.fill(Default::default());
         (self.openers, self.polled, self.memo, self.alarmist) = Default::default();
-        self.first_opener = None;
+        (self.first_opener, self.reason, self.unheard) = Default::default();
         self.led_until = Duration::ZERO;
     }
 }

@@ -30,6 +30,7 @@ pub use tuning::Tuning;
 use crate::claim::Claim;
 use crate::epoch::Epoch;
 use crate::era::auditor::Audit;
+use crate::era::reason::Sign;
 use crate::message::{Address, Question, Reply, Request, Route, Stage};
 use crate::standing::Machine;
 use crate::store::Store;
@@ -237,8 +238,10 @@ impl Recorder {
             if this.membership.takes_entries(now) {
                 to_both = this.find_orphans();
                 this.cells.elect(port, &mut this.ledger, &mut this.catch_up, now);
-                if !this.cells.sample_writers(port, store, &mut this.ledger, &mut this.catch_up)? {
-                    this.doubt();
+                if let Some(log) =
+                    this.cells.sample_writers(port, store, &mut this.ledger, &mut this.catch_up)?
+                {
+                    this.doubt_at(Sign::Writer(log));
                 }
             }
             this.ledger.clock = clock(store);
@@ -341,12 +344,13 @@ impl Recorder {
     }
 
     /// At a sign of two histories it serves no more, until an audit has replayed the logs (rule 17).
-    pub(crate) fn doubt(&mut self) {
+    fn doubt_at(&mut self, sign: Sign) {
         self.ledger.disk.doubts = true;
         match self.start {
             Some(_) => self.start_again(),
             None => self.membership.demand_audit(&self.tuning, self.now),
         }
+        self.membership.note_sign(sign);
     }
 
     fn open(&mut self) {

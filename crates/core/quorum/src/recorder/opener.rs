@@ -1,7 +1,8 @@
 //! Opening an era (rule 13): canvass, promise and audit, mark, go.
 //!
 //! Any recorder may do this for all the linked zones, and the higher promise wins. The canvass
-//! changes nothing, so zones that are running are not stopped for an era that cannot open.
+//! changes nothing, so zones that are running are not stopped for an era that cannot open. Nor are they
+//! for one that is not [needed](Need).
 //!
 //! After a power cut every recorder would like to. So each first canvasses only the first zone,
 //! whose recorders say whose [turn](super::turns) it is, and only that one goes on.
@@ -14,6 +15,7 @@ use crate::epoch::Epoch;
 use crate::era::audit::{Memo, Motion, Objection, Opening, audit};
 use crate::era::auditor::Audit;
 use crate::era::ending::{Proposal, Setback, pending};
+use crate::era::reason::{Cause, Reason};
 use crate::era::report::{Inquiry, Report, Testimony};
 use crate::lineage::Ending;
 use crate::message::{Address, Answer, EraStatus, Hindrance, Question, Stage};
@@ -38,6 +40,7 @@ pub(crate) struct Opener {
     zones: Vec<u32>,
     members: Vec<Member>,
     round: Round,
+    need: Need,
     /// The highest promise that it has heard of, and its own nonce.
     highest: Epoch,
     era: Epoch,
@@ -58,6 +61,15 @@ pub(crate) struct Opener {
     /// The highest eras in which it knows an ending to have been accepted, and logs to have been marked.
     accepted: Epoch,
     marked: Epoch,
+}
+
+/// Why it asks for promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Need {
+    pub reason: Reason,
+    /// As in a [`Question::Promise`]. What a canvass has heard may be old, so it asks only its peers for as long as this
+    /// is set. Once one of them has promised, two recorders of the zone are closed, and the need is a fact.
+    pub unless_served: Option<Epoch>,
 }
 
 /// The zones of a plan, as one recorder sees them.
@@ -137,7 +149,7 @@ fn has_reported(zone: &[Member]) -> bool {
 }
 
 impl Opener {
-    pub fn new(address: Address, scope: &Scope, nonce: u64, now: Duration) -> Self {
+    pub fn new(address: Address, scope: &Scope, need: Need, nonce: u64, now: Duration) -> Self {
         let zones = &scope.linked;
         Self {
             address,
@@ -145,6 +157,7 @@ impl Opener {
             zones: zones.clone(),
             members: vec![Member::default(); SEATS * zones.len()],
             round: Round::Canvass,
+            need,
             highest: Epoch { counter: 0, nonce },
             era: Epoch::default(),
             moved_at: now,
@@ -164,10 +177,18 @@ impl Opener {
         Self { hearsay: earlier.silent.clone(), ..self }
     }
 
-    pub fn proposing(mut self, proposal: Proposal) -> Self {
-        (self.proposal, self.back_off) = (Some(proposal), PROPOSAL_PATIENCE);
-        self.span_all();
-        self
+    pub fn proposing(
+        by: Address,
+        scope: &Scope,
+        proposal: Proposal,
+        nonce: u64,
+        now: Duration,
+    ) -> Self {
+        let need = Need { reason: Reason { by, cause: Cause::Change }, unless_served: None };
+        let mut this = Self::new(by, scope, need, nonce, now);
+        (this.proposal, this.back_off) = (Some(proposal), PROPOSAL_PATIENCE);
+        this.span_all();
+        this
     }
 
     /// Whether it has a proposal that it has yet to put to anybody.
@@ -201,6 +222,11 @@ impl Opener {
         self.round == Round::Canvass
     }
 
+    /// Whether it has yet to learn that its attempt has closed anybody.
+    pub fn has_closed_nobody(&self) -> bool {
+        self.is_canvassing() || self.need.unless_served.is_some()
+    }
+
     /// The last era for which it has asked for promises.
     pub fn era(&self) -> Epoch {
         self.era
@@ -225,9 +251,7 @@ impl Opener {
                         self.moved_at = self.moved_at.max(now);
                     }
                 }
-                if let Stage::Marking { era, .. } | Stage::Open { era } = era_status.stage {
-                    self.marked = self.marked.max(era);
-                }
+                self.marked = self.marked.max(era_status.stage.era().unwrap_or_default());
                 let before = member.missing(era);
                 member.era_status = Some((era_status.clone(), now));
                 self.highest.counter = self.highest.counter.max(era_status.promised.counter);
@@ -257,6 +281,9 @@ impl Opener {
                 (member.testimony, member.inquiry) =
                     (Some(Testimony::of((**report).clone())), None);
                 (member.ask_at, self.moved_at) = (now, now);
+                if self.need.unless_served.take().is_some() {
+                    self.members.iter_mut().for_each(|member| member.ask_at = now);
+                }
             }
             Answer::Evidence { attempt, era: of, evidence } if *of == era => {
                 member.arrives_until = Duration::ZERO;
@@ -283,6 +310,7 @@ impl Opener {
 
     pub fn advance(
         &mut self,
+        need: Need,
         by: (&Audit, &mut Memo),
         tuning: &Tuning,
         now: Duration,
@@ -307,6 +335,9 @@ impl Opener {
                 self.highest.counter += HEADROOM;
                 invariant!(self.highest > era, "no era is asked for twice");
                 (self.era, self.hearsay) = (self.highest, Vec::new());
+                if self.proposal.is_none() {
+                    self.need = need;
+                }
                 self.enter(Round::Promise(false), now);
             }
             Round::Canvass if self.proposal.as_ref().is_some_and(|it| now >= it.until) => {
@@ -380,7 +411,9 @@ impl Opener {
     ) {
         let zones = self.members.chunks(SEATS);
         let zones = zones.map(|zone| zone.iter().filter_map(|it| it.testimony.as_ref()).collect());
-        let motion = Motion { id: self.era, unix_ms, by, is_doubted: self.is_doubted };
+        let reason = self.reason();
+        let is_doubted = self.is_doubted || reason.is_doubt() && !without!(DoubtTravels);
+        let motion = Motion { id: self.era, unix_ms, by, reason, is_doubted };
         let numbers = |places: Vec<usize>| places.into_iter().map(|it| self.zones[it]).collect();
         let none = Hindrance::default();
         self.objected = match audit(&Vec::from_iter(zones), &motion, memo) {
@@ -406,6 +439,21 @@ impl Opener {
         if self.members.iter().all(|it| it.testimony.is_some() || it.era_status.is_none()) {
             self.canvass_again(now, now + tuning.fetch_retry);
         }
+    }
+
+    /// The weightiest that it has heard of. An earlier opener's doubt has come with its promise, so this one replays too.
+    /// A recorder that has missed an era may still have the reason for that one.
+    fn reason(&self) -> Reason {
+        let reports = self.members.iter().filter_map(Member::report);
+        let weighed = reports.filter_map(|it| {
+            let reason = it.reason?;
+            let is_earlier = reason != self.need.reason;
+            Some((
+                (it.standing.disk.doubts, it.lineage.opened, reason.is_doubt(), is_earlier),
+                reason,
+            ))
+        });
+        weighed.max_by_key(|it| it.0).map_or(self.need.reason, |it| it.1)
     }
 
     fn enter(&mut self, round: Round, now: Duration) {
@@ -496,14 +544,18 @@ impl Opener {
         let canvass = || Question::Canvass { hindrance: hindrance.clone(), rested };
         let must_wait = |index| matches!(&self.round, Round::Go(it) if !self.may_go(index, it));
         let waits = Vec::from_iter((0..asked).map(must_wait));
+        let Need { reason, unless_served } = self.need;
         let mut questions = Vec::new();
         let members = self.members[..asked].iter_mut().enumerate();
         for (index, member) in members.filter(|(_, it)| now >= it.ask_at) {
             member.ask_at = now + tuning.poll;
             let attempt = member.report().map(|report| report.attempt);
+            let to = Address { zone: self.zones[index / SEATS], seat: (index % SEATS) as u8 };
+            let is_peer = to.zone == self.address.zone && to != self.address;
             let question = match (&self.round, attempt, member.missing(era)) {
+                (Round::Promise(_), ..) if unless_served.is_some() && !is_peer => canvass(),
                 (Round::Promise(_) | Round::Mark(_) | Round::Accept(_), None, _) => {
-                    Question::Promise { era }
+                    Question::Promise { era, reason, unless_served }
                 }
                 (Round::Accept(ending), Some(attempt), None) => {
                     Question::Accept { attempt, era, ending: ending.clone() }
@@ -517,7 +569,9 @@ impl Opener {
                         inquiry: member.inquiry.clone().unwrap_or_default(),
                     }
                 }
-                (Round::Go(_), None, _) if without!(ReportBeforeGo) => Question::Promise { era },
+                (Round::Go(_), None, _) if without!(ReportBeforeGo) => {
+                    Question::Promise { era, reason, unless_served }
+                }
                 (Round::Mark(openings) | Round::Go(openings), Some(attempt), None) => {
                     Question::Mark { attempt, opening: openings[index / SEATS].clone() }
                 }
@@ -528,7 +582,6 @@ impl Opener {
                 (Round::Go(_), None, _) | (Round::Go(_), _, Some(0)) => continue,
                 _ => canvass(),
             };
-            let to = Address { zone: self.zones[index / SEATS], seat: (index % SEATS) as u8 };
             questions.push((to, question));
         }
         questions

@@ -15,6 +15,10 @@ impl Recorder {
         self.start.as_ref()?.end(peer, log)
     }
 
+    pub(crate) fn doubt(&mut self) {
+        self.doubt_at(crate::Sign::Peer);
+    }
+
     /// Drops what only an audit reads.
     pub(crate) fn forget_evidence(&mut self) {
         self.ledger.receipts.fill(None);

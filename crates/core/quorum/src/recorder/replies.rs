@@ -3,6 +3,7 @@
 use super::Recorder;
 use super::membership::Verdict;
 use super::start::{self, Start};
+use crate::era::reason::Sign;
 use crate::message::{Answer, EraStatus, Reply, Route, Stage};
 use crate::store::Store;
 
@@ -31,9 +32,8 @@ impl Recorder {
         let Self { ledger, membership, tuning, now, .. } = self;
         let Some(start) = &mut self.start else {
             let unix_ms = self.unix_ms + now.as_millis() as u64;
-            let doubts = ledger.disk.doubts;
             let verdict =
-                membership.advance(self.attempt, doubts, &self.audit, tuning, *now, unix_ms);
+                membership.advance(self.attempt, ledger, &self.audit, tuning, *now, unix_ms);
             self.obey(verdict);
             return Ok(());
         };
@@ -43,8 +43,11 @@ impl Recorder {
             start::Progress::Going => {}
             start::Progress::Again => self.start_again(),
             start::Progress::OtherHistory => self.set_aside(store)?,
-            start::Progress::Doubt => self.doubt(),
-            start::Progress::Rejoined => self.open(),
+            start::Progress::Doubt => self.doubt_at(Sign::Peer),
+            start::Progress::Rejoined => {
+                membership.reason = None;
+                self.open()
+            }
             start::Progress::Closed => {
                 self.start = None;
                 membership.close(tuning, *now);
@@ -65,11 +68,11 @@ impl Recorder {
         }
         // A peer whose disk takes nothing can still say which starts it knows, or that it is starting.
         match &answer {
-            Answer::Starts(_) => {}
+            Answer::Starts(..) => {}
             Answer::EraStatus(status) if status.stage == Stage::Starting => {}
             _ => self.note_life(route.to),
         }
-        if let Answer::Starts(standing)
+        if let Answer::Starts(standing, _)
         | Answer::Survey(standing, ..)
         | Answer::EraStatus(EraStatus { standing, .. }) = &answer
             && peer.is_some()
@@ -89,7 +92,9 @@ impl Recorder {
                 let suffixes = if is_ours { &suffixes[..] } else { &[] };
                 match self.catch_up.take(peer, route.sent, suffixes, &mut self.ledger) {
                     Some(logs) => logs.into_iter().for_each(|log| self.cells.revisit(log)),
-                    None if !matches!(self.membership.stage, Stage::Marking { .. }) => self.doubt(),
+                    None if !matches!(self.membership.stage, Stage::Marking { .. }) => {
+                        self.doubt_at(Sign::Peer)
+                    }
                     None if self.is_covered => self.catch_up.forget(peer),
                     // The audit has chosen the peer's history.
                     None => self.set_aside(store)?,
@@ -98,7 +103,7 @@ impl Recorder {
                     self.catch_up.forget(peer);
                 }
             }
-            (answer @ (Answer::Starts(_) | Answer::Survey(..)), Some(peer)) => {
+            (answer @ (Answer::Starts(..) | Answer::Survey(..)), Some(peer)) => {
                 self.start.iter_mut().for_each(|start| start.hear(peer, &answer, &self.ledger));
             }
             (Answer::Pledge(pledge), Some(peer)) => self.adopt(peer, pledge),
@@ -107,6 +112,7 @@ impl Recorder {
                 let verdict = membership.hear(route, &answer, ledger, tuning, *now);
                 self.obey(verdict);
                 if let (Some(peer), Answer::EraStatus(status)) = (peer, &answer) {
+                    self.heard.note_stage(peer, [self.membership.stage, status.stage], self.now);
                     self.fetch_bases(peer);
                     self.write_off_with(peer, status);
                 }
@@ -122,6 +128,7 @@ impl Recorder {
             Verdict::Doubt => {
                 (self.ledger.disk.doubts, self.is_intact) = (true, false);
                 self.start_again();
+                self.membership.note_sign(Sign::Clock);
             }
             Verdict::End(ending) => self.end(ending),
         }

@@ -39,6 +39,8 @@ pub(super) struct Start {
     is_barred: bool,
     /// The peers that the survey found open.
     open: [Option<OpenPeer>; 2],
+    /// Whether each peer has last said that it serves with the other.
+    is_served: [bool; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -89,13 +91,17 @@ impl Start {
 
     pub fn hear(&mut self, peer: usize, answer: &Answer, ledger: &Ledger) {
         self.heard[peer] = match (self.round, answer) {
-            (Round::Starts, Answer::Starts(standing)) => Some((*standing, Vec::new())),
+            (Round::Starts, &Answer::Starts(standing, is_served)) => {
+                self.is_served[peer] = is_served;
+                Some((standing, Vec::new()))
+            }
             (Round::Survey, Answer::Survey(standing, logs, open))
                 if logs.len() == ledger.replicas.len() && self.skipped != Some(peer) =>
             {
                 self.open[peer] = open.clone().filter(|it| {
                     [it.lacks.len(), it.settled.len(), it.ends.len()] == [logs.len(); 3]
                 });
+                self.is_served[peer] = open.as_ref().is_some_and(|it| it.is_served);
                 Some((*standing, logs.clone()))
             }
             _ => return,
@@ -259,7 +265,9 @@ impl Start {
         let is_known = theirs.disk.starts[seat] == start
             || self.round == Round::Starts && theirs.disk.has_written_off(seat as u8, start);
         let are_in_step = is_known && own.disk.written_off != Some(ledger.peers[peer] as u8);
-        let may_be_recalled = ledger.is_linked && !without!(Recall);
+        // While the partners serve, the silent one lives, and a recall would only stop them.
+        let is_needed = !self.is_served[peer] || without!(RecallIsNeeded);
+        let may_be_recalled = ledger.is_linked && is_needed && !without!(Recall);
         own.is_paired_with(theirs)
             || own.suffices_with(theirs)
                 && are_in_step

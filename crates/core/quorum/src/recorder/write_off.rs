@@ -8,13 +8,15 @@
 //! remembers the other's until the third has served again, and no new machine takes that seat meanwhile (rule 23).
 
 use super::{Ledger, Recorder, Tuning};
-use crate::message::{Address, EraStatus};
+use crate::message::{Address, EraStatus, Stage};
 use crate::standing::Standing;
 use crate::store::DiskMeta;
 use core::time::Duration;
 
 /// A start beside one peer takes the next number, which must not pass for the end of a write-off.
 const GAP: u64 = 2;
+/// A peer that serves is taken to go on for so many times an opener's patience. That outlasts the stalls of a busy machine.
+const SERVES_ON: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Heard {
@@ -22,6 +24,8 @@ pub(super) struct Heard {
     since: Option<Duration>,
     /// When it last heard from each peer.
     last: [Option<Duration>; 2],
+    /// When each was last seen in this recorder's era, unless it has since been seen to leave.
+    in_era: [Option<Duration>; 2],
 }
 
 impl Heard {
@@ -42,6 +46,16 @@ impl Heard {
     pub fn note_receipt(&mut self, peer: usize, now: Duration) {
         if self.since != Some(now) {
             self.note(peer, now);
+            self.in_era[peer] = Some(now);
+        }
+    }
+
+    /// A peer that is marked for the same era is about to serve, but may never be told to.
+    pub fn note_stage(&mut self, peer: usize, [own, theirs]: [Stage; 2], now: Duration) {
+        match (own, theirs) {
+            _ if theirs.era().is_none() || theirs.era() != own.era() => self.in_era[peer] = None,
+            (Stage::Open { .. }, Stage::Marking { .. }) => {}
+            _ => self.in_era[peer] = Some(now),
         }
     }
 
@@ -55,6 +69,20 @@ impl Heard {
 }
 
 impl Recorder {
+    /// Whether it serves with a peer other than `asker`, so that its zone needs no era (rule 13). Receipts show that
+    /// even where a peer is too busy to answer.
+    pub(super) fn is_served_without(&self, asker: Address) -> bool {
+        let Self { ledger, heard, .. } = self;
+        let is_partner = |peer: usize| {
+            let address = ledger.address_of(peer);
+            address != asker
+                && ledger.disk.written_off != Some(address.seat)
+                && heard.in_era[peer]
+                    .is_some_and(|at| self.now < at + self.tuning.patience * SERVES_ON)
+        };
+        self.membership.is_open() && (0..2).any(is_partner)
+    }
+
     /// Puts off the write-off of a peer that may go on from where it was. Its peers could need it then, and
     /// it would need both.
     pub fn note_life(&mut self, of: Address) {

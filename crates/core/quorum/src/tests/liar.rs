@@ -331,7 +331,15 @@ fn a_wild_era_closes_nobody() {
             era.counter += 1 << 30;
         }
     };
-    assert_survives_only_with(Rule::Coherence, Lie::Answer(exaggerate));
+    assert_survives(Lie::Answer(exaggerate));
+    assert_needs(Rule::Coherence, || {
+        let mut trial = Trial { zone: Zone::running(1, 1), liar: 0, lie: Lie::Answer(exaggerate) };
+        let era = trial.zone.recorder(1).era();
+        for _ in 0..100 {
+            trial.run(1);
+            assert_eq!([1, 2].map(|seat| trial.zone.recorder(seat).era()), [era; 2]);
+        }
+    });
 }
 
 #[test]

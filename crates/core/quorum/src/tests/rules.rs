@@ -119,6 +119,10 @@ pub enum Rule {
     SureStartKeepsNumber,
     OneCountsTheSilence,
     ClosedStaysSure,
+    NeedAtPromise,
+    RecallIsNeeded,
+    ServedNeedsNoEra,
+    DoubtTravels,
 }
 
 thread_local! {

@@ -24,6 +24,7 @@ mod paths;
 mod races;
 mod reaction;
 mod repeaters;
+mod returns;
 mod rollback;
 mod seeds;
 mod sets;

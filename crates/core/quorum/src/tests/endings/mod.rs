@@ -71,9 +71,27 @@ fn draw(world: &World, runs: u64, tally: &mut Tally) -> Result<(), Failure> {
     })
 }
 
+/// The proposer stands still from any round on, the hold lapses, and the messages of that round are late by any time.
+fn stall(world: &World) -> Result<(), Failure> {
+    let runs = (0..LONG).flat_map(|rounds| (1..LONG).map(move |delay| (rounds, delay)));
+    runs.into_iter().try_for_each(|(rounds, delay)| {
+        let mut world = world.clone();
+        world.run(rounds).map_err(|harm| (harm, Vec::new()))?;
+        let late = world.upsets().into_iter().filter_map(|it| match it {
+            Upset::Delay(message, LONG) => Some(Upset::Delay(message, delay)),
+            _ => None,
+        });
+        let upsets = late.chain([Upset::Pause((0, 1)), Upset::Lapse(0)]);
+        let upsets = Vec::from_iter(upsets.map(|it| (world.round, it)));
+        let run = upsets.iter().try_for_each(|it| world.upset(it.1));
+        run.and_then(|()| rest(&mut world)).map_err(|harm| (harm, upsets))
+    })
+}
+
 #[track_caller]
 fn holds(world: World, upsets: usize, runs: u64) -> Tally {
     let mut tally = Tally::default();
+    stall(&world).unwrap();
     draw(&world, runs, &mut tally).and_then(|()| search(world, upsets, &mut tally)).unwrap();
     println!("{} runs went on, and {} ended", tally[0], tally[1]);
     tally
@@ -82,8 +100,11 @@ fn holds(world: World, upsets: usize, runs: u64) -> Tally {
 #[track_caller]
 fn shows(harm: Harm, rule: Rule, zones: Zones) {
     let (world, tally) = (changing(zones), &mut Tally::default());
-    let found =
-        removing(Some(rule), || draw(&world, 5_000, tally).and_then(|()| search(world, 2, tally)));
+    let found = removing(Some(rule), || {
+        stall(&world)
+            .and_then(|()| draw(&world, 25_000, tally))
+            .and_then(|()| search(world, 2, tally))
+    });
     let (found, upsets) = found.expect_err("the rule is not needed here");
     println!("without {rule:?}: {upsets:?}");
     assert_eq!(found, harm);

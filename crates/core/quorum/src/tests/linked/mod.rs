@@ -8,6 +8,7 @@ mod openings;
 mod outages;
 mod recalls;
 mod replacements;
+mod returns;
 mod scripts;
 mod storm;
 mod world;

@@ -36,6 +36,8 @@ pub enum Harm {
     Refused,
     /// A recorder sees a sign of two histories where there has only ever been one.
     Doubted,
+    /// Recorders that served have been closed, or their writer has had to start again, for nothing.
+    Stopped,
     Stuck,
 }
 

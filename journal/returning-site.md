@@ -1,0 +1,60 @@
+# A site that returns
+
+## The problem
+
+On 400 machines, a data centre came back from a partition, and all 29 zones closed twice, for 16 and 19 s. At three sites, a return stopped everything for 8.5 s.
+The other two sites had been serving throughout. Recorders logged no reason for an era, so the causes were found by reproducing them on one machine, in network namespaces.
+
+| Defect | What happened |
+|---|---|
+| A false doubt | A deposed leader heard its neighbours before its recorders, and found rows gone. It had 25 triggers to hear of a successor, but those were counted from the stall, so the partition had spent them. The written-off recorder beside it obeyed its demand for an audit. |
+| A needless recall | A returning recorder missed one peer's HTTP for 2 s, counted as recalled, and opened an era while both peers were committing. |
+| An outbid opener | An opener that was slow for 0.7 s was overtaken by a rival. It then canvassed again, and closed everybody again. Its own canvass counted as "an opener is at work", which kept it from rejoining. |
+
+They are of one kind. The canvass asked whether an era could open, and never whether one was needed.
+
+## The false doubt
+
+| Option | Verdict |
+|---|---|
+| Count the 25 triggers from the sign | Any heal that is more uneven than half a second defeats it. |
+| Wait until two recorders echo a later beat | Sound, but only a log with a standby has beats. An old boot that wakes beside its successor has the same false sign. |
+| **Wait until an entry is committed that was appended after the sign** | Two receipts of the writer's own epoch show that no successor had been elected at the sign. It needs nothing new in the log's protocol: an empty record is enough. |
+
+The other signs of a controller still count at once. Rows are used only once they are committed, so no successor can explain rows that contradict a digest.
+
+## An era needs a reason
+
+A closed recorder now opens an era only for its own doubt, for a change, or because its own zone has no two recorders serving. A zone that is in need has closed recorders of its own, so nobody need judge another zone.
+
+| Option for "is my zone served?" | Verdict |
+|---|---|
+| The canvass's answers alone | They grow old. A recorder that stands still between its canvass and its promises closes zones that have recovered. |
+| Every recorder checks at the promise | A recorder can judge only its own zone. The other zones would close while the zone in question refused. |
+| **The opener's two peers are asked first, and may refuse** | Once one has promised, two recorders of that zone are closed, and the need is a fact. It costs one round trip and one fsync. |
+
+The opener does not promise first itself. A promise that its peers then refused would stay on its disk, and would make every writer of the zone start again when it rejoined.
+
+A recorder serves with a peer if it has had that peer's receipts, or its answers from the same era, within three times an opener's patience. The old test used answers alone, within 0.7 s, and each peer is polled only every 0.6 s.
+The time is not `third_peer`, which an upgrade shortens to 150 ms for the life of the process.
+
+All of this only withholds promises and recalls. To the other rules that is the loss of a message, which they already allow.
+
+## What was left as it is
+
+- **A recorder with a doubt stops the majority again if a rival's era has opened without it.** The alternative was to store in the lineage that an era had replayed, and let that clear earlier doubts. But a doubt often comes from the
+  recorder's own copy, which that replay has not seen, and only three disks settle a fork. With the false doubt gone, every doubt is real evidence. The doubt does travel with the promise, so a rival replays too.
+
+## Wrong guesses
+
+- A peer that was marked for the same era counted as a partner for as long as it answered. The search of endings found a zone that then stood still for good: one recorder had been told to go, its opener had given up, and the two others waited
+  beside a recorder that said it was served. A marked peer now counts only until 2.1 s after the recorder has opened.
+- A closed recorder believed any open peer that said it was served. A faulty peer that claimed a later era then kept it out for good. It now believes neither peer while they name different eras.
+- I expected a returning recorder that had missed an era to be closed. After 5 s away it is starting instead, since it hears of its write-off first. The search has a third beginning for the short absence.
+
+## Checks
+
+| Check | Covers |
+|---|---|
+| `quorum`, `linked::returns` | 81 orders of a heal over four kinds of traffic, from three beginnings, with the site standing still from four rounds, or from each of 140 with `--ignored`. An opener stands still after each of its first 14 rounds. Each new rule is taken out once. |
+| `sim`, `returns` | Real controllers with standbys at three sites. Each node's cells and messages heal at random times within 5 s, and on odd seeds every recorder stalls too. |
