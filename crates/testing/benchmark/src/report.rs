@@ -150,9 +150,9 @@ impl Report<'_> {
 
     fn print_phases(&self, phases: &[Phase]) {
         println!(
-            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  elections  handovers  timer  fsync  network"
+            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network"
         );
-        let (mut fault_gaps, mut unknown) = (Histogram::default(), 0);
+        let (mut fault_gaps, mut unknown, mut moves) = (Histogram::default(), 0, Vec::new());
         for Phase { label, seconds, is_fault } in phases {
             let mut seen = self.seen(seconds);
             let breaks = self.breaks.iter().filter(|it| seconds.contains(&it.second));
@@ -177,17 +177,20 @@ impl Report<'_> {
             });
             let saved_gap = gaps.filter_map(within).max();
             println!(
-                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {elections:>10} {handovers:>10} {timer:>6} {fsync:>6} {network:>8}",
+                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8}",
                 seconds.start - self.window.start,
                 or_dash(self.slowest(seconds).map(|it| format!("{:.2}", it.0))),
                 or_dash(seen.ages.percentile(99)),
                 or_dash(saved_gap),
                 count(Outcome::Fell),
                 count(Outcome::Blinked),
+                elections + handovers,
             );
+            moves.push(format!("{elections} and {handovers} ({label})"));
             unknown += count(Outcome::Unknown);
             saved_gap.into_iter().filter(|_| *is_fault).for_each(|it| fault_gaps.add(it));
         }
+        println!("elections after a silence, and handovers: {}", moves.join(", "));
         if phases.len() > 1 {
             println!("saved gap at a fault or a change: {fault_gaps}");
         }
