@@ -189,6 +189,7 @@ outdated, with the test that keeps its scenario.
 | [reading-large-runs](reading-large-runs.md) | Why was `verify` hardly quicker than the cluster, and what spun on a stopped run? |
 | [surveys](surveys.md) | How does one client hear 168 servers within a second? |
 | [live-page](live-page.md) | What may the page call live, and where are incidents kept? |
+| [safety-settings](safety-settings.md) | How is every altered safety setting shown and recorded, even one that is added later? |
 | [events](events.md) | Where are events stored, and how does a value keep its time when a recorder was away? |
 | [outages-from-saved-times](outages-from-saved-times.md) | How do the saved times decide on outages, without reading months of them? |
 | [events-without-guesses](events-without-guesses.md) | How is every outage recorded, with no wall clock and no guessed grouping? |

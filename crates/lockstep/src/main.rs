@@ -13,6 +13,7 @@ mod migration;
 mod notice;
 mod operator;
 mod progress;
+mod protection;
 mod reading;
 mod rehearsal;
 mod renames;

@@ -3,10 +3,12 @@ use crate::exit::{BadInput, refuse};
 use crate::launch::LaunchArgs;
 use crate::migration::{MigrationArgs, identities};
 use crate::operator::OperatorArgs;
+use crate::protection::{self, ProtectionArgs};
 use crate::takeover::{blame, tell};
 use crate::{notice, renames};
 use anyhow::Result;
 use carry::Refusal::Unconfirmed;
+use deploy::safety::{Alteration, Columns, Safety, alterations};
 use deploy::{Cluster, Form, InputMode};
 use provision::{Deployment, NextPlan, Planned, Roster, RunOptions, bundles};
 use service::Error::{Abandoned, Carry, Stalled};
@@ -22,7 +24,7 @@ const LISTED: usize = 20;
 /// Move a running cluster to a new model, placement, set of hosts or timing, at one tick.
 ///
 /// State that is not proved to stay the same needs a migration file, which it drafts for you to confirm.
-/// It lists what is carried over, started afresh and dropped. With `--yes` it makes the change, and
+/// It lists each setting that it alters, and what is carried over, started afresh and dropped. With `--yes` it makes the change, and
 /// prints the new plan's first tick. Inputs, field declarations, the seed, `--ticks` and `--keep` stay
 /// as they are unless they are given. Give the plan's options again.
 #[derive(clap::Args)]
@@ -52,6 +54,8 @@ pub struct Args {
     launch: LaunchArgs,
     #[command(flatten)]
     migration: MigrationArgs,
+    #[command(flatten)]
+    protection: ProtectionArgs,
     #[command(flatten)]
     operator: OperatorArgs,
     /// Change nothing, and list each stream that would have differed if the change had been made this
@@ -173,6 +177,11 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
         listing.add("rights that a rename ends", losses.iter().map(String::as_str).collect());
     }
     listing.add_model(&cluster, &change, &planned);
+    listing.add_settings(&cluster, &run_options, &planned.graph);
+    let carry = if let Course::Even(carry) = &change.course { Some(&**carry) } else { None };
+    let losses = protection::losses(&cluster, carry, (&planned.graph, &run_options.field));
+    let title = "warning: signals that lose a driver, a link or a safe value, and need --unprotect";
+    listing.add(title, losses.clone());
     eprint!("{}", listing.text);
 
     if !yes {
@@ -180,6 +189,7 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
         eprintln!("nothing was changed; add --yes to make the change");
         return Ok(None);
     }
+    args.protection.check(&losses)?;
     let next = match args.bundles.as_deref().zip(deployment.as_ref()) {
         Some((root, deployment)) => {
             NextPlan::deployed((root, &cluster), (&planned, deployment), &run_options)
@@ -263,6 +273,27 @@ impl Lists {
             names.iter().take(*most).for_each(|name| *text += &format!("  {name}\n"));
             if names.len() > *most {
                 *text += &format!("  and {} more, which --all lists\n", names.len() - *most);
+            }
+        }
+    }
+
+    /// No alteration is left out, though some of its signals may be.
+    fn add_settings(&mut self, cluster: &Cluster, options: &RunOptions, graph: &flatten::Graph) {
+        let inputs = Vec::from_iter(graph.inputs.iter().map(|it| &it.column));
+        // Only the kind of source counts.
+        let file = options.file.as_ref().map(|_| InputMode::File { ticks: u64::MAX, checksum: 0 });
+        let [old, new] = [&cluster.settings, &options.settle(file)].map(Safety::of);
+        let columns =
+            Columns { inputs, outputs: graph.outputs.iter().map(|it| &it.column).collect() };
+        for it @ Alteration { setting, subjects, .. } in
+            &alterations([(&old, &cluster.manifest.columns()), (&new, &columns)])
+        {
+            match subjects.is_empty() {
+                true => self.text += &format!("the {setting} goes {}\n", it.way()),
+                false => self.add(
+                    &format!("the {setting} goes {}", it.way()),
+                    subjects.iter().map(String::as_str).collect(),
+                ),
             }
         }
     }

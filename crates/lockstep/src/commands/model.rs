@@ -8,12 +8,13 @@ use std::path::{Component, Path, PathBuf};
 
 const PLACEMENT: &str = "placement.csv";
 
-/// Print the model that a run has or had, or its placement. Give them to `change` to go back.
+/// Print the model that a run has or had, its placement or its settings. Give the first two to `change` to go back.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   lockstep model --dir run --list
   lockstep model --dir run --at 1500 > earlier.lus
-  lockstep model --dir run --at 1500 --placement > earlier.csv")]
+  lockstep model --dir run --at 1500 --placement > earlier.csv
+  lockstep model --dir run --at 1500 --settings")]
 pub struct Args {
     #[command(flatten)]
     run: DirArgs,
@@ -23,6 +24,9 @@ pub struct Args {
     /// Print the placement rather than the model.
     #[arg(long)]
     placement: bool,
+    /// Print the safety settings as CSV: each signal's source and safe value, and all limits.
+    #[arg(long, conflicts_with_all = ["placement", "out", "list"])]
+    settings: bool,
     /// Write the model, the files that it includes and its placement into this new directory.
     #[arg(long, value_name = "DIR", conflicts_with = "placement")]
     out: Option<PathBuf>,
@@ -31,7 +35,7 @@ pub struct Args {
     list: bool,
 }
 
-pub fn run(Args { run, at, placement, out, list }: Args) -> Result<()> {
+pub fn run(Args { run, at, placement, settings, out, list }: Args) -> Result<()> {
     let (cluster, mut stdout) = (Cluster::open(&run.dir)?, io::stdout().lock());
     let (editions, plans) = (cluster.editions()?, cluster.plans());
     if list {
@@ -41,6 +45,9 @@ pub fn run(Args { run, at, placement, out, list }: Args) -> Result<()> {
         return Ok(plans.iter().try_for_each(line)?);
     }
     let tick = at.unwrap_or(u64::MAX);
+    if settings {
+        return print_settings(&cluster, tick, stdout);
+    }
     let plan = plans.iter().rfind(|it| it.from <= tick).expect("the first plan holds from tick 0");
     let model = &editions[plan.edition].model;
     let no_placement = "an earlier release made this plan, or its ticks have been dropped, so its placement is not stored";
@@ -71,6 +78,28 @@ pub fn run(Args { run, at, placement, out, list }: Args) -> Result<()> {
     eprintln!("note: this model ran with --main {}{prover}", model.main);
     crate::arguments::tell_if_outdated(model);
     Ok(())
+}
+
+fn print_settings(cluster: &Cluster, tick: u64, mut out: impl Write) -> Result<()> {
+    let periods = cluster.periods();
+    let period = periods.iter().rfind(|it| it.from <= tick).expect("the first holds from tick 0");
+    let Some(safety) = &period.safety else {
+        refuse!("an earlier release ended the plan of tick {tick}, so its settings are not stored");
+    };
+    let Some(columns) = &period.columns else {
+        refuse!(
+            "the plan of tick {tick} has been dropped with its ticks; an older backup may have it"
+        );
+    };
+    let cell = |text: &str| match text.contains([',', '"']) {
+        true => format!("\"{}\"", text.replace('"', "\"\"")),
+        false => text.into(),
+    };
+    let mut text = String::from("setting,signal,value\n");
+    for (setting, values) in &safety.table(columns) {
+        text.extend(values.iter().map(|it| format!("{setting},{},{}\n", cell(it.0), cell(it.1))));
+    }
+    Ok(out.write_all(text.as_bytes())?)
 }
 
 /// Keeps the files' places relative to each other, and gives the path of the main file.

@@ -174,7 +174,12 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
             run_options.ages_ms =
                 ages_ms(&cluster.settings, (&origin, &model.1), &mut run_options)?;
             service::tie_to_resume(&cluster, &mut run_options.field).map_err(takeover::blame)?;
-            ("resuming", dir.resume(&cluster, &run_options)?)
+            let tick = || {
+                let saved = monitor::Saved::read(&cluster);
+                let open = saved.streams.iter().flatten().filter(|it| it.stop.is_none());
+                open.filter_map(|it| it.next).min().unwrap_or(0)
+            };
+            ("resuming", dir.resume(&cluster, &run_options, tick)?)
         }
     };
     tracing::info!(

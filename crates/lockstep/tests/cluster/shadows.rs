@@ -4,7 +4,6 @@ use crate::fixture::await_standstill;
 use crate::support::{Background, Sandbox, eventually};
 use deploy::api::Action;
 use serde_json::Value;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A cycle of four hops with one delay. Only `c` has the constant.
 const RING: &str = "node main() returns (a, b, c, d: int);
@@ -38,7 +37,7 @@ fn corrupt<'a>(site: &Sandbox, shadows: &'a [Value]) -> &'a str {
     let mut places = (0..share.len()).filter(|&at| share[at..].starts_with(&STORED_CONSTANT));
     let place = places.nth_back(hosts.count() - usize::from(host > "c2")).unwrap();
     share[place] += 1;
-    let checksum = xxh3_64(&share[12..]).to_le_bytes();
+    let checksum = deploy::stored::checksum(share[0].into(), &share[12..]).to_le_bytes();
     share[4..12].copy_from_slice(&checksum);
     std::fs::write(&path, share).unwrap();
     site.list_files_anew("run");

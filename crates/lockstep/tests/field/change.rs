@@ -37,7 +37,7 @@ fn an_input_leaves_the_field_only_when_that_is_asked_for() {
     let lossy = CHANGE.replace("--yes", "--safe safe.csv");
     site.expect(2, "takes the safe value from 1 signal, `aspect` first", &lossy);
     site.expect(2, "would fall to a safe value", &format!("{CHANGE} --max-age-ms 20"));
-    site.ok(&format!("{CHANGE} --no-field key"));
+    site.ok(&format!("{CHANGE} --no-field key --unprotect key"));
     site.ok("set --dir run key true");
     rewrite(&site, &[("track", "circuit")]);
     site.write("carry.csv", "signal,from\ncircuit,track\n");
@@ -191,7 +191,7 @@ fn a_track_that_leaves_the_field_stays_occupied_whether_it_was_read_or_substitut
         site.ok("backup --dir run --out copy");
         let leave = "--no-field track --no-field train --no-safe t* --safe lamp.csv";
         site.write("lamp.csv", "signal,value\naspect,Red\n");
-        site.ok(&format!("{CHANGE} {leave}"));
+        site.ok(&format!("{CHANGE} {leave} --unprotect t*"));
         drop(field);
         assert_eq!(last_of_track(&site, "run"), "true,false");
 

@@ -69,7 +69,7 @@ fn a_driver_that_has_missed_a_plan_repeats_none_of_its_earlier_trains() {
         })
     };
     let before = latched(TRAINS, 0).len();
-    for option in ["--no-field", "--field"] {
+    for option in ["--unprotect track --no-field", "--field"] {
         site.ok(&format!(
             "change --dir run model.lus --placement placement.csv {option} track --yes"
         ));

@@ -18,6 +18,7 @@ mod moves;
 mod owners;
 mod rejoining;
 mod sensors;
+mod settings;
 mod slow_moves;
 mod standby;
 mod switches;

@@ -67,7 +67,7 @@ fn an_input_that_a_change_brings_back_is_nobodys() {
     field.scan(CLEAR);
     field.until(is_live("Green"));
     let change = "change --dir run model.lus --placement placement.csv --yes";
-    site.ok(&format!("{change} --no-field track"));
+    site.ok(&format!("{change} --no-field track --unprotect track"));
     field.await_refusal("no longer have `track`");
     site.ok(&format!("{change} --field track"));
     eventually("another driver takes it", || {

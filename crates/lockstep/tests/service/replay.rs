@@ -75,7 +75,9 @@ fn long_history(site: &Sandbox, ticks: u64) -> Vec<std::path::PathBuf> {
         (0..1_000).for_each(|_| _ = replay.step(&[Some(1)]));
     }
     let mut past = Past { editions: cluster.editions().unwrap(), ..Past::default() };
-    past.close(&cluster.manifest, vec![heads[heads.len() - 1].name], |_| (0..ticks, None));
+    past.close((&cluster.manifest, &cluster.settings), vec![heads[heads.len() - 1].name], |_| {
+        (0..ticks, None)
+    });
     cluster.ended(past, tempfile::tempdir().unwrap().into()).write_backup(&dir).unwrap();
     heads.iter().map(|head| shelf.path(head.name)).collect()
 }

@@ -83,7 +83,7 @@ impl Sandbox {
         let mut bytes = fs::read(self.path(name)).unwrap();
         let place = bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
         bytes[place..][..text.len()].copy_from_slice(other.as_bytes());
-        let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[12..]).to_le_bytes();
+        let checksum = deploy::stored::checksum(bytes[0].into(), &bytes[12..]).to_le_bytes();
         bytes[4..12].copy_from_slice(&checksum);
         fs::write(self.path(name), bytes).unwrap();
     }

@@ -37,6 +37,7 @@ fn error_after(turn: StatusCode, answer: (StatusCode, &'static str)) -> Error {
         bound_hz: 50.0,
     };
     let settings = Settings {
+        superseded: Vec::new(),
         keep_seconds: None,
         inputs: InputMode::Manual,
         tick_limit: None,

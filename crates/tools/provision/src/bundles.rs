@@ -131,7 +131,7 @@ pub fn write(
             let mut keepers =
                 dirs.iter().zip(&shares).filter(|it| it.1.first_zone_seat().is_some());
             keepers.try_for_each(|(dir, _)| ended.back_up_events(dir).map(drop))?;
-            files.insert(names::PAST.into(), stored::encode(&handover.past));
+            files.insert(names::PAST.into(), handover.past.encode());
         }
         let clients = [names::client_dir(draft), names::reader_dir(draft)];
         for (dir, credentials) in clients.iter().zip([authority.client()?, authority.reader()?]) {

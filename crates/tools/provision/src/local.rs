@@ -172,18 +172,19 @@ impl RunDir {
         Ok(bundle)
     }
 
-    /// Takes up the stored plan under new settings.
+    /// Takes up the stored plan under new settings. `tick` gives the first that some stream lacks.
     pub fn resume(
         &mut self,
         cluster: &Cluster,
         run_options: &RunOptions,
+        tick: impl FnOnce() -> u64,
     ) -> Result<HostBundle, Error> {
         self.finish_creating()?;
         handover::abandon(&self.path)?;
         let mut bundle = HostBundle::open(&self.path, &self.path)?;
         let file = self.check_history(cluster, &bundle, run_options.file.as_deref());
         let file = file.inspect_err(|_| feed::tidy(&self.path, cluster.settings.inputs))?;
-        bundle.set_settings(run_options.settle(file));
+        bundle.set_settings(run_options.settle(file).after(&cluster.settings, tick));
         let last_port = bundle.host().base_port;
         self.announce(&mut bundle, Some(last_port))?;
         Ok(bundle)

@@ -41,7 +41,7 @@ impl RunOptions {
     }
 
     /// `file` is what became of the input file, if there is one.
-    pub(crate) fn settle(&self, file: Option<InputMode>) -> Settings {
+    pub fn settle(&self, file: Option<InputMode>) -> Settings {
         let inputs =
             file.unwrap_or(if self.random { InputMode::Random } else { InputMode::Manual });
         let length = if let InputMode::File { ticks, .. } = inputs { Some(ticks) } else { None };
@@ -57,6 +57,7 @@ impl RunOptions {
             field: self.field.clone(),
             ages_ms: self.ages_ms.clone(),
             keep_seconds: self.keep_seconds,
+            superseded: Vec::new(),
         }
     }
 }

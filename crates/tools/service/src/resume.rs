@@ -318,7 +318,7 @@ fn close(
     let ends: HashMap<_, _> =
         heads.iter().flat_map(|it| it.extents()).map(|it| (it.column, it.next)).collect();
     past.close(
-        &timeline.cluster.manifest,
+        (&timeline.cluster.manifest, &timeline.cluster.settings),
         heads.iter().map(|head| head.name).collect(),
         |column| {
             let (track, mut ticks) = (saved.of(column), saved.of(column).logged());

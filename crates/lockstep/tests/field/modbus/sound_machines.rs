@@ -60,7 +60,7 @@ fn a_standbys_gateway_writes_the_safe_value_that_it_has_kept_through_two_changes
         });
     await_words(&device, board, &[80]);
     site.write("safe.csv", "signal,value\nspeed,10\n");
-    for option in ["--safe safe.csv", "--no-safe speed"] {
+    for option in ["--safe safe.csv", "--no-safe speed --unprotect speed"] {
         site.ok(&format!("change model.lus --placement placement.csv --dir run --yes {option}"));
         site.await_more("run", 25);
     }

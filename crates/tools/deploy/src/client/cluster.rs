@@ -221,10 +221,14 @@ impl Cluster {
             Ok::<_, Error>(network)
         };
         let network = network.map_or_else(as_client, Ok)?;
-        let past = match form {
+        let mut past = match form {
             Form::Released => Past { stamp: Past::stamp(dir), ..Past::default() },
             Form::Planned | Form::Backup => Past::read(dir)?,
         };
+        if form == Form::Backup {
+            // One of an earlier release has them only in its settings.
+            past.keep_safety(&settings);
+        }
         manifest.sites.extend(past.sites.iter().cloned());
         manifest.gaps = past.gaps(&manifest.streams);
         let cluster = Self {

@@ -6,13 +6,12 @@ use crate::error::{At, Error};
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use std::{fs, path::Path};
 use trace::checked;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Format 5 is that of [an outline](crate::outline).
-/// No checksum covers the number, so 6 is left out: one flipped bit would make it [`EARLIER_FORMAT`].
-pub(crate) const FORMAT: u32 = 8;
-/// [`FORMAT`] has only added variants to it.
-const FORMAT_OF_0_5: u32 = 7;
+/// Only [a past](crate::outline) differs from the formats before.
+pub(crate) const FORMAT: u32 = 9;
+/// Those of 0.5.0 and 0.6.0. Format 5 was that of an outline, and 6 was never used.
+const FORMATS_OF_0_5_AND_0_6: [u32; 2] = [7, 8];
 /// That of 0.4.0. [`FORMAT`] has only added variants and last fields, so both decode alike.
 /// Lower ones are [`crate::released`].
 pub(crate) const EARLIER_FORMAT: u32 = 4;
@@ -26,7 +25,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn encode_as(format: u32, value: &impl Serialize) -> Vec<u8> {
     let body = postcard::to_stdvec(value).expect("stored types serialize, and paths are UTF-8");
-    [&format.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
+    [&format.to_le_bytes()[..], &checksum(format, &body).to_le_bytes(), &body].concat()
+}
+
+/// From format 9 on it covers the number too, so that no flipped bit makes a file one of another format.
+pub fn checksum(format: u32, body: &[u8]) -> u64 {
+    xxh3_64_with_seed(body, if format < 9 { 0 } else { format.into() })
 }
 
 /// The value in bytes that [`encode`] has just made.
@@ -53,7 +57,8 @@ fn read_with<T>(
     decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
 ) -> Result<T, Error> {
     let decode = |found, body: &[u8]| {
-        let is_known = [EARLIER_FORMAT, FORMAT_OF_0_5, FORMAT].contains(&found);
+        let is_known =
+            [EARLIER_FORMAT, FORMAT].contains(&found) || FORMATS_OF_0_5_AND_0_6.contains(&found);
         is_known.then(|| decode(body)).transpose().map(|it| it.ok_or(found))
     };
     read_up_to(path, FORMAT, decode)?.map_err(|found| Error::Format {
@@ -81,12 +86,12 @@ pub(crate) fn read_up_to<T>(
     let parts = bytes
         .split_first_chunk()
         .and_then(|(format, rest)| Some((format, rest.split_first_chunk()?)));
-    let (format, (checksum, body)) = parts.ok_or_else(|| damaged(path, "it is cut short"))?;
+    let (format, (sum, body)) = parts.ok_or_else(|| damaged(path, "it is cut short"))?;
     match u32::from_le_bytes(*format) {
         found if !(1..=newest).contains(&found) => {
             Err(Error::Format { path: path.into(), found, newest })
         }
-        format if u64::from_le_bytes(*checksum) == xxh3_64(body) => {
+        format if u64::from_le_bytes(*sum) == checksum(format, body) => {
             decode(format, body).map_err(|cause| damaged(path, cause))
         }
         _ => Err(damaged(path, "its checksum is wrong")),
@@ -148,7 +153,8 @@ mod tests {
         for bit in 0..8 * whole.len() {
             let mut flipped = whole.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(matches!(decode(&flipped).unwrap_err(), Error::Format { .. }), bit < 32);
+            let is_unknown = u32::from_le_bytes(*flipped.first_chunk().unwrap()) > FORMAT;
+            assert_eq!(matches!(decode(&flipped).unwrap_err(), Error::Format { .. }), is_unknown);
             assert!(matches!(decode(&whole[..bit / 8]), Err(Error::Damaged { .. })));
         }
     }

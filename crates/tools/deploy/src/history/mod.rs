@@ -2,3 +2,4 @@
 
 pub mod outline;
 pub mod past;
+pub mod periods;

@@ -9,8 +9,8 @@ use crate::{At, Error, ModelText, inventory, names, stored};
 use std::collections::BTreeMap;
 use std::path::Path;
 
-/// Of a `past.bin` that has an outline. One that has a whole past has [`stored::FORMAT`].
-const FORMAT: u32 = 5;
+/// Up to release 0.6.0, that of a `past.bin` with an outline.
+const OUTLINE_OF_0_6: u32 = 5;
 const ZSTD_LEVEL: i32 = 3;
 
 /// By zone of an earlier plan, the tick below which its outputs have been pruned.
@@ -38,6 +38,13 @@ impl Past {
             sites: self.sites.clone(),
             base: self.base,
             placements: placement.into_iter().collect(),
+            safety: self
+                .safety
+                .iter()
+                .next_back()
+                .map(|(&at, it)| (at, it.clone()))
+                .into_iter()
+                .collect(),
             stamp: None,
         }
     }
@@ -49,20 +56,20 @@ impl Past {
 
     /// The bytes of a `past.bin` that has all of it.
     pub fn encode(&self) -> Vec<u8> {
-        stored::encode(self)
+        stored::encode(&(None::<Prunes>, self, &self.safety))
     }
 
     /// The bytes of `earlier.bin`.
     pub fn encode_as_earlier(&self) -> Vec<u8> {
-        zstd::encode_all(&stored::encode(self)[..], ZSTD_LEVEL).expect("a vector has room")
+        zstd::encode_all(&self.encode()[..], ZSTD_LEVEL).expect("a vector has room")
     }
 
     /// The bytes of `past.bin`, for an outline whose last edition is the plan's.
     pub fn encode_as_outline(&self, prunes: &Prunes) -> Vec<u8> {
-        stored::encode_as(FORMAT, &(prunes, self))
+        stored::encode(&(Some(prunes), self, &self.safety))
     }
 
-    /// The outline or the whole past in the bytes of a `past.bin` that has just been made.
+    /// The outline or the whole past in bytes that have been checked, or have just been made.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let format = u32::from_le_bytes(*bytes.first_chunk()?);
         Some(decode(format, bytes.get(stored::HEADER as usize..)?).ok()?.1)
@@ -88,6 +95,7 @@ impl Past {
         self.editions.iter_mut().zip(earlier.editions).for_each(|(it, whole)| *it = whole);
         self.chapters.iter_mut().zip(earlier.chapters).for_each(|(it, whole)| *it = whole);
         self.placements.extend(earlier.placements);
+        self.safety.extend(earlier.safety);
     }
 
     /// The tick from which no stream has lost a value to a prune or to the floor.
@@ -116,7 +124,9 @@ impl Past {
 /// Only an outline has prunes.
 fn decode(format: u32, body: &[u8]) -> postcard::Result<(Option<Prunes>, Past)> {
     match format {
-        FORMAT => postcard::from_bytes(body).map(|(prunes, past)| (Some(prunes), past)),
+        9.. => postcard::from_bytes(body)
+            .map(|(prunes, past, safety)| (prunes, Past { safety, ..past })),
+        OUTLINE_OF_0_6 => postcard::from_bytes(body).map(|(prunes, past)| (Some(prunes), past)),
         _ => postcard::from_bytes(body).map(|past| (None, past)),
     }
 }
@@ -138,5 +148,5 @@ fn read_earlier(dir: &Path) -> Result<Past, Error> {
     inventory::check(dir, &[names::EARLIER])?;
     let path = dir.join(names::EARLIER);
     let bytes = std::fs::File::open(&path).and_then(zstd::decode_all).at(&path)?;
-    stored::decode(&bytes).ok_or_else(|| stored::damaged(&path, "it has no past"))
+    Past::decode(&bytes).ok_or_else(|| stored::damaged(&path, "it has no past"))
 }

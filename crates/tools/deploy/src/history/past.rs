@@ -33,6 +33,9 @@ pub struct Past {
     /// By chapter, each [`Manifest::placement`] that differs from the placement before it.
     #[serde(deserialize_with = "stored::unless_at_end")]
     pub placements: BTreeMap<usize, Option<String>>,
+    /// Likewise by chapter. [`crate::outline`] stores it after the rest, from format 9 on.
+    #[serde(skip)]
+    pub safety: BTreeMap<usize, crate::periods::PlanSafety>,
     /// Of the file that it was read from.
     #[serde(skip)]
     pub stamp: Option<[u8; 12]>,
@@ -306,10 +309,10 @@ impl Past {
         streams.iter().enumerate().filter_map(gap).collect()
     }
 
-    /// Adds the chapter of the plan with this manifest. `kept` gives the ticks and the end of each column.
+    /// Adds the chapter of the plan with this manifest and these settings. `kept` gives the ticks and the end of each column.
     pub fn close(
         &mut self,
-        manifest: &Manifest,
+        (manifest, settings): (&Manifest, &crate::Settings),
         heads: Vec<Name>,
         kept: impl Fn(volumes::Column) -> (Range<u64>, Option<Stop>),
     ) {
@@ -334,6 +337,7 @@ impl Past {
             self.placements.insert(self.chapters.len(), manifest.placement.clone());
         }
         self.chapters.push(chapter);
+        self.keep_safety(settings);
     }
 
     /// The [`Manifest::placement`] of a chapter's plan.

@@ -7,6 +7,7 @@ pub mod manifest;
 pub mod model_text;
 pub mod opening;
 pub mod plan_info;
+pub mod safety;
 pub mod settings;
 pub mod share;
 pub mod steps;

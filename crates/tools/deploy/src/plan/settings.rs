@@ -1,6 +1,7 @@
 //! What may change from one start of a run to the next.
 
 use crate::FieldSettings;
+use crate::safety::{Safety, Superseded};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,9 +23,26 @@ pub struct Settings {
     /// History is dropped once it is older than this.
     #[serde(default)]
     pub keep_seconds: Option<u64>,
+    /// Those of this plan's earlier starts, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub superseded: Vec<Superseded>,
 }
 
 impl Settings {
+    /// For a start of the plan that has had the `earlier` settings. `tick` gives the first that some stream lacks.
+    pub fn after(mut self, earlier: &Self, tick: impl FnOnce() -> u64) -> Self {
+        let safety = Safety::of(earlier);
+        self.superseded = earlier.superseded.clone();
+        if safety != Safety::of(&self) {
+            self.superseded.push(Superseded {
+                safety,
+                until: tick(),
+                time_ms: crate::events::unix_ms(),
+            });
+        }
+        self
+    }
+
     pub fn keep_ticks(&self) -> Option<u64> {
         self.keep_seconds.map(|it| (it as f64 * trace::TICK_HZ) as u64)
     }

@@ -59,6 +59,7 @@ pub(crate) fn bring_forward(cluster: &Cluster, shelf: &Shelf) -> Result<Past, Er
     if !crate::client::cluster::is_backup(&cluster.dir, &cluster.manifest) {
         close_logs(cluster, &roots, shelf, &mut past)?;
     }
+    past.keep_safety(&cluster.settings);
     Ok(past)
 }
 
@@ -90,6 +91,6 @@ fn close_logs(
         let zone = zone::Zone::new(number, (0..).zip(seats).map(open).collect(), &floors)?;
         heads.push(zone.convert(shelf, &mut kept)?);
     }
-    past.close(&manifest, heads, |column| kept[&column].clone());
+    past.close((&manifest, &cluster.settings), heads, |column| kept[&column].clone());
     Ok(())
 }

@@ -74,6 +74,8 @@ pub struct Event {
     /// The name of the bundle that gave a command, was denied, or was revoked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub operator: Option<String>,
+    #[serde(flatten)]
+    pub alteration: Option<deploy::safety::Alteration>,
     /// Its hash.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<String>,
@@ -222,7 +224,7 @@ impl Events {
         let grouping = context.grouping;
         let (places, absences) = (&Places::of(timeline, context), &hosts::absences(timeline));
         let mut faults = Faults::of(timeline);
-        let mut all = context.models.changes(timeline);
+        let mut all = context.models.changes(timeline, grouping);
         all.extend(commands(timeline, grouping));
         all.extend(sets::noted(timeline, context.models));
         all.extend(denials(timeline, grouping));

@@ -1,10 +1,11 @@
 //! The models that a run has had, and its changes.
 
-use super::Event;
 use super::timeline::{Life, Seen, Timeline};
+use super::{Event, Grouping};
 use deploy::Cluster;
 use deploy::events::Fact;
 use deploy::past::Edition;
+use deploy::safety::Alteration;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The first host follows a change within this time, unless the clock that dated the change was wrong.
@@ -22,6 +23,33 @@ pub(crate) struct Models {
     pub(super) ends: Vec<HashMap<String, u64>>,
     /// By turn, for each plan whose inputs `--keep` has forgotten: the least and the greatest that those ends may be.
     pub(super) forgotten: HashMap<usize, [u64; 2]>,
+    /// By turn, the settings that a plan or one of its starts has altered.
+    altered: BTreeMap<usize, Vec<Altered>>,
+}
+
+#[derive(Clone, Debug)]
+struct Altered {
+    tick: u64,
+    /// None for the plan's first settings.
+    resumed_ms: Option<u64>,
+    alteration: Alteration,
+}
+
+impl Altered {
+    /// `occasion` gives its time and its operator.
+    fn events(&self, occasion: &Event, grouping: Grouping) -> Vec<Event> {
+        let Self { tick, alteration, .. } = self;
+        let event = |subjects: &[String]| {
+            let part = Alteration { subjects: subjects.into(), ..alteration.clone() };
+            let event = Event::new("setting", occasion.time_ms, format!("{part} at tick {tick}"));
+            let (signals, tick, order) = (subjects.into(), Some(*tick), occasion.order);
+            Event { signals, tick, order, alteration: Some(part), ..event }.by(&occasion.operator)
+        };
+        match &alteration.subjects[..] {
+            all @ [_, _, ..] if grouping == Grouping::Apart => all.chunks(1).map(event).collect(),
+            all => vec![event(all)],
+        }
+    }
 }
 
 /// Tells what hosts saw of ticks that came after a backup, in a run that has gone on from that backup.
@@ -79,7 +107,16 @@ impl Models {
         let ends = chapters.iter().map(|chapter| {
             chapter.inputs.iter().map(|it| (it.column.name.clone(), it.ticks.end)).collect()
         });
-        Ok(Self { editions, replans, plans, ends: ends.collect(), forgotten })
+        let (periods, mut altered) = (cluster.periods(), BTreeMap::<_, Vec<_>>::new());
+        for (before, it) in periods.iter().zip(&periods[1..]) {
+            let dated =
+                |alteration| Altered { tick: it.from, resumed_ms: it.resumed_ms, alteration };
+            altered
+                .entry(it.turn)
+                .or_default()
+                .extend(it.alterations_since(before).into_iter().map(dated));
+        }
+        Ok(Self { editions, replans, plans, ends: ends.collect(), forgotten, altered })
     }
 
     pub(super) fn restores(&self, timeline: &Timeline) -> Restores<'_> {
@@ -107,7 +144,7 @@ impl Models {
     }
 
     /// A change that kept the edition is dated by the first host that followed it.
-    pub(super) fn changes(&self, timeline: &Timeline) -> Vec<Event> {
+    pub(super) fn changes(&self, timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
         let mut followed = BTreeMap::<usize, Seen>::new();
         let mut operators = BTreeMap::new();
         for &seen in &timeline.all {
@@ -138,12 +175,32 @@ impl Models {
                 change(turn, time_ms, tick, hash),
                 first.filter(|it| it.at.abs_diff(time_ms) > FOLLOWED_MS),
             );
-            Event { order: distant.map_or(event.order, |it| it.order), ..event }
+            (turn, Event { order: distant.map_or(event.order, |it| it.order), ..event })
         });
         let replans = self.replans.iter().filter_map(|(turn, &tick)| {
             let (first, hash) = (followed.get(turn)?, &self.editions.get(self.plans[*turn].1)?.2);
-            Some(first.placed(change(Some(*turn), first.observation.time_ms, tick, hash)))
+            Some((
+                Some(*turn),
+                first.placed(change(Some(*turn), first.observation.time_ms, tick, hash)),
+            ))
         });
-        editions.chain(replans).collect()
+        let (turns, mut all): (Vec<_>, Vec<_>) = editions.chain(replans).unzip();
+        for (&turn, altered) in &self.altered {
+            let change = turns.iter().position(|&it| it == Some(turn)).map(|it| all[it].clone());
+            for it in altered {
+                let dated = |time_ms| Event {
+                    order: timeline.order_of(time_ms),
+                    ..Event::new("", time_ms, String::new())
+                };
+                // A restore is dated by the first host that ran it.
+                let restore = || {
+                    let runs = |it: &&Seen| matches!(*it.fact, Fact::Placed { plan, .. } if plan == self.plans[turn].0);
+                    Some(timeline.all.iter().find(runs)?.event("", String::new()))
+                };
+                let occasion = it.resumed_ms.map(dated).or(change.clone()).or_else(restore);
+                all.extend(occasion.iter().flat_map(|occasion| it.events(occasion, grouping)));
+            }
+        }
+        all
     }
 }

@@ -130,7 +130,8 @@ impl Change<'_> {
     /// Adds the old plan's chapter, which these volumes end in this state.
     fn close(&self, past: &mut Past, rests: &[Volume], state: Vec<u8>) {
         let kept = |column| (self.ends.of(column).logged(), self.ends.of(column).stop());
-        past.close(&self.timeline.cluster.manifest, rests.iter().map(Volume::name).collect(), kept);
+        let deploy::Cluster { manifest, settings, .. } = self.timeline.cluster;
+        past.close((manifest, settings), rests.iter().map(Volume::name).collect(), kept);
         past.take_floor(rests);
         let chapter = past.chapters.last_mut().expect("it has just been added");
         chapter.closing = Some((self.old.tick(), state));
