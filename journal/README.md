@@ -107,6 +107,7 @@ outdated, with the test that keeps its scenario.
 | [stale-invitations](stale-invitations.md) | Why did lamps fall every ten seconds, after some calm minutes? |
 | [time-outs](time-outs.md) | How long may a leader be silent, on machines that stall? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
+| [leaving-a-strained-host](leaving-a-strained-host.md) | How is a late host or a bad link measured, and when do leads leave it? |
 | [takeovers-of-real-processes](takeovers-of-real-processes.md) | Where does a real takeover spend its time? |
 | [going-home](going-home.md) | When does a lead return to its home? |
 | [two-channels](two-channels.md) | How does a controller that computes wrongly fall silent, and what does that cost? |

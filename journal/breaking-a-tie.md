@@ -1,5 +1,7 @@
 # Breaking a tie at a cut link
 
+[One decision for each host](leaving-a-strained-host.md) has since replaced this.
+
 A probe moves one lead if that lessens the number of neighbours that it misses. Where two hosts stand by for each other and the link between them is cut, [no single move does](bugs/k158-cut-between-paired-hosts.md).
 Any other cut has a move that gains, since one end has its other instance on a third host. Only the last option was built.
 

@@ -6,4 +6,4 @@ Model-run outside testing of 0.5.0 found it, with the script `one_cut_link_stall
 
 **Fix.** [The supervisors take turns to hand over all such leads](../breaking-a-tie.md).
 
-**Tests.** `streams_go_on_while_the_link_between_two_hosts_that_stand_by_for_each_other_is_cut` on real processes, and the turns in `supervisor/src/cut_pairs.rs`.
+**Tests.** `streams_go_on_while_the_link_between_two_hosts_that_stand_by_for_each_other_is_cut` on real processes, and the cut links of `small-machines/tests/leads.rs`.

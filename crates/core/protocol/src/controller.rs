@@ -38,7 +38,6 @@ use crate::link::{Receivers, Senders};
 use crate::probe::Probe;
 use crate::process_io::ProcessIo;
 use crate::program_parts::ProgramPart;
-use crate::punctuality::Punctuality;
 use crate::ring::Tick;
 use crate::routes::{Routed, Routes};
 use crate::snapshots::{self, Snapshots};
@@ -63,7 +62,8 @@ pub struct Controller {
     barred: Box<crate::Barred>,
     log: Appender,
     io: ProcessIo,
-    punctuality: Punctuality,
+    /// Whether its machine has computed wrongly.
+    is_faulty: bool,
     homing: Homing,
     absence: Absence,
     lapses: Lapses,
@@ -197,7 +197,6 @@ impl Controller {
         let summary = Summary { is_paired: image.instance().is_some(), ..Summary::default() };
         let io = ProcessIo::new(image, nonce);
         let forks = vec![None; image.program.buffers.len()].into();
-        let punctuality = Punctuality::default();
         Self {
             image: image.clone(),
             nonce,
@@ -205,7 +204,7 @@ impl Controller {
             barred: Box::default(),
             log,
             io,
-            punctuality,
+            is_faulty: false,
             homing: Homing::default(),
             absence: Absence::default(),
             lapses: Lapses::default(),
@@ -290,10 +289,10 @@ impl Controller {
 
     /// While its machine is marked as faulty, it leads only if the other instance cannot.
     pub fn mark_faulty(&mut self, is_faulty: bool) {
-        self.punctuality.is_faulty = is_faulty;
+        self.is_faulty = is_faulty;
     }
 
-    /// While an operator keeps a home away, it does not [ask for the lead](crate::homing).
+    /// While an operator or its host's strain keeps a home away, it does not [ask for the lead](crate::homing).
     pub fn keep_away(&mut self, is_kept_away: bool) {
         self.summary.is_kept_away = is_kept_away;
     }
@@ -365,7 +364,7 @@ impl Controller {
                 (now, &clock),
                 self.io.probes,
             );
-            self.compare_instances(count, unheard, now);
+            self.compare_instances(unheard, now);
             self.stay_away();
         }
         self.log.writer.show(port);
@@ -403,9 +402,9 @@ impl Controller {
             }
             Some(Event::Superseded) => {
                 let lacks_more = others.is_some_and(|it| it.lacks < self.io.note().lacks);
-                let went_home = self.log.writer.has_resigned()
-                    && others.is_some_and(|it| it.timing == Timing::Ready);
-                let failing = went_home.then_some(Failing::WentHome);
+                let went_home = others.is_some_and(|it| it.timing == Timing::Ready);
+                let reason = if went_home { Failing::WentHome } else { Failing::HandedOver };
+                let failing = self.log.writer.has_resigned().then_some(reason);
                 (self.running, self.summary.failing) =
                     (None, failing.or(self.lapses.failing(now, lacks_more)));
             }
@@ -428,19 +427,23 @@ impl Controller {
 
     /// Notes how well this instance would lead, and resigns if it is a standby whose home is ready.
     #[inline]
-    fn compare_instances(&mut self, count: u64, unheard: Unheard, now: Duration) {
+    fn compare_instances(&mut self, unheard: Unheard, now: Duration) {
         let (writer, note) = (&mut self.log.writer, self.io.note());
         let (stands_by, others) = (writer.stands_by(), writer.other_note());
         let is_home = self.image.instance() == Some(Instance::Home);
-        self.punctuality.observe(count, stands_by);
+        if self.lapses.has_just_ended(now) {
+            self.homing.rest_again();
+        }
         self.homing.observe(stands_by, || {
             let lacks_no_more = others.is_some_and(|it| note.lacks <= it.lacks);
-            is_home && lacks_no_more && self.punctuality.is_sound() && !self.summary.is_kept_away
+            is_home && lacks_no_more && !self.is_faulty && !self.summary.is_kept_away
         });
         let timing = match self.homing.has_turn(self.image.controller) && unheard.count() == Some(0)
         {
             true => Timing::Ready,
-            false => self.punctuality.timing(stands_by, || others),
+            false if self.is_faulty => Timing::Faulty,
+            false if self.summary.is_kept_away => Timing::Away,
+            false => Timing::Unsaid,
         };
         writer.set_note(Note { timing, unheard, ..note });
         let home_asks = others.is_some_and(|it| it.timing == Timing::Ready);
@@ -492,13 +495,10 @@ impl Controller {
         let (counter, is_wanted) = if let Some((Running { engine, .. }, _)) = &self.running {
             (Some(writer.epoch().counter), io.is_unfed() || engine.longest_idle() >= io.round())
         } else if let Some(era) = writer.stands_by_in() {
-            // An instance that has been cut off goes on, so that it is not elected for being punctual.
-            let is_sounder = |it: Note| it.timing == Timing::Faulty && !self.punctuality.is_faulty;
+            let is_sounder = |it: Note| it.timing == Timing::Faulty && !self.is_faulty;
             let is_asked =
                 writer.other_notes().any(|it| it.unheard.count().is_some() || is_sounder(it));
-            let is_wanted = is_asked
-                || self.homing.probes()
-                || probe.is_on() && probe.unheard().count() != Some(0);
+            let is_wanted = is_asked || self.homing.probes();
             if is_wanted {
                 port.enter_era(era);
             }
@@ -553,12 +553,13 @@ impl Controller {
     }
 
     fn other_instance(&self) -> Option<OtherInstance> {
-        let missed = self.probe.as_ref().filter(|_| self.running.is_some())?.unheard().count();
+        let (_, routes) = self.running.as_ref().filter(|_| self.summary.is_paired)?;
         let notes = || self.log.writer.other_notes();
         Some(OtherInstance {
-            is_no_better: missed.is_some() && notes().any(|it| it.unheard.count() >= missed),
+            is_away: notes().any(|it| it.timing == Timing::Away),
             lacks_more: notes().any(|it| it.lacks > self.summary.lacks),
-            is_faulty: !self.punctuality.is_faulty && notes().any(|it| it.timing == Timing::Faulty),
+            is_faulty: !self.is_faulty && notes().any(|it| it.timing == Timing::Faulty),
+            moved: routes.moved_set(&self.image.routes),
         })
     }
 

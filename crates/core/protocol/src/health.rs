@@ -37,14 +37,34 @@ pub struct Health {
     pub other: OtherInstance,
 }
 
-/// What any recorder has told a leader of the other instance.
+/// What a leader knows that bears on a handover: any recorder's word on the other instance, and where its neighbours lead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OtherInstance {
-    /// The leader misses some neighbours, and the other has been found to miss no fewer.
-    pub is_no_better: bool,
+    /// It is a home that is kept away.
+    pub is_away: bool,
     pub lacks_more: bool,
     /// Its machine is, and the leader's is not.
     pub is_faulty: bool,
+    pub moved: Moved,
+}
+
+/// Which of the [neighbours with standbys](crate::ControllerImage::paired_neighbours) those lead. It has room for the first 256.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved([u8; 32]);
+
+impl Moved {
+    pub fn has(&self, position: usize) -> bool {
+        self.0.get(position / 8).is_some_and(|it| it >> (position % 8) & 1 == 1)
+    }
+}
+
+impl FromIterator<bool> for Moved {
+    fn from_iter<I: IntoIterator<Item = bool>>(all: I) -> Self {
+        let mut bits = Self::default().0;
+        let all = (0..8 * bits.len()).zip(all);
+        all.for_each(|(at, is_moved)| bits[at / 8] |= u8::from(is_moved) << (at % 8));
+        Self(bits)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +83,7 @@ pub struct Summary {
     pub latest: Epoch,
     /// Whether it waits for the other instance to fail.
     pub stands_by: bool,
-    /// Whether it is a home that `switch` keeps from asking for the lead.
+    /// Whether it is a home that a command or its host's strain keeps from asking for the lead.
     pub is_kept_away: bool,
     /// Whether there is another instance.
     pub is_paired: bool,

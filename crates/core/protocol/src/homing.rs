@@ -64,6 +64,11 @@ impl Homing {
         }
     }
 
+    /// For an instance that has just stood still, and would have lost the lead for that.
+    pub fn rest_again(&mut self) {
+        self.stood_by = 0;
+    }
+
     /// Whether a home should find out if it reaches its neighbours.
     #[inline]
     pub fn probes(&self) -> bool {

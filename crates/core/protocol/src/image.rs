@@ -39,6 +39,13 @@ impl ControllerImage {
         })
     }
 
+    /// The controllers that it shares links with, and that have standbys.
+    pub fn paired_neighbours(&self) -> impl Iterator<Item = u32> {
+        let writer = |cell: usize| self.layout.incoming[cell].peer?.controller();
+        let all = self.routes.neighbours.iter();
+        all.map(move |it| writer(it.announces[0]).expect("a controller announces itself"))
+    }
+
     /// Whether it has another instance, and no cell to that.
     pub fn lacks_report_cells(&self) -> bool {
         self.other_node()

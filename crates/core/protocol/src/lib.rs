@@ -42,7 +42,6 @@ mod offer;
 mod probe;
 mod process_io;
 mod program_parts;
-mod punctuality;
 mod restraint;
 mod ring;
 mod routes;

@@ -68,10 +68,6 @@ impl Probe {
         })
     }
 
-    pub fn is_on(&self) -> bool {
-        self.rounds.is_some()
-    }
-
     /// Once a trigger, while it is wanted. It samples the link cells, which then no longer count as changed.
     /// `counter` is that of a leader's epoch. `is_fed` says whether the feeder has answered since some time.
     pub fn step<P: Port>(

@@ -13,6 +13,7 @@
 //! behind a number may have changed.
 
 use crate::age::Code;
+use crate::health::Moved;
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -159,6 +160,13 @@ impl Routes {
     #[inline]
     pub fn warm(&self) {
         warm(&self.watched);
+    }
+
+    pub fn moved_set(&self, wiring: &RouteWiring) -> Moved {
+        let pairs = self.watched.iter().zip(&wiring.neighbours).filter(|_| self.moved > 0);
+        pairs
+            .map(|(cells, it)| cells[0] as usize == it.announces[Instance::Home as usize])
+            .collect()
     }
 
     /// The port for this trigger's links, which name each cell by its neighbour's home's.

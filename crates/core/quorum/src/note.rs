@@ -11,7 +11,7 @@ pub struct Note {
     pub lacks: Lacks,
     /// Of two that lack as many, one that is known to miss fewer neighbours and feeders is elected.
     pub unheard: Unheard,
-    /// Or else a sound machine in place of a faulty one, or a punctual machine in place of a late one.
+    /// Or else a sound machine in place of a faulty one.
     pub timing: Timing,
     /// It means nothing to the log: the lamps that the instance's drivers answer for.
     pub lamps: Lamps,
@@ -53,10 +53,8 @@ impl Unheard {
 pub enum Timing {
     #[default]
     Unsaid,
-    /// It keeps stalling.
-    Late,
-    /// It has not stalled for a long time.
-    Punctual,
+    /// It is a home that an operator or its host's strain keeps away, so no lead is handed to it.
+    Away,
     /// It has computed wrongly, and no operator has cleared it since.
     Faulty,
     /// It is a home that has long been sound, and asks its standby to resign.
@@ -72,15 +70,13 @@ impl Note {
 
     /// Whether this instance would lead better than the other.
     pub(crate) fn outdoes(&self, other: &Self) -> bool {
-        let is_steadier =
-            matches!((self.timing, other.timing), (Timing::Punctual | Timing::Ready, Timing::Late));
         let is_sounder = other.timing == Timing::Faulty && self.timing != Timing::Faulty;
         let is_better = match (self.unheard.count(), other.unheard.count()) {
             (Some(own), Some(others)) if own != others => own < others,
             (Some(1..), None) => false,
             // Without a count, an instance that is cut off would take the lead again and again.
-            (Some(_), _) => is_sounder || is_steadier,
-            (None, _) => is_steadier,
+            (Some(_), _) => is_sounder,
+            (None, _) => false,
         };
         self.lacks < other.lacks || self.lacks == other.lacks && is_better
     }

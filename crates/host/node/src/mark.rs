@@ -13,7 +13,7 @@ impl Mark {
         Self(ports.join("faulty"))
     }
 
-    /// `switch` keeps a home from asking for the lead. `file` is its port, or any other of its files.
+    /// A command or its host's strain keeps a home from asking for the lead. `file` is its port, or any other of its files.
     pub fn away(file: &Path) -> Self {
         Self(file.with_extension("away"))
     }

@@ -523,7 +523,8 @@ impl Cluster {
             }
             (Machine::Recorder(_), _) => unreachable!("a recorder has a recorder's id"),
         }
-        if let Some(carrier) = &self.carrier {
+        let is_paused = self.boots[index].as_ref().is_some_and(|it| it.paused);
+        if let Some(carrier) = self.carrier.as_ref().filter(|_| !is_paused) {
             let written = self.medium.borrow_mut().take_written().into_iter();
             let cells = written.map(|(cell, _, sample)| (cell, sample)).collect();
             let fsync_ns = if matches!(node, NodeId::Recorder { .. }) { self.fsync_ns } else { 0 };

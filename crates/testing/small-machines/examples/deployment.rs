@@ -40,6 +40,9 @@ struct Args {
     /// Replays stalls that are drawn from the seed, on quiet machines of which one in six is late.
     #[arg(long, conflicts_with = "stalls")]
     drawn_stalls: bool,
+    /// No host gives up its leads for its strain or for a link.
+    #[arg(long)]
+    no_stewards: bool,
     /// How many machines lose half their core.
     #[arg(long)]
     bad: Option<usize>,
@@ -113,6 +116,9 @@ fn main() -> Result<()> {
     }
     let mut site = Site::new(&trial, (model, planned))?;
     site.replay(&stalls, args.seed);
+    if args.no_stewards {
+        site.dismiss_stewards();
+    }
     let mut field = Field::new(&mut site, &folder)?;
     simulate(&mut site, &mut field, &args)?;
     check::equals_reference(&site.cluster, &site.model)?;
@@ -197,12 +203,14 @@ fn measure(
     let reactions = Reactions::new(site, field, &span);
     println!("    reaction median {}, p99 {} ms", reactions.ms(50), reactions.ms(99));
     println!("    {timeline}");
+    let departures = site.departures.iter().filter(|it| span.contains(&it.at_ns));
+    let (count, leads) = (departures.clone().count(), departures.map(|it| it.leads).sum::<usize>());
+    println!("    {count} times a host gave up its leads, {leads} in all");
     Ok((figures, rates.into_iter().map(|it| it.1).collect()))
 }
 
 fn go_home(site: &mut Site, field: &mut Field) -> Result<()> {
     field.run(site, 2 * SECOND)?;
-    let standbys = site.cluster.nodes().into_iter().filter(|it| it.is_standby());
-    standbys.for_each(|it| site.cluster.resign(it));
+    site.switch_home();
     measure("switched home", site, field, 2).map(drop)
 }

@@ -104,6 +104,7 @@ impl Field {
                 }
             }
             site.cluster.run_for(STEP_NS)?;
+            site.look_after_leads(STEP_NS);
         }
         Ok(from_ns..site.cluster.now_ns())
     }

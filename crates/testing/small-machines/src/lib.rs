@@ -11,17 +11,22 @@ mod processor;
 mod reactions;
 mod stalls;
 mod station;
+mod stewards;
 mod timeline;
 
 pub use field::Field;
 pub use figures::{Breakdown, Figures};
+pub use machines::Line;
 pub use reactions::Reactions;
 pub use stalls::{Queue, Stalls};
+pub use stewards::Departure;
 pub use timeline::Timeline;
 
 use anyhow::Result;
+use control::leads::Steward;
 use deploy::share::{Job, Share};
 use machines::{Machines, Network, Port, Prices};
+use node::medium::Panel;
 use planner::{Options, Placement};
 use port::NodeId;
 use processor::{Pauses, Processor};
@@ -33,6 +38,7 @@ use rand::{Rng, SeedableRng};
 use sim::{Cluster, Inputs, Setup};
 use station::Station;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -111,6 +117,9 @@ pub struct Site {
     pub planned: Planned,
     /// For each host, its nodes but for the media.
     pub nodes: Vec<Vec<NodeId>>,
+    /// Stewards look only while a [`Field`] runs the site.
+    pub departures: Vec<Departure>,
+    posts: BTreeMap<usize, stewards::Post>,
     is_on: Vec<bool>,
     machines: Rc<RefCell<Machines>>,
     _memory: tempfile::TempDir,
@@ -172,7 +181,16 @@ impl Site {
             }
         }
         stations.iter_mut().try_for_each(Station::start)?;
+        let mut posts = BTreeMap::new();
+        for (host, share) in shares.iter().enumerate() {
+            let own = stations.iter().filter(|it| it.host == host);
+            let panels = own.map(|it| Panel::open(&it.config)).collect::<Result<_, _>>()?;
+            posts.extend(
+                Steward::new(share).map(|steward| (host, stewards::Post { steward, panels })),
+            );
+        }
         let network = Network {
+            lines: Default::default(),
             hosts: planned.plan.stages.hosts.clone(),
             conditions: options.conditions,
             loss: trial.hardware.loss,
@@ -195,7 +213,17 @@ impl Site {
             |share: &Share| share.members.iter().filter_map(|it| Some(it.job.cells()?.0)).collect();
         let nodes = shares.iter().map(nodes_of).collect();
         let is_on = vec![true; shares.len()];
-        Ok(Self { cluster, model, planned, nodes, is_on, machines, _memory: memory })
+        Ok(Self {
+            cluster,
+            model,
+            planned,
+            nodes,
+            departures: Vec::new(),
+            posts,
+            is_on,
+            machines,
+            _memory: memory,
+        })
     }
 
     /// From now on, each host is also as late as one of `machines`. The seed chooses which, and from which moment on.
@@ -210,6 +238,17 @@ impl Site {
 
     pub fn stall(&mut self, host: usize, stalls: Stalls) {
         self.machines.borrow_mut().processors[host].stalls = stalls;
+    }
+
+    /// From now on, for the media's datagrams that go this one way.
+    pub fn set_line(&mut self, from: usize, to: usize, line: Line) {
+        self.machines.borrow_mut().network.lines.insert((from, to), (line, 0));
+    }
+
+    /// From now on, the host's media make one refresh in this time.
+    pub fn slow_media(&mut self, host: usize, gap_ns: u64) {
+        let stations = &mut self.machines.borrow_mut().stations;
+        stations.iter_mut().filter(|it| it.host == host).for_each(|it| it.gap_ns = gap_ns);
     }
 
     /// For each host, how many datagrams it has sent and received so far.
@@ -260,7 +299,7 @@ fn wiring(shares: &[Share]) -> Wiring {
     let jobs = members(shares).filter_map(|(_, it)| Some((it.job.cells()?.0, &it.job)));
     let (mut controllers, mut standbys, mut recorders, mut feeders) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    for (node, job) in std::collections::BTreeMap::from_iter(jobs) {
+    for (node, job) in BTreeMap::from_iter(jobs) {
         match job.clone() {
             Job::Controller { image, .. } if node.is_standby() => standbys.push(image),
             Job::Controller { image, .. } => controllers.push(image),

@@ -43,7 +43,20 @@ impl Prices {
     pub const LOADED: Self = Self { wake: 45, refresh: 200, channels: 50, fsync: 400, work: 3 };
 }
 
+/// What is wrong with the way from one host to another. The default has no fault.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Line {
+    pub loss: f64,
+    pub delay_ns: u64,
+    /// What a byte takes on a narrow line, which queues for up to [`LONGEST_QUEUE_NS`].
+    pub byte_ns: u64,
+}
+
+const LONGEST_QUEUE_NS: u64 = 300_000 * MICROSECOND;
+
 pub(crate) struct Network {
+    /// Each with the time until which it is busy.
+    pub lines: FxHashMap<(usize, usize), (Line, u64)>,
     pub hosts: Arc<Hosts>,
     pub conditions: Conditions,
     /// The share of datagrams that are lost, each way.
@@ -56,6 +69,21 @@ impl Network {
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
         let is_inside = |host: usize| Some(self.hosts.hosts[host].domain) == self.cut_off;
         is_inside(from) != is_inside(to)
+    }
+
+    /// When a datagram has passed any fault of its line. None if it is lost there.
+    fn pass(
+        &mut self,
+        ends: (usize, usize),
+        (at_ns, bytes): (u64, usize),
+        random: &mut SmallRng,
+    ) -> Option<u64> {
+        let Some((line, busy_ns)) = self.lines.get_mut(&ends) else { return Some(at_ns) };
+        if random.random_bool(line.loss) || *busy_ns > at_ns + LONGEST_QUEUE_NS {
+            return None;
+        }
+        *busy_ns = at_ns.max(*busy_ns) + line.byte_ns * bytes as u64;
+        Some(*busy_ns + line.delay_ns)
     }
 
     fn wire_ns(&self, from: usize, to: usize) -> u64 {
@@ -199,6 +227,8 @@ impl Machines {
             } else if let Some(left_ns) = self.processors[host].pass(self.now_ns)
                 && !self.random.random_bool(self.network.loss)
                 && !self.network.is_cut(host, other)
+                && let Some(left_ns) =
+                    self.network.pass((host, other), (left_ns, datagram.len()), &mut self.random)
             {
                 let left_ns = self.processors[host].stalls.leaves_ns(Queue::Outgoing, left_ns);
                 let there_ns = left_ns + self.network.wire_ns(host, other);

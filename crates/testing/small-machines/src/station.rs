@@ -16,6 +16,8 @@ pub struct Station {
     pub config: Config,
     /// None while its machine is off.
     medium: Option<Medium>,
+    /// The least time between two refreshes, for a medium that is held up in between.
+    pub gap_ns: u64,
     boots: u64,
     schedule: Schedule,
     rest: Rest,
@@ -55,6 +57,7 @@ impl Station {
             host: share.host as usize,
             config,
             medium: None,
+            gap_ns: 0,
             boots: 0,
             schedule: Schedule::new(clock, 0),
             rest: Rest::NONE,
@@ -77,7 +80,8 @@ impl Station {
 
     pub fn receive(&mut self, now_ns: u64, datagram: Vec<u8>) -> Sent {
         self.backlog.push(datagram);
-        if now_ns < self.rest.deaf_from_ns { self.take_backlog(now_ns) } else { Sent::new() }
+        let is_awake = self.gap_ns == 0 && now_ns < self.rest.deaf_from_ns;
+        if is_awake { self.take_backlog(now_ns) } else { Sent::new() }
     }
 
     /// Also gives the time of the next refresh.
@@ -88,7 +92,7 @@ impl Station {
             medium.refresh(now_ns, &mut wire).expect("no host is replaced");
             self.rest = medium.rest(now_ns);
         }
-        (sent, self.schedule.next_ns(now_ns.max(self.rest.until_ns)))
+        (sent, self.schedule.next_ns((now_ns + self.gap_ns).max(self.rest.until_ns)))
     }
 
     fn take_backlog(&mut self, now_ns: u64) -> Sent {

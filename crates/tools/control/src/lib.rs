@@ -21,6 +21,7 @@ macro_rules! without {
 
 pub mod coordinator;
 pub mod host;
+pub mod leads;
 #[cfg(test)]
 mod tests;
 pub mod upgrade;

@@ -250,10 +250,7 @@ fn difference(bundle: &HostBundle, found: &Found) -> Option<(Difference, BTreeSe
     };
     let readers = image.layout.outgoing.iter().filter_map(|cell| cell.peer);
     let recorders = BTreeSet::from_iter(readers.filter(|it| matches!(it, NodeId::Recorder { .. })));
-    let peers = members.iter().flat_map(|it| match &it.job {
-        Job::Medium { peers, .. } => peers.as_slice(),
-        _ => &[],
-    });
+    let peers = bundle.share.peers();
     let peers = peers.filter(|peer| peer.nodes.iter().any(|it| recorders.contains(it)));
     let others = peers.map(|peer| peer.endpoint.host).filter(|&it| it != bundle.number());
     let (plan, controller) = (bundle.plan(), image.controller);

@@ -4,7 +4,7 @@ use cells::Observer;
 use deploy::Instance;
 use deploy::api::{ControllerHealth, MediumReport};
 use deploy::{Config, Node};
-use node::medium::{Cut, Cuts, LinkReport, Panel};
+use node::medium::{Cut, Cuts, LinkReport, Panel, Report};
 use port::NodeId;
 use protocol::health::Health;
 use std::collections::{BTreeMap, HashMap};
@@ -61,6 +61,16 @@ impl Instruments {
             ControllerHealth { controller: *controller, instance: *instance, health: sample() }
         };
         self.controllers.iter_mut().map(sample).collect()
+    }
+
+    pub fn health_of(&mut self, node: NodeId) -> Option<Health> {
+        let (_, _, sample) =
+            self.controllers.iter_mut().find(|it| node.controller() == Some(it.0))?;
+        sample()
+    }
+
+    pub fn panels(&self) -> Vec<Report> {
+        self.media.values().map(|(panel, _)| panel.report()).collect()
     }
 
     pub fn media(&self) -> Vec<MediumReport> {

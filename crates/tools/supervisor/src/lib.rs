@@ -10,7 +10,6 @@ pub mod checker;
 mod claims;
 pub mod crosscheck;
 mod crowding;
-mod cut_pairs;
 mod doubts;
 mod driver;
 mod events;
@@ -18,6 +17,7 @@ mod faults;
 mod former;
 mod greetings;
 mod instruments;
+mod leads;
 mod linker;
 pub mod memory;
 mod mute_recorders;
@@ -209,6 +209,8 @@ struct Host {
     driver: Driver,
     /// Whether the next plan's supervisor is about to take over.
     is_succeeded: AtomicBool,
+    /// Whether an operator has switched leads to this host since its steward last looked.
+    is_given_leads: AtomicBool,
     events: &'static EventLog,
     attempts: reports::Attempts,
     faults: faults::Faults,
@@ -323,6 +325,7 @@ impl Supervisor {
             wired,
             driver,
             is_succeeded: AtomicBool::new(false),
+            is_given_leads: AtomicBool::new(false),
             attempts: Default::default(),
             unreached: Default::default(),
             checker: checker::Reports::new(),
@@ -363,7 +366,7 @@ impl Supervisor {
         tasks.spawn(resolve_doubts);
         tasks.spawn(former::keep_dropping(host.clone()));
         tasks.spawn(faults::keep_judging(host.clone(), faults));
-        tasks.spawn(cut_pairs::keep_watching(host.clone()));
+        tasks.spawn(leads::keep_stewarding(host.clone()));
         tasks.spawn(mute_recorders::keep_watching(host.clone()));
         tasks.spawn(watchdog::keep_watching(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;

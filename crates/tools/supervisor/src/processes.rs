@@ -65,6 +65,8 @@ struct Process {
     is_paired: bool,
     /// Whether it is being killed because its loop has stopped.
     is_wedged: bool,
+    /// Whether it is a home that its host's strain keeps away.
+    is_strained: bool,
 }
 
 pub struct Processes {
@@ -109,10 +111,11 @@ impl Processes {
             let process = &mut self.all[index];
             process.file = file;
             // Its mark has gone with the old ports.
-            process
-                .status
-                .away
-                .take_if(|_| node::mark::Mark::away(&process.file).write(true).is_err());
+            if (process.status.away.is_some() || process.is_strained)
+                && node::mark::Mark::away(&process.file).write(true).is_err()
+            {
+                process.status.away = None;
+            }
             if process.pid.is_some() && process.desired == DesiredState::FollowPolicy {
                 self.restart(index);
             }
@@ -211,14 +214,23 @@ impl Processes {
 
     /// Tells a controller and its later boots whether a command keeps it away.
     pub fn keep_away(&mut self, index: usize, by: Away, is_away: bool) -> std::io::Result<()> {
-        let Process { status, file, .. } = &mut self.all[index];
+        let Process { status, file, is_strained, .. } = &mut self.all[index];
         if by == Away::Upgrade && status.away == Some(Away::Switch) {
             return Ok(());
         }
-        node::mark::Mark::away(file).write(is_away)?;
+        node::mark::Mark::away(file).write(is_away || *is_strained)?;
         status.away = is_away.then_some(by);
         self.signal(index, node::hold::LOOK);
         Ok(())
+    }
+
+    /// The same for its host's strain. If its ports are gone, new ones get the mark.
+    pub fn mark_strained(&mut self, index: usize, is_strained: bool) {
+        let process = &mut self.all[index];
+        process.is_strained = is_strained;
+        let is_away = is_strained || process.status.away.is_some();
+        let _ = node::mark::Mark::away(&process.file).write(is_away);
+        self.signal(index, node::hold::LOOK);
     }
 
     /// Keeps the recorders down, so that nothing more is saved.
@@ -343,6 +355,7 @@ impl Process {
             was_sound: false,
             is_paired,
             is_wedged: false,
+            is_strained: false,
         }
     }
 

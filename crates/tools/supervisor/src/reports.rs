@@ -78,6 +78,7 @@ async fn report(
         let is_here = nodes.iter().all(|it| reports.has_instance_of(it));
         claims::require(is_here, "this host has no instance of such a controller")?;
         claims::ration(&operator, "")?;
+        reports.host.is_given_leads.store(true, std::sync::atomic::Ordering::Relaxed);
     } else {
         let (_, input, _) = claims::parts_of(verb)?;
         operator.may_set(input, trace::matches)?;

@@ -22,6 +22,8 @@ pub enum Failing {
     NoDriver,
     /// It was a standby, and its home was ready to lead again.
     WentHome,
+    /// It resigned, at the word of its host or of an operator.
+    HandedOver,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +43,11 @@ impl Lapses {
             self.longest = (now, length);
         }
         (length >= STALL).then(|| [last, now].map(|it| it.as_millis() as u64))
+    }
+
+    #[inline]
+    pub fn has_just_ended(&self, now: Duration) -> bool {
+        self.longest.0 == now && !self.longest.1.is_zero()
     }
 
     fn recent(&self, now: Duration) -> Duration {

@@ -39,7 +39,7 @@ fn the_largest_of_everything_fits() {
         lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: crate::Lacks::MOST_LAMPS },
         unheard: crate::Unheard::new(Some(usize::MAX)),
         lamps,
-        timing: crate::Timing::Late,
+        timing: crate::Timing::Away,
     };
     for demand in [read, Demand::Write { adopted: rank, digest, settled: most, era }] {
         assert!(

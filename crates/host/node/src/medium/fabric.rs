@@ -234,6 +234,12 @@ impl Fabric {
         })
     }
 
+    /// When each controller's next trigger is due.
+    pub fn triggers(&self) -> impl Iterator<Item = u64> {
+        let controllers = self.ports.iter().filter(|it| it.node.controller().is_some());
+        controllers.filter_map(|it| it.side.alarm())
+    }
+
     /// Treats the next `cells` outgoing cells, in rotation, as written.
     pub fn sweep(&mut self, cells: usize) {
         for _ in 0..cells {

@@ -10,6 +10,7 @@
 //! only the envelope, and a frame whose envelope has been changed is refused at its end. A cell's
 //! *slot* is its rank, by id, among the cells that go the same way between the same two segments.
 
+use super::bulletin::Bulletin;
 use super::window::Receipt;
 use port::bytes::{Put, Take};
 use serde::{Deserialize, Serialize};
@@ -104,7 +105,7 @@ impl<'a> Frame<'a> {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub receipt: Receipt,
     /// How far the highest frame that came by the first route is below the receipt's highest.
@@ -112,6 +113,7 @@ pub struct Header {
     pub wants_receipt: bool,
     /// How long ago the receipt's highest frame arrived, which is no part of the round trip.
     pub held_ms: u16,
+    pub bulletin: Option<Bulletin>,
 }
 
 /// The cells of a frame, as (slot, bytes).

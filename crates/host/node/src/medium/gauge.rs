@@ -62,15 +62,21 @@ impl Gauge {
     pub fn heard(&mut self, now_ns: u64, receipt: Receipt, held_ms: u16) -> Option<RoundTrip> {
         self.receipt = receipt;
         let probe = self.probe.take_if(|probe| probe.0 <= receipt.highest)?;
-        let at = self.sendings.partition_point(|it| it.0 < receipt.highest);
-        let is_kept = at > 0 || self.sendings.len() < MOST_SENDINGS;
-        let &(_, sent_ns) = self.sendings.get(at).filter(|_| is_kept).unwrap_or(&probe);
+        let sent_ns = self.sent_ns(receipt.highest).unwrap_or(probe.1);
         let round_trip_ns = now_ns.saturating_sub(sent_ns + u64::from(held_ms) * MILLISECOND_NS);
         self.round_trips_ms[self.probes % PROBES] = (round_trip_ns / MILLISECOND_NS) as u32;
         self.probes += 1;
         let is_lossy = receipt.shows_heavy_loss_after(self.timed[1]);
         self.timed = [receipt.highest, self.timed[0]];
         Some(RoundTrip { length_ns: round_trip_ns, is_lossy })
+    }
+
+    /// When a recent frame left.
+    #[inline]
+    pub fn sent_ns(&self, number: u64) -> Option<u64> {
+        let at = self.sendings.partition_point(|it| it.0 < number);
+        let is_kept = at > 0 || self.sendings.len() < MOST_SENDINGS;
+        self.sendings.get(at).filter(|_| is_kept).map(|it| it.1)
     }
 
     pub fn quality(&self) -> Quality {

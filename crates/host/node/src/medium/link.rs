@@ -6,6 +6,7 @@
 //! its load to one frame a heartbeat, and one whose frames meet a queue slows its [`Pace`].
 //! A link that has nothing to carry is silent.
 
+use super::bulletin::{Exchange, Relation};
 use super::courier::Courier;
 use super::fabric::{End, Fabric, Shared};
 use super::frame::{Contents, Frame, Header, Kind, MAX_DATAGRAM, TAG_BYTES};
@@ -16,7 +17,8 @@ use super::outbox::Outbox;
 use super::pace::Pace;
 use super::packer::Packer;
 use super::session::{Boot, Identity, Refusal, Sessions};
-use super::{Counts, LinkReport, MILLISECOND_NS, Station};
+use super::strain::LinkMeter;
+use super::{Counts, LinkFault, LinkReport, MILLISECOND_NS, Station, Strain};
 use port::cache::warm_at;
 
 /// How long repeating goes on after the last sign of loss.
@@ -38,6 +40,10 @@ const UNUSED_NS: u64 = 4 * HEARTBEAT_NS;
 const SILENCE_NS: u64 = 1_000 * MILLISECOND_NS;
 /// A link that has greeted this often in vain, which takes five seconds, makes its greeting anew.
 const STALE_GREETINGS: u8 = 125;
+/// A link has a fault if its cells are this much later than twice the strain of either end.
+const FAULT_US: u32 = 20_000;
+/// Or if a receipt is, by this much. A single late one is common.
+const OVERDUE_US: u32 = 50_000;
 
 /// What all of a medium's links work with.
 pub struct Context {
@@ -54,11 +60,20 @@ pub struct Context {
     pub lossy_until_ns: u64,
     /// Set by a receipt for a frame that was never sent: this medium's memory has been put back.
     pub is_rolled_back: bool,
+    /// Set when a question has come, or a link that somebody has asked about is heard.
+    pub must_confer: bool,
 }
 
 pub struct Link {
     pub outbox: Outbox,
     pub courier: Courier,
+    pub meter: LinkMeter,
+    pub exchange: Exchange,
+    pub relation: Relation,
+    /// Whether the peer is on another host.
+    pub is_remote: bool,
+    /// Whether it is probed at every heartbeat.
+    pub is_watched: bool,
     inbox: Inbox,
     sessions: Sessions,
     /// By slot.
@@ -69,6 +84,9 @@ pub struct Link {
     /// The last frame that needs a receipt, and the highest that has one.
     asked: u64,
     receipted: u64,
+    /// When that one was made, and when this one got its receipt.
+    asked_ns: u64,
+    receipted_ns: u64,
     /// While it waits: since it began to, or last got a new receipt.
     waiting_since_ns: u64,
     /// How long it waits before it greets the peer again.
@@ -92,14 +110,24 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(peer: Station, Shared { outgoing, incoming }: Shared, courier: Courier) -> Self {
-        Self::with(peer, outgoing, Inbox::new(incoming), courier)
+    pub fn new(peer: Station, cells: Shared, courier: Courier, meter: LinkMeter) -> Self {
+        Self::with(peer, (cells.outgoing, Inbox::new(cells.incoming)), courier, meter)
     }
 
-    fn with(peer: Station, outgoing: Vec<End>, inbox: Inbox, courier: Courier) -> Self {
+    fn with(
+        peer: Station,
+        (outgoing, inbox): (Vec<End>, Inbox),
+        courier: Courier,
+        meter: LinkMeter,
+    ) -> Self {
         Self {
             outbox: Outbox::new(outgoing.len()),
             courier,
+            meter,
+            exchange: Exchange::default(),
+            relation: Relation::Other,
+            is_remote: false,
+            is_watched: false,
             inbox,
             sessions: Sessions::new(peer),
             outgoing,
@@ -107,6 +135,8 @@ impl Link {
             sent_ns: 0,
             asked: 0,
             receipted: 0,
+            asked_ns: 0,
+            receipted_ns: 0,
             waiting_since_ns: 0,
             patience_ns: 0,
             greet_at_ns: 0,
@@ -125,7 +155,9 @@ impl Link {
     /// The same link, for another boot of this medium.
     pub fn renewed(mut self) -> Self {
         self.inbox.clear();
-        Self::with(self.sessions.peer, self.outgoing, self.inbox, self.courier.renewed())
+        let (cells, meter) = ((self.outgoing, self.inbox), self.meter.renewed());
+        let link = Self::with(self.sessions.peer, cells, self.courier.renewed(), meter);
+        Self { relation: self.relation, is_remote: self.is_remote, ..link }
     }
 
     pub fn peer(&self) -> Station {
@@ -144,24 +176,59 @@ impl Link {
         }
     }
 
-    pub fn report(&self) -> LinkReport {
+    pub fn report(&self, now_ns: u64, own: Strain) -> LinkReport {
         LinkReport {
             peer: self.sessions.peer,
             is_heard: self.is_heard,
             is_next_hop: self.courier.second.is_none(),
             waiting_since_ns: self.is_waiting().then_some(self.waiting_since_ns),
             quality: self.gauge.quality(),
+            fault: self.fault(now_ns, own),
+            strain: self.exchange.strain(now_ns),
+            questions: self.exchange.questions(now_ns).iter().map(|it| it.0).collect(),
+            answers: self.exchange.answers(now_ns).to_vec(),
         }
     }
 
+    fn overdue_us(&self, now_ns: u64) -> u32 {
+        match (self.is_heard, self.is_waiting()) {
+            (false, _) => u32::MAX,
+            (true, true) => self.meter.overdue_us(now_ns.saturating_sub(self.waiting_since_ns)),
+            (true, false) => 0,
+        }
+    }
+
+    /// None unless its cells are later than the strain of its ends explains.
+    pub fn fault(&self, now_ns: u64, own: Strain) -> Option<LinkFault> {
+        let ends = own.max(self.exchange.strain(now_ns).unwrap_or_default());
+        let (recent_us, overdue_us) = (self.meter.recent_us(), self.overdue_us(now_ns));
+        let is_late = recent_us >= FAULT_US + 2 * ends.recent_us
+            || overdue_us >= OVERDUE_US + 2 * ends.recent_us;
+        is_late.then_some(LinkFault {
+            late_ms: recent_us.max(overdue_us) / 1_000,
+            overdue_ms: overdue_us / 1_000,
+        })
+    }
+
+    /// By how many milliseconds its cells are late, if the peer has given a receipt since it was asked about.
+    pub fn answer(&self, now_ns: u64, asked_ns: u64) -> Option<u8> {
+        let late_ms = self.meter.recent_us().max(self.overdue_us(now_ns)) / 1_000;
+        late_ms.try_into().ok().filter(|_| self.receipted_ns > asked_ns)
+    }
+
+    pub fn is_stalled(&self, now_ns: u64) -> bool {
+        !self.is_heard || self.has_waited(now_ns, STALLED_NS)
+    }
+
     pub fn inspect(&self, now_ns: u64) -> Finding {
-        let is_possible = self.sent_ns.max(self.waiting_since_ns) <= now_ns
+        let is_possible = self.sent_ns.max(self.waiting_since_ns).max(self.asked_ns) <= now_ns
             && self.greet_at_ns <= now_ns + HEARTBEAT_NS
             && self.patience_ns <= SILENCE_NS
             && self.asked.max(self.receipted) <= self.number
             && self.outbox.is_consistent()
             && self.sessions.is_consistent(now_ns);
-        finding(is_possible, (&self.outgoing, self.inbox.inspect()?, self.courier.renewed()))
+        let place = (self.courier.renewed(), self.relation, self.is_remote);
+        finding(is_possible, (&self.outgoing, self.inbox.inspect()?, place))
     }
 
     fn is_waiting(&self) -> bool {
@@ -205,14 +272,18 @@ impl Link {
             }
         }
         let is_heartbeat = self.is_waiting() && quiet_ns >= HEARTBEAT_NS;
-        let is_keepalive = self.courier.second.is_none() && quiet_ns >= KEEPALIVE_NS;
+        let is_kept_alive = self.courier.second.is_none() || self.relation == Relation::Partner;
+        let is_watched = self.is_watched || self.exchange.is_asking();
+        if is_kept_alive && quiet_ns >= KEEPALIVE_NS
+            || is_watched && !self.is_waiting() && now_ns >= self.asked_ns + HEARTBEAT_NS
+        {
+            self.outbox.probe(now_ns);
+        }
         let owes_receipt = self.owes_receipt && quiet_ns >= RECEIPT_NS
             || self.inbox.receipt.highest >= self.receipt_at;
         let rested = std::mem::replace(&mut self.rested, true);
-        while self
-            .outbox
-            .front()
-            .is_some_and(|it| context.fabric.is_empty(self.outgoing[it as usize]))
+        while let Some(&cell) = self.outbox.front().and_then(|it| self.outgoing.get(it as usize))
+            && context.fabric.is_empty(cell)
         {
             self.outbox.pop(None);
         }
@@ -222,9 +293,8 @@ impl Link {
             self.repeats.clear();
             self.repeats.extend(self.outbox.unreceipted());
         }
-        if is_busy || is_heartbeat || is_keepalive || owes_receipt {
-            let asks = has_cells || is_keepalive;
-            self.send_cells(now_ns, asks, is_stalled, context);
+        if is_busy || is_heartbeat || owes_receipt {
+            self.send_cells(now_ns, has_cells, is_stalled, context);
         }
     }
 
@@ -251,14 +321,15 @@ impl Link {
     fn send_cells(&mut self, now_ns: u64, asks: bool, is_stalled: bool, context: &mut Context) {
         let (earlier, packer) = (self.repeats.len(), self.courier.first.packer);
         let may_repeat = self.courier.second.is_none() && context.packers[packer].plan.repeats;
-        let repeats =
-            may_repeat && (self.crowded_until_ns..context.lossy_until_ns).contains(&now_ns);
+        let is_loss_since = context.lossy_until_ns >= self.crowded_until_ns + LOSSY_NS;
+        let repeats = may_repeat && is_loss_since && now_ns < context.lossy_until_ns;
         loop {
             self.begin(now_ns, asks, context);
             while let Some(slot) = self.outbox.front() {
                 let Some(carried) = self.pack(slot, context) else { break };
                 self.outbox.pop(carried.then_some(self.number));
-                self.repeats.extend((carried && repeats).then_some(slot));
+                let is_cell = (slot as usize) < self.outgoing.len();
+                self.repeats.extend((carried && repeats && is_cell).then_some(slot));
             }
             let is_drained = self.outbox.front().is_none();
             if is_drained {
@@ -281,7 +352,7 @@ impl Link {
             if !self.is_waiting() {
                 self.waiting_since_ns = now_ns;
             }
-            self.asked = self.number;
+            (self.asked, self.asked_ns) = (self.number, now_ns);
         }
         let Inbox { receipt, highest_ns, by_first_route, .. } = self.inbox;
         let held_ms = now_ns.saturating_sub(highest_ns) / MILLISECOND_NS;
@@ -290,6 +361,7 @@ impl Link {
             first_route_lag: receipt.highest - by_first_route,
             wants_receipt: self.is_waiting(),
             held_ms: held_ms.try_into().unwrap_or(u16::MAX),
+            bulletin: self.exchange.next(now_ns),
         };
         let packer = &context.packers[self.courier.first.packer];
         // Even from a relay on this host, the frame goes on over the network.
@@ -302,7 +374,8 @@ impl Link {
     /// Adds a cell to the frame and says if it had contents. Gives `None` if there is no room.
     #[inline]
     fn pack(&self, slot: u32, context: &mut Context) -> Option<bool> {
-        let sample = context.fabric.read(self.outgoing[slot as usize]);
+        let Some(&cell) = self.outgoing.get(slot as usize) else { return Some(true) };
+        let sample = context.fabric.read(cell);
         if sample.is_empty() {
             Some(false)
         } else {
@@ -370,7 +443,7 @@ impl Link {
                 if is_after_gap {
                     (self.receipt_at, context.lossy_until_ns) = (0, now_ns + LOSSY_NS);
                 }
-                self.hear(now_ns, &header, context);
+                self.hear(now_ns, header, context);
                 let fits = self.inbox.apply(number, samples, &mut context.fabric);
                 context.counts.foreign += u64::from(!fits);
                 Ok(false)
@@ -382,23 +455,30 @@ impl Link {
     fn note_boot(&mut self, now_ns: u64, before: Option<Boot>) {
         if self.sessions.adopted() != before {
             self.inbox.clear();
-            self.outbox.enqueue_all();
+            self.outbox.enqueue_all(now_ns);
             (self.receipt_at, self.waiting_since_ns, self.patience_ns) = (0, now_ns, SILENCE_NS);
         }
     }
 
-    fn hear(&mut self, now_ns: u64, header: &Header, context: &mut Context) {
-        let Header { receipt, held_ms, .. } = *header;
+    fn hear(&mut self, now_ns: u64, header: Header, context: &mut Context) {
+        let Header { receipt, held_ms, bulletin, .. } = header;
+        context.must_confer |= bulletin.is_some_and(|it| self.exchange.hear(now_ns, it));
         self.is_heard = true;
         context.is_rolled_back |= receipt.highest > self.number;
         if let Some(round_trip) = self.gauge.heard(now_ns, receipt, held_ms) {
             self.pace.note(now_ns, round_trip);
+            self.meter.note_round_trip(round_trip.length_ns);
         }
         if receipt.shows_loss() {
             context.lossy_until_ns = now_ns + LOSSY_NS;
         }
-        context.counts.cells_resent += self.outbox.settle(&receipt);
         if receipt.highest > self.receipted {
+            let last_ns = self.gauge.sent_ns(receipt.highest).unwrap_or(now_ns);
+            let back_ns = now_ns.saturating_sub(u64::from(held_ms) * MILLISECOND_NS);
+            let arrived = |written_ns| self.meter.note_cell(written_ns, (last_ns, back_ns));
+            context.counts.cells_resent += self.outbox.settle(&receipt, arrived);
+            context.must_confer |= self.is_watched && now_ns >= self.receipted_ns + HEARTBEAT_NS;
+            self.receipted_ns = now_ns;
             (self.receipted, self.waiting_since_ns) = (receipt.highest, now_ns);
             self.patience_ns = SILENCE_NS;
             self.sessions.stop_initiating(now_ns);

@@ -11,6 +11,7 @@
 //! [`Medium`] has no socket and takes the time as an argument; [`run`] gives it both. It holds
 //! nothing worth saving: a new one shakes hands with its peers, and both sides send everything.
 
+mod bulletin;
 mod config;
 mod courier;
 mod fabric;
@@ -21,6 +22,7 @@ mod inbox;
 mod inspection;
 mod link;
 mod locator;
+mod lookout;
 mod outbox;
 mod outlets;
 mod pace;
@@ -30,6 +32,7 @@ mod process;
 mod rest;
 mod segment;
 mod session;
+mod strain;
 mod throng;
 mod voucher;
 mod window;
@@ -38,12 +41,13 @@ pub use config::{Attached, Config, NextHop, Peer, Station};
 pub use frame::{MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 pub use gauge::Quality;
 pub use outlets::Outlets;
-pub use panel::{Counts, Cut, Cuts, LinkReport, Panel, Report};
+pub use panel::{Counts, Cut, Cuts, LinkFault, LinkReport, Panel, Report};
 pub(crate) use process::bind;
 pub use process::{run, run_after};
 pub use rest::Rest;
 pub use segment::Medium;
 pub use session::Boot;
+pub use strain::Strain;
 
 /// Where datagrams go. They may be lost.
 pub trait Wire: FnMut(std::net::SocketAddr, &[u8]) {}

@@ -3,34 +3,48 @@
 //!
 //! Every written cell is queued, or its last carrier is in flight, or that carrier has arrived.
 //! The queue is first in, first out and holds a cell once, so no cell starves.
+//!
+//! One slot more than the link has cells is its *probe*, which has no contents but is timed like any cell.
 
 use super::window::Receipt;
 use port::cache::warm_at;
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
 /// In place of a frame's number, which starts at 1.
 const NO_CARRIER: u64 = 0;
 const QUEUED: u64 = u64::MAX;
+/// So that a link with few cells still times the earlier writes of a stall.
+const SPARE_IN_FLIGHT: usize = 256;
 
 pub struct Outbox {
     /// For each slot: `QUEUED`, or the last frame that carried it.
     carriers: Vec<u64>,
-    queue: VecDeque<u32>,
-    /// (frame, slot), oldest first. An entry counts only while it matches `carriers`.
-    in_flight: VecDeque<(u64, u32)>,
+    queue: VecDeque<Write>,
+    /// With their frames, oldest first. An entry is sent again only while it matches `carriers`.
+    in_flight: VecDeque<(u64, Write)>,
+    /// By slot, the time of a write that was lost, until a later carrier arrives.
+    lost: FxHashMap<u32, u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Write {
+    slot: u32,
+    at_ns: u64,
 }
 
 impl Outbox {
     pub fn new(slots: usize) -> Self {
-        let carriers = vec![NO_CARRIER; slots];
-        Self { carriers, queue: VecDeque::new(), in_flight: VecDeque::new() }
+        let carriers = vec![NO_CARRIER; slots + 1];
+        let (queue, in_flight, lost) = Default::default();
+        Self { carriers, queue, in_flight, lost }
     }
 
     /// Whether the queue has just the cells that count as queued.
     pub fn is_consistent(&self) -> bool {
         let queued = (0..).zip(&self.carriers).filter(|it| *it.1 == QUEUED).map(|it| it.0);
         let weight = |slot: u32| u64::from(slot) + 1;
-        queued.map(weight).sum::<u64>() == self.queue.iter().copied().map(weight).sum::<u64>()
+        queued.map(weight).sum::<u64>() == self.queue.iter().map(|it| weight(it.slot)).sum::<u64>()
     }
 
     #[inline]
@@ -39,49 +53,65 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn enqueue(&mut self, slot: u32) {
+    pub fn enqueue(&mut self, slot: u32, at_ns: u64) {
         if std::mem::replace(&mut self.carriers[slot as usize], QUEUED) != QUEUED {
-            self.queue.push_back(slot);
+            self.queue.push_back(Write { slot, at_ns });
         }
     }
 
-    pub fn enqueue_all(&mut self) {
-        (0..self.carriers.len() as u32).for_each(|slot| self.enqueue(slot));
+    pub fn probe(&mut self, now_ns: u64) {
+        self.enqueue(self.carriers.len() as u32 - 1, now_ns);
+    }
+
+    /// For a new boot of the peer. The time without one is no delay.
+    pub fn enqueue_all(&mut self, now_ns: u64) {
+        (0..self.carriers.len() as u32 - 1).for_each(|slot| self.enqueue(slot, now_ns));
+        self.queue.iter_mut().for_each(|it| it.at_ns = now_ns);
+        self.in_flight.clear();
+        self.lost.clear();
     }
 
     #[inline]
     pub fn front(&self) -> Option<u32> {
-        self.queue.front().copied()
+        self.queue.front().map(|it| it.slot)
     }
 
     /// The cells that were sent, and that no receipt has passed.
     pub fn unreceipted(&self) -> impl Iterator<Item = u32> {
-        let is_last = |&&(number, slot): &&(u64, u32)| self.carriers[slot as usize] == number;
-        self.in_flight.iter().filter(is_last).map(|&(_, slot)| slot)
+        let is_last = |&&(number, it): &&(u64, Write)| self.carriers[it.slot as usize] == number;
+        self.in_flight.iter().filter(is_last).map(|it| it.1.slot)
     }
 
     /// Takes the front off the queue: sent in frame `carrier`, or with nothing to send.
     #[inline]
     pub fn pop(&mut self, carrier: Option<u64>) {
-        let Some(slot) = self.queue.pop_front() else { return };
-        self.carriers[slot as usize] = carrier.unwrap_or(NO_CARRIER);
-        self.in_flight.extend(carrier.map(|number| (number, slot)));
+        let Some(write) = self.queue.pop_front() else { return };
+        self.carriers[write.slot as usize] = carrier.unwrap_or(NO_CARRIER);
+        self.in_flight.extend(carrier.map(|number| (number, write)));
         // No receipts come during a partition.
-        if self.in_flight.len() > 2 * self.carriers.len() {
-            self.in_flight.retain(|&(number, slot)| self.carriers[slot as usize] == number);
+        if self.in_flight.len() > 2 * self.carriers.len() + SPARE_IN_FLIGHT {
+            self.in_flight.retain(|&(number, it)| self.carriers[it.slot as usize] == number);
         }
     }
 
-    /// Queues again each cell whose last carrier the receipt passes over, and counts them.
-    pub fn settle(&mut self, receipt: &Receipt) -> u64 {
-        let mut lost = 0;
-        while let Some((number, slot)) = self.in_flight.pop_front_if(|(n, _)| *n <= receipt.highest)
+    /// Queues again each cell whose last carrier the receipt passes over, and counts them. For each cell that has
+    /// arrived, `arrived` is given the time of the first write that this makes good.
+    pub fn settle(&mut self, receipt: &Receipt, mut arrived: impl FnMut(u64)) -> u64 {
+        let mut resent = 0;
+        while let Some((number, Write { slot, at_ns })) =
+            self.in_flight.pop_front_if(|(number, _)| *number <= receipt.highest)
         {
-            if !receipt.covers(number) && self.carriers[slot as usize] == number {
-                self.enqueue(slot);
-                lost += 1;
+            if receipt.covers(number) {
+                let lost_ns = if self.lost.is_empty() { None } else { self.lost.remove(&slot) };
+                arrived(lost_ns.unwrap_or(at_ns));
+                continue;
+            }
+            self.lost.entry(slot).or_insert(at_ns);
+            if self.carriers[slot as usize] == number {
+                self.enqueue(slot, at_ns);
+                resent += u64::from(slot as usize + 1 < self.carriers.len());
             }
         }
-        lost
+        resent
     }
 }

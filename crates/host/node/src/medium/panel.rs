@@ -1,7 +1,7 @@
 //! How a supervisor watches a medium and cuts its traffic: one more port, with the medium as its
 //! node. The file outlives the medium, so counts and cuts survive a restart.
 
-use super::{Config, Quality, Station};
+use super::{Config, Quality, Station, Strain};
 use crate::Error;
 use cells::{MediumSide, NodeSide, Observer};
 use port::{Cell, Cells, Layout, MAX_PAYLOAD, NodeId};
@@ -40,7 +40,7 @@ pub struct Counts {
     pub fenced: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkReport {
     /// The latest machine heard of, and its address.
     pub peer: Station,
@@ -51,6 +51,22 @@ pub struct LinkReport {
     /// Since when it has waited for a receipt, by [`crate::clock::now_ns`].
     pub waiting_since_ns: Option<u64>,
     pub quality: Quality,
+    pub fault: Option<LinkFault>,
+    /// The peer's, if it has lately said.
+    pub strain: Option<Strain>,
+    /// The segments to which the peer's own links have faults. Only a partner names all those.
+    pub questions: Vec<u32>,
+    /// Segments that this medium has asked about, and by how many milliseconds the peer's cells are late there.
+    pub answers: Vec<(u32, u8)>,
+}
+
+/// Of a link whose cells are later than the strain of its two hosts explains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkFault {
+    /// The recent average, or else the following if that is more.
+    pub late_ms: u32,
+    /// By how much its next receipt is late.
+    pub overdue_ms: u32,
 }
 
 /// While the medium runs, `links` is at most 50 ms old and the rest one refresh.
@@ -61,6 +77,9 @@ pub struct Report {
     pub replaced_by: Option<Station>,
     /// Of its recent refreshes, those that came over half a period late.
     pub late_percent: u8,
+    pub strain: Strain,
+    /// The time of its last refresh, by [`crate::clock::now_ns`].
+    pub at_ns: u64,
     pub links: Vec<LinkReport>,
 }
 
@@ -80,7 +99,7 @@ pub struct Cuts {
     pub nodes: BTreeMap<NodeId, Cut>,
 }
 
-type Summary = (Counts, Option<Station>, u8);
+pub(super) type Summary = (Counts, Option<Station>, u8, Strain, u64);
 
 /// The supervisor's end. It works whether or not the medium is running.
 pub struct Panel {
@@ -105,10 +124,10 @@ impl Panel {
 
     pub fn report(&self) -> Report {
         let summary = decode::<Summary>(|into| self.observer.read(SUMMARY, into));
-        let (counts, replaced_by, late_percent) = summary.unwrap_or_default();
+        let (counts, replaced_by, late_percent, strain, at_ns) = summary.unwrap_or_default();
         let cells = FIRST_LINK..self.layout.outgoing.len();
         let links = cells.filter_map(|cell| decode(|into| self.observer.read(cell, into)));
-        Report { counts, replaced_by, late_percent, links: links.collect() }
+        Report { counts, replaced_by, late_percent, strain, at_ns, links: links.collect() }
     }
 
     /// Replaces all cuts, from the medium's next refresh on.
@@ -131,9 +150,9 @@ impl Display {
         Ok((Self(NodeSide::open(&panel.path, &panel.layout)?), panel.report().counts))
     }
 
-    pub fn show_summary(&mut self, counts: Counts, replaced_by: Option<Station>, late_percent: u8) {
+    pub fn show_summary(&mut self, summary: Summary) {
         self.0.beat();
-        self.write::<Summary>(SUMMARY, &(counts, replaced_by, late_percent));
+        self.write(SUMMARY, &summary);
     }
 
     /// `position` is the peer's in the configuration.

@@ -6,10 +6,12 @@ use super::frame::{Contents, Envelope, Frame, MAX_DATAGRAM, MAX_LOOPBACK_DATAGRA
 use super::gauge::Lateness;
 use super::inspection::{Finding, Inspection, finding};
 use super::link::{Context, Link};
+use super::lookout;
 use super::packer::Packer;
 use super::panel::Display;
 use super::rest::{Rest, Sleeper};
 use super::session::{Boot, Identity, Refusal};
+use super::strain::{HostMeter, LinkMeter};
 use super::{Config, Cut, MILLISECOND_NS, Station, Wire};
 use crate::Error;
 use rustc_hash::FxHashMap;
@@ -34,6 +36,7 @@ pub struct Medium {
     replaced_by: Option<Station>,
     sleeper: Sleeper,
     lateness: Lateness,
+    meter: HostMeter,
     /// Its outgoing cells, and how many of them are due to be swept.
     cells: u32,
     sweep_owed: f64,
@@ -64,6 +67,7 @@ impl Medium {
                 counts,
                 lossy_until_ns: 0,
                 is_rolled_back: false,
+                must_confer: false,
             },
             link_of_segment: links.iter().map(|link| link.peer().segment).zip(0..).collect(),
             arrival: vec![0; MAX_LOOPBACK_DATAGRAM],
@@ -73,6 +77,7 @@ impl Medium {
             replaced_by: None,
             sleeper: Sleeper::new(config.clock.period),
             lateness: Lateness::new(config.clock.period),
+            meter: HostMeter::new(config.clock.period),
             cells: cells as u32,
             refreshed_ns: None,
             sweep_owed: 0.0,
@@ -139,12 +144,7 @@ impl Medium {
     /// Carries what has been written. Fails, having done nothing, once this host is replaced.
     pub fn refresh(&mut self, now_ns: u64, wire: &mut impl Wire) -> Result<(), Error> {
         self.context.fabric.now_ns = now_ns;
-        self.display.show_summary(self.context.counts, self.replaced_by, self.lateness.percent());
-        if now_ns >= self.report_at_ns {
-            self.report_at_ns = now_ns + REPORT_NS;
-            let links = self.links.iter().enumerate();
-            links.for_each(|(position, link)| self.display.show_link(position, link.report()));
-        }
+        self.report(now_ns);
         if let Some(successor) = self.replaced_by {
             return Err(Error::Replaced(successor));
         }
@@ -161,6 +161,7 @@ impl Medium {
         let turns = self.inspection.take_turns(now_ns);
         self.inspection.judge(turns, |part| self.inspect(part, now_ns))?;
         self.lateness.note_refresh(now_ns);
+        let written_ns = self.meter.note_refresh(now_ns);
         let elapsed_ns = self.refreshed_ns.replace(now_ns).map_or(0, |last_ns| now_ns - last_ns);
         self.sweep_owed += self.cells as f64 * (elapsed_ns as f64 / SWEEP_NS as f64);
         self.context.fabric.sweep(self.cells.min(self.sweep_owed as u32) as usize);
@@ -169,7 +170,7 @@ impl Medium {
             cells.iter().for_each(|cell| self.links[cell.link as usize].warm(cell.slot));
             for cell in cells {
                 let link = &mut self.links[cell.link as usize];
-                link.outbox.enqueue(cell.slot);
+                link.outbox.enqueue(cell.slot, written_ns);
                 if cell.is_prompt {
                     self.context.packers[link.courier.first.packer].hurry();
                 }
@@ -186,6 +187,30 @@ impl Medium {
             }
         }
         Ok(())
+    }
+
+    /// Tells the supervisor and the peers how things stand.
+    fn report(&mut self, now_ns: u64) {
+        let Self { context, links, meter, display, .. } = self;
+        let is_due = now_ns >= self.report_at_ns;
+        if is_due {
+            self.report_at_ns = now_ns + REPORT_NS;
+            lookout::measure(now_ns, meter, links, context.fabric.triggers());
+            for (position, link) in links.iter().enumerate() {
+                display.show_link(position, link.report(now_ns, meter.strain()));
+            }
+        }
+        if std::mem::take(&mut context.must_confer) || is_due {
+            lookout::confer(now_ns, meter, links, &self.link_of_segment);
+        }
+        let late_percent = self.lateness.percent();
+        display.show_summary((
+            context.counts,
+            self.replaced_by,
+            late_percent,
+            meter.strain(),
+            now_ns,
+        ));
     }
 
     /// Has the links that leave by a packer make their frames, if it is that one's turn.
@@ -228,6 +253,7 @@ impl Medium {
             rest.until_ns = 0;
         }
         self.lateness.excuse(rest.until_ns);
+        self.meter.note_rest(now_ns, rest.until_ns);
         rest
     }
 
@@ -317,7 +343,12 @@ fn connect(config: &Config, shared: Vec<Shared>) -> Result<(Vec<Packer>, Vec<Lin
         };
         packers[first.packer].senders.push_back(links.len());
         let courier = Courier::new([config.segment, peer.segment], first, second);
-        links.push(Link::new(station, cells, courier));
+        let relays = peer.routes.as_ref().map_or(0, |[first, _]| first.len());
+        let meter = LinkMeter::new(packers[first.packer].plan.period, relays);
+        let mut link = Link::new(station, cells, courier, meter);
+        link.relation = lookout::relation(config, peer);
+        link.is_remote = peer.endpoint.host != config.endpoint.host;
+        links.push(link);
     }
     Ok((packers, links))
 }

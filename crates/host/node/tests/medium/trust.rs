@@ -260,7 +260,7 @@ fn a_receipt_for_a_frame_that_was_never_sent_ends_the_keys() {
         world.restart(0);
         let send = own_peer(&mut world);
         for (number, highest, value) in [(1, highest, 7), (2, 0, 8)] {
-            send(&mut world, number, vec![highest, 0, 0, 1, 0, 0, 1, value]);
+            send(&mut world, number, vec![highest, 0, 0, 1, 0, 0, 0, 1, value]);
             world.run(5 * MS);
         }
         assert_eq!(world.seen(1, 0), last_seen);
@@ -277,7 +277,9 @@ fn no_authentic_datagram_however_malformed_makes_a_medium_panic() {
         world.write_all(1, 30);
         let send = own_peer(&mut world);
         for serial in 1..=500 {
-            let mut bytes = [&[0, 2, 0, 1, 0][..], &[0, 3, 7, 7, 7], &[3, 2, 7, 7]].concat();
+            let mut bytes =
+                [&[0, 2, 0, 1, 0, 1, 9, 9, 2, 1, 0, 1, 0, 5][..], &[0, 3, 7, 7, 7], &[3, 2, 7, 7]]
+                    .concat();
             // A receipt for a frame that was never sent ends the session, so that comes last.
             for _ in 0..world.rng.random_range(1..4) {
                 let at = world.rng.random_range(usize::from(serial < 490)..=bytes.len());

@@ -174,7 +174,7 @@ impl Line {
 }
 
 #[test]
-fn an_instance_that_is_cut_off_is_not_elected_for_being_punctual() {
+fn an_instance_that_is_cut_off_is_not_elected_for_the_short_stalls_of_its_leader() {
     let mut line = Line::with_a_cut_home();
     let before = line.epochs();
     for _ in 0..20 {

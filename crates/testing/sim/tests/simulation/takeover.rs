@@ -133,33 +133,6 @@ fn a_pause_of_70_ms_costs_no_takeover_once_the_standby_has_died() {
     assert!(gap_ms <= 120, "{gap_ms} ms");
 }
 
-/// Pauses these instances for 40 ms in each second, which is too short for any time-out.
-fn stall(hosts: &mut Hosts, instances: &[NodeId], seconds: u32) {
-    for second in 0..seconds {
-        for &instance in instances {
-            hosts.cluster.pause(instance, true);
-            // The first teaches the recorders that it stalls.
-            hosts.cluster.run_for(if second == 0 { 20 } else { 40 } * MILLISECOND).unwrap();
-            hosts.cluster.pause(instance, false);
-        }
-        hosts.cluster.run_for(900 * MILLISECOND).unwrap();
-    }
-}
-
-#[test]
-fn a_machine_that_keeps_stalling_gives_way_unless_the_other_has_stalled_too() {
-    let mut hosts = hosts(Kind::Line);
-    let stands_by = |hosts: &Hosts, it| hosts.cluster.health(it).unwrap().summary.stands_by;
-    let before = epochs(&hosts);
-    stall(&mut hosts, &[NodeId::Standby(30)], 1);
-    stall(&mut hosts, &[NodeId::Controller(30)], 10);
-    stall(&mut hosts, &[NodeId::Controller(7)], 4);
-    assert_eq!(epochs(&hosts), before);
-    stall(&mut hosts, &[NodeId::Controller(7)], 3);
-    assert!(stands_by(&hosts, 7) && !stands_by(&hosts, 30));
-    hosts.check().unwrap();
-}
-
 /// Without the rows that it invites before its election, a standby takes 280 ms at best.
 #[test]
 fn a_takeover_over_round_trips_of_60_ms_leaves_no_gap_over_270_ms() {

@@ -32,6 +32,8 @@ pub enum Notice {
     Settled { attempt: Attempt, tick: Option<u64> },
     /// `revoke` has told the host of this.
     Revoked(net::Badge),
+    /// The host has had so many leaders resign, since its cells were so late or its link to that host had a fault.
+    Left { to: String, leads: u32, late_ms: Option<u32>, link: Option<String> },
 }
 
 /// One attempt to set or pulse an input, with all that it takes to find that attempt in the log.

@@ -145,13 +145,17 @@ impl Share {
         self
     }
 
-    /// The hosts that it shares cells with. It is a neighbour of each of them too.
-    pub fn neighbours(&self) -> BTreeSet<u32> {
-        let peers = self.members.iter().flat_map(|member| match &member.job {
+    /// Those of all its media.
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.members.iter().flat_map(|member| match &member.job {
             Job::Medium { peers, .. } => peers.as_slice(),
             _ => &[],
-        });
-        peers.map(|peer| peer.endpoint.host).filter(|&host| host != self.host).collect()
+        })
+    }
+
+    /// The hosts that it shares cells with. It is a neighbour of each of them too.
+    pub fn neighbours(&self) -> BTreeSet<u32> {
+        self.peers().map(|peer| peer.endpoint.host).filter(|&host| host != self.host).collect()
     }
 
     /// Itself, and all that it may talk to.

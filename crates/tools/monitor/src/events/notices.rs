@@ -56,6 +56,16 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
             );
             Event { signals: inputs.clone(), ..new("overflow", text) }
         }
+        Notice::Left { to, leads, late_ms, link } => {
+            let why = match link {
+                Some(other) => format!("its link to host {other} was late, lossy or cut"),
+                None => format!("its cells were {} ms late", late_ms.unwrap_or(0)),
+            };
+            let leads = trace::counted(*leads as usize, "lead");
+            let text = format!("host {host} gave up {leads} to host {to}, since {why}");
+            let hosts = [host.into()].into_iter().chain(link.clone()).collect();
+            Event { hosts, ..new("left", text) }
+        }
         Notice::ClockStepped { by_ms } => {
             let way = if *by_ms < 0 { "back" } else { "forward" };
             let by = seconds(by_ms.unsigned_abs());
@@ -74,6 +84,7 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
         Notice::InDoubt(Attempt { id, .. }) => Some(format!("{id} in doubt")),
         Notice::Settled { attempt: Attempt { id, .. }, tick } => Some(format!("{id} {tick:?}")),
         Notice::ClockStepped { .. }
+        | Notice::Left { .. }
         | Notice::Outvoted { .. }
         | Notice::SensorsDisagreed { .. }
         | Notice::TrainsDropped { .. } => None,

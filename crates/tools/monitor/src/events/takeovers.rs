@@ -17,13 +17,14 @@ enum Loss {
     NoDriver,
     FaultyHost,
     WentHome,
+    HandedOver,
     /// Its host saw nothing happen to it.
     Unheard,
     /// Nothing tells where it was, as under an earlier plan of an earlier release.
     Unknown,
 }
 
-pub(crate) const TAKEOVER_CAUSES: [&str; 10] = [
+pub(crate) const TAKEOVER_CAUSES: [&str; 11] = [
     "dead",
     "paused",
     "cut_off",
@@ -32,6 +33,7 @@ pub(crate) const TAKEOVER_CAUSES: [&str; 10] = [
     "no_driver",
     "faulty_host",
     "went_home",
+    "handed_over",
     "unheard",
     "unknown",
 ];
@@ -47,6 +49,7 @@ impl Loss {
             no_driver,
             faulty_host,
             went_home,
+            handed_over,
             unheard,
             unknown,
         ] = TAKEOVER_CAUSES;
@@ -59,6 +62,7 @@ impl Loss {
             Self::NoDriver => (no_driver, "the leader lacked a driver that the other had"),
             Self::FaultyHost => (faulty_host, "the leader's host was faulty"),
             Self::WentHome => (went_home, "the home was ready to lead again"),
+            Self::HandedOver => (handed_over, "the leader's host handed it over"),
             Self::Unheard => (
                 unheard,
                 "the leader ran, but was out of touch with its recorders, a neighbour or its feeder",
@@ -160,7 +164,8 @@ pub(super) fn events(
         let (deposed_on, failing) = deposition(&old_name, at).unzip();
         let old_host =
             old.map(|it| it.host).or(cause.as_ref().map(|it| it.began.host)).or(deposed_on);
-        let loss = match (cause, old_host) {
+        let was_handed_over = failing == Some(Some(Failing::HandedOver));
+        let loss = match (cause.filter(|it| it.node == old_name || !was_handed_over), old_host) {
             (Some(fault), _) => {
                 fault.covered = Some(at);
                 Loss::Own(if fault.node == old_name { fault.mishap } else { Mishap::CutOff })
@@ -172,6 +177,7 @@ pub(super) fn events(
                 match failing.flatten() {
                     Some(Failing::NoDriver) => Loss::NoDriver,
                     Some(Failing::WentHome) => Loss::WentHome,
+                    Some(Failing::HandedOver) => Loss::HandedOver,
                     _ if faulty_hosts.contains(old) => Loss::FaultyHost,
                     Some(Failing::StoodStill) => Loss::HostSilent,
                     None => Loss::Unheard,

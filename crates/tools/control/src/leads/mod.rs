@@ -1,0 +1,260 @@
+//! When a host hands its leads to a *partner*, which is a host that has their other instances.
+//!
+//! | It leaves if | After |
+//! |---|---|
+//! | its usual [strain](node::medium::Strain) is over twice the partner's | no wait, since that is an average already |
+//! | its recent strain is gross, and over twice the partner's | a second |
+//! | a link that its leaders need has a fault, and the partner has none to that host | a second, or two at the end with the lower number |
+//! | such a link has just fallen silent | one look |
+//!
+//! It never leaves for a partner that would be held up itself. While the reason lasts its homes are kept away, and
+//! [homing](protocol::homing) then brings them back. The leaders only resign, so the recorders still elect, and no
+//! decision here bears on a value. journal/leaving-a-strained-host.md has the figures.
+
+mod needs;
+#[cfg(test)]
+mod tests;
+mod view;
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::time::Duration;
+use deploy::share::Share;
+use needs::{Group, Paired};
+use node::medium::{Report, Strain};
+use port::NodeId;
+use protocol::health::Health;
+use view::View;
+
+/// The time between two looks.
+pub const PERIOD: Duration = Duration::from_millis(50);
+
+/// By so much a host's strain must exceed twice its partner's.
+const USUAL_MARGIN_US: u32 = 1_000;
+pub const GROSS_US: u32 = 15_000;
+/// How long a gross strain or a fault must last.
+const TURN: Duration = Duration::from_secs(1);
+/// A fault that has not shown for so long has ended.
+const BREAK: Duration = Duration::from_millis(400);
+/// A link whose receipt is overdue by so many milliseconds has just fallen silent. A longer silence may be that of a
+/// host which is coming back, and whose links wake one by one.
+const JUST_SILENT: core::ops::Range<u32> = 120..600;
+/// How long a link must have had its fault before a faulty machine is the better place.
+const LAST_RESORT: Duration = Duration::from_secs(6);
+/// The least time between two handovers for usual strain. A link's fault keeps the homes away for as long after it.
+const HOLD: Duration = Duration::from_secs(5);
+/// The waits double with each departure, up to so many times, until there has been none for [`LASTING`].
+const MOST_DOUBLINGS: u32 = 6;
+const LASTING: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// By how much the host's cells are late.
+    Strain { late_us: u32 },
+    /// The link to this host.
+    Link { host: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// These leaders are to resign.
+    Leave { leaders: Vec<NodeId>, partner: u32, reason: Reason },
+    /// Whether these homes are to refrain from asking for their leads.
+    KeepAway { homes: Vec<NodeId>, is_away: bool },
+}
+
+/// One host's part.
+pub struct Steward {
+    host: u32,
+    hosts_of_segments: BTreeMap<u32, u32>,
+    partners: BTreeMap<u32, (Vec<Paired>, Standing)>,
+    /// The media's time at the last look.
+    now: Duration,
+    trusted_until: Duration,
+}
+
+/// How things stand between a host and one partner.
+#[derive(Default)]
+struct Standing {
+    /// Whether this host is the more strained, by enough to keep its homes away.
+    is_worse: bool,
+    gross_since: Option<Duration>,
+    /// For each host whose link has a fault that the partner avoids: when that was first and last seen.
+    faults: BTreeMap<u32, (Duration, Duration)>,
+    /// The host whose link it has left for, and when that fault was last seen.
+    left_for: Option<(u32, Duration)>,
+    is_away: bool,
+    /// When it last had leaders resign, and how often it has lately gone away.
+    left_at: Option<Duration>,
+    departures: u32,
+}
+
+impl Steward {
+    /// None if no instance here has its other instance on another host.
+    pub fn new(share: &Share) -> Option<Self> {
+        let partners = needs::by_partner(share).into_iter();
+        let steward = Self {
+            host: share.host,
+            hosts_of_segments: needs::hosts_of_segments(share),
+            partners: partners.map(|(host, all)| (host, (all, Standing::default()))).collect(),
+            now: Duration::ZERO,
+            trusted_until: Duration::ZERO,
+        };
+        (!steward.partners.is_empty()).then_some(steward)
+    }
+
+    /// An operator gives this host leads. For ten minutes, only a gross strain or a link's fault takes them away again.
+    pub fn trust(&mut self) {
+        self.trusted_until = self.now + LASTING;
+    }
+
+    /// Once in a [`PERIOD`], with the reports of all the host's media. `health` is called only if leads may move.
+    pub fn look(
+        &mut self,
+        media: &[Report],
+        mut health: impl FnMut(NodeId) -> Option<Health>,
+    ) -> Vec<Order> {
+        // By the media's clock, a report that stands still proves nothing twice.
+        let now = Duration::from_nanos(media.iter().map(|it| it.at_ns).min().unwrap_or(0));
+        self.now = self.now.max(now);
+        let (view, mut orders) =
+            (View::new(media, (self.host, &self.hosts_of_segments)), Vec::new());
+        for (&partner, (instances, standing)) in &mut self.partners {
+            let look = Look { now: self.now, view: &view, host: self.host, partner };
+            standing.observe(&look);
+            let is_trusted = self.now < self.trusted_until;
+            orders.extend(standing.leave(&look, is_trusted, instances, &mut health));
+            let is_away = standing.is_worse && !is_trusted || standing.left_for.is_some();
+            if core::mem::replace(&mut standing.is_away, is_away) != is_away {
+                let homes = instances.iter().map(|it| it.node).filter(|it| !it.is_standby());
+                orders.push(Order::KeepAway { homes: homes.collect(), is_away });
+            }
+        }
+        orders
+    }
+}
+
+struct Look<'a> {
+    now: Duration,
+    view: &'a View,
+    host: u32,
+    partner: u32,
+}
+
+impl Look<'_> {
+    fn strains(&self) -> Option<[Strain; 2]> {
+        Some([self.view.own, self.view.peers.get(&self.partner)?.strain?])
+    }
+
+    /// Whether the group would meet a fault on the partner that it does not have here.
+    fn would_hold_up(&self, group: &Group) -> bool {
+        let Self { view, partner, .. } = self;
+        let is_faulty_there =
+            |host| view.peers.get(partner).is_some_and(|it| it.faults.contains(&host));
+        group.is_held_up_by(|host| match host == self.host {
+            true => view.faults.contains_key(partner),
+            false => is_faulty_there(host) && !view.faults.contains_key(&host),
+        })
+    }
+}
+
+fn is_usually_worse([own, other]: [Strain; 2]) -> bool {
+    own.usual_us > 2 * other.usual_us + USUAL_MARGIN_US
+        && other.recent_us < own.recent_us.max(GROSS_US)
+}
+
+impl Standing {
+    fn observe(&mut self, look @ &Look { now, view, partner, .. }: &Look) {
+        let strains = look.strains();
+        let is_gross = strains.is_some_and(|[own, it]| own.recent_us > 2 * it.recent_us + GROSS_US);
+        self.gross_since = is_gross.then(|| self.gross_since.unwrap_or(now));
+        if let Some([own, other]) = strains {
+            let is_still_worse = own.usual_us > other.usual_us + USUAL_MARGIN_US / 2;
+            self.is_worse = is_usually_worse([own, other])
+                || self.is_gross(now)
+                || self.is_worse && is_still_worse;
+        }
+        self.faults.retain(|_, it| now < it.1 + BREAK);
+        for &host in view.faults.keys().filter(|&&it| view.is_avoided(it, partner)) {
+            self.faults.entry(host).or_insert((now, now)).1 = now;
+        }
+        let seen = |(host, at)| (host, self.faults.get(&host).map_or(at, |it| it.1));
+        self.left_for = self.left_for.map(seen).filter(|it| now < it.1 + HOLD);
+        if self.left_at.is_some_and(|it| now >= it + LASTING) {
+            self.departures = 0;
+        }
+    }
+
+    fn is_gross(&self, now: Duration) -> bool {
+        self.gross_since.is_some_and(|it| now >= it + TURN)
+    }
+
+    fn has_waited(&self, now: Duration, wait: Duration) -> bool {
+        let doublings = self.departures.saturating_sub(1).min(MOST_DOUBLINGS);
+        self.left_at.is_none_or(|it| now >= it + wait * (1 << doublings))
+    }
+
+    /// The hosts whose links are reason enough by now, each with how long it has been so. The two ends of a link
+    /// cannot talk, so they take turns. At a cut both go at once, unless each would go to the other.
+    fn due_faults(&self, &Look { now, view, host, partner }: &Look) -> BTreeMap<u32, Duration> {
+        let due = self.faults.iter().filter(|(_, it)| it.1 == now).filter_map(|(&other, it)| {
+            let is_just_silent = JUST_SILENT.contains(&view.faults.get(&other)?.overdue_ms);
+            let wait = match (is_just_silent, host > other) {
+                (true, is_first) if is_first || other != partner => PERIOD / 2,
+                (true, _) | (false, true) => TURN,
+                (false, false) => 2 * TURN,
+            };
+            Some((other, now - it.0)).filter(|it| it.1 >= wait)
+        });
+        due.collect()
+    }
+
+    fn leave(
+        &mut self,
+        look @ &Look { now, partner, view, .. }: &Look,
+        is_trusted: bool,
+        instances: &[Paired],
+        health: &mut impl FnMut(NodeId) -> Option<Health>,
+    ) -> Option<Order> {
+        self.has_waited(now, TURN).then_some(())?;
+        let is_usual = !is_trusted && look.strains().is_some_and(is_usually_worse);
+        let late_us = match self.is_gross(now) {
+            true => Some(view.own.recent_us),
+            false => (is_usual && self.has_waited(now, HOLD)).then_some(view.own.usual_us),
+        };
+        let faults = self.due_faults(look);
+        if late_us.is_none() && faults.is_empty() {
+            return None;
+        }
+        let is_last_resort = faults.values().any(|&it| it >= LAST_RESORT);
+        // A successor that lacks a driver would latch safe values, as if trains had come.
+        let leaders = instances.iter().filter_map(|it| {
+            let Health { summary, other, .. } = health(it.node)?;
+            let is_fit =
+                !other.lacks_more && !other.is_away && (is_last_resort || !other.is_faulty);
+            (summary.running && summary.hold.is_none() && is_fit).then_some((it, other.moved))
+        });
+        let group = Group(leaders.collect());
+        if group.0.is_empty() || look.would_hold_up(&group) {
+            return None;
+        }
+        let reason = if group.is_held_up_by(|it| faults.contains_key(&it)) {
+            let is_enough = |&host: &u32| group.is_held_up_by(|it| it == host);
+            let hosts = faults.keys().copied();
+            let host = hosts.clone().find(is_enough).or(hosts.min())?;
+            self.left_for = Some((host, now));
+            Reason::Link { host }
+        } else {
+            Reason::Strain { late_us: late_us? }
+        };
+        // Leads that an election has brought back to a host that is still away are no new departure.
+        let is_straggler = self.is_away && self.left_for.is_none() && !self.is_gross(now);
+        self.departures += u32::from(!is_straggler);
+        self.left_at = Some(now);
+        Some(Order::Leave {
+            leaders: group.0.iter().map(|it| it.0.node).collect(),
+            partner,
+            reason,
+        })
+    }
+}

@@ -1,0 +1,52 @@
+# Leaving a strained host, or a bad link
+
+## The problem
+
+One lockstep model waits for whichever machine is late, and only a silence moved a lead quickly. On `f04df5c6`, with 48 controllers on six hosts, a link that lost 82% held every stream at 18 Hz, and a medium that
+ran for 2 ms in 42 held them at 23 Hz. No lead moved. A full cut stalled them for 4 s. On 63 rented machines, ten received 77% of the datagrams that were over 60 ms late, and most of that delay arose in the network's queues,
+where a controller's note on its own punctuality could not see it.
+
+## What was built
+
+[The manual](../docs/internals/strain.md) has the rules. A medium times its cells, and a pure steward in each supervisor decides. `punctuality.rs` and `cut_pairs.rs` are gone.
+
+## Options for the measure
+
+| Option | Verdict |
+|---|---|
+| The round trip of the highest frame, which the pace uses | Argued. After a stall the highest frame is fresh, so it sees no stall, and it sees no loss. |
+| A time stamp in each frame, judged by the receiver | Argued. It is exact, but needs the clocks' drift, an echo for the way out, and a second measure for a cut. |
+| A delay for each frame | Argued. At 82% loss a lost frame is noticed within about 30 ms, while its cell takes five tries. |
+| A delay for each cell, less a flat 25 ms and twice the hop's period | Built first. It met the gross cases, but on recorded stalls 45 of 63 hosts measured nothing, and 4 left in 36 s. |
+| **The same, with the hop's period and a tick forgiven only to the cells that left before the receipt's last frame** | Kept. The last frame's round trip is exact, so it needs to tolerate only 15 ms. |
+
+The median over links is the host's share. The least would be zero whenever one link is lucky, and the mean would blame a host for one bad peer.
+
+## Options for telling a bad link from a dead peer
+
+| Option | Verdict |
+|---|---|
+| Wait until a dead peer's leads must have moved | Argued. That takes up to 350 ms at three sites, which leaves no time within 500 ms. |
+| Resign at once, since the recorders elect only a live standby | Argued. A partner that stalls for 300 ms would wake to all the leads, and a site's loss would move the leads of every host beside it. |
+| Tell all peers of each fault, and have all probe | Argued. A host that is late would get 1,000 more datagrams a second. |
+| **Ask only the partner, and the recorders' hosts about the partner** | Kept. An answer counts only if the peer was heard after the question, since a link that is idle looks sound. |
+
+At a cut both ends leave at once, unless each would go to the other. Turns would cost a second whenever the first end cannot move. An 82% loss often looks like a cut, so both ends may leave for that too.
+
+## Figures
+
+Real processes, 48 controllers of `junctions` on six hosts, on a debug build and five busy cores. Each is one run, before the wider windows.
+
+| Fault | `f04df5c6` | First 8 s | Next 16 s | Longest gap | Falls |
+|---|---|---|---|---|---|
+| A link loses 82% | 18 Hz | 48.4 Hz | 49.7 Hz | 213 ms | 0 |
+| It is cut | a stall of 4 s | 47.9 Hz | 49.9 Hz | 360 ms | 0 |
+| A medium runs for 2 ms in 42 | 23 Hz | 46.9 Hz | 49.4 Hz | 181 ms | 0 |
+
+The slow medium's host left after 0.94 s. In the simulator, four cuts left gaps of 320 to 383 ms, with the order to resign after 220 to 290 ms.
+
+## What went wrong
+
+- The seven bytes of a bulletin made `a_queue_that_other_traffic_has_filled_does_not_feed_itself` fail with 47 Hz. The fault was old. A receipt goes on showing a queue's losses after the link has stopped pausing,
+  so ten seconds later the link repeated its cells for a moment, which filled the queue again. The rate then fell to 18 to 43 Hz for one to three seconds in 10 of 12 seeds. Now only a loss after those ten seconds starts repeats, and none of the 12 dips.
+- The simulator's paused controllers went on announcing their next triggers, so the first test of late controllers measured no strain at all.
