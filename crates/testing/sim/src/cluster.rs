@@ -8,6 +8,7 @@ use crate::gates::Moment;
 use crate::medium::{Medium, Sample, SimCells, Traffic};
 use crate::saved::{Column, Saved};
 use crate::track::{Inputs, Track};
+use crate::transcript::Transcript;
 use crate::{MILLISECOND, Violation};
 use machine::program::Program;
 use node::clock::{Clock, Schedule};
@@ -160,6 +161,7 @@ impl Cluster {
             events: BTreeMap::new(),
             scheduled: 0,
         };
+        cluster.medium.borrow_mut().transcript = Transcript::new(setup.seed).into();
         cluster.medium.borrow_mut().has_carrier = cluster.carrier.is_some();
         for node in cluster.nodes() {
             cluster.medium.borrow_mut().add_port(node, cluster.layout(node));

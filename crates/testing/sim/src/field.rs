@@ -3,6 +3,7 @@
 
 use crate::Cluster;
 use crate::boot::{Boot, Machine};
+use crate::transcript::{Place, Transcript};
 use allocation_counter::opt_out;
 use node::clock::Schedule;
 use planner::Conditions;
@@ -25,12 +26,14 @@ pub(crate) struct Side {
     outgoing: Samples,
     sampled: BTreeMap<usize, Rc<[u8]>>,
     recalled: Option<Rc<[u8]>>,
+    /// Only on the controller's side.
+    transcript: Option<(NodeId, Rc<Transcript>)>,
 }
 
 impl Side {
     fn new(incoming: &Samples, outgoing: &Samples) -> Self {
         let (incoming, outgoing) = (incoming.clone(), outgoing.clone());
-        Self { incoming, outgoing, sampled: BTreeMap::new(), recalled: None }
+        Self { incoming, outgoing, sampled: BTreeMap::new(), recalled: None, transcript: None }
     }
 }
 
@@ -57,7 +60,14 @@ impl Port for Side {
     }
 
     fn show(&mut self, cell: usize, payload: &[u8]) {
-        opt_out(|| drop(self.outgoing.borrow_mut().insert(cell, payload.into())));
+        opt_out(|| {
+            let last = self.outgoing.borrow_mut().insert(cell, payload.into());
+            if let Some((node, transcript)) = &self.transcript
+                && last.as_deref() != Some(payload)
+            {
+                transcript.note(*node, Place::Field(cell), payload);
+            }
+        });
     }
 }
 
@@ -66,11 +76,12 @@ pub(crate) struct FieldCells {
     pub clock: Schedule,
     scans: Samples,
     outputs: Samples,
+    transcript: (NodeId, Rc<Transcript>),
 }
 
 impl FieldCells {
     pub fn controller_side(&self) -> Side {
-        Side::new(&self.scans, &self.outputs)
+        Side { transcript: Some(self.transcript.clone()), ..Side::new(&self.scans, &self.outputs) }
     }
 }
 
@@ -189,7 +200,8 @@ impl Cluster {
             };
             controller.connect(image.clone());
             let (scans, outputs) = Default::default();
-            let cells = FieldCells { image, clock: schedule.clone(), scans, outputs };
+            let transcript = (node, self.medium.borrow().transcript.clone());
+            let cells = FieldCells { image, clock: schedule.clone(), scans, outputs, transcript };
             let proof = (cells.outputs.clone(), cells.image.shape().proof_cell());
             self.medium.borrow_mut().gates.entry(node).or_default().lamps = Some(proof);
             *field = Some(cells.controller_side());
@@ -241,7 +253,7 @@ impl Cluster {
 
     /// The same, once its host has had so many `replacements`.
     pub fn driver_after(&self, replacements: u32, instance: NodeId, seat: usize) -> Driver {
-        let FieldCells { image, clock, scans, outputs } = &self.field_cells[&instance];
+        let FieldCells { image, clock, scans, outputs, .. } = &self.field_cells[&instance];
         let mut side = Side::new(outputs, scans);
         Bell::default().ring(&mut side);
         let safe = image.inputs.iter().map(|input| input.declared.safe);

@@ -36,6 +36,7 @@ mod reaction;
 mod restores;
 mod saved;
 mod track;
+mod transcript;
 
 pub const MILLISECOND: u64 = 1_000_000;
 pub const SECOND: u64 = 1_000 * MILLISECOND;

@@ -1,6 +1,7 @@
 //! The simulated medium: it carries samples late, twice, out of order, damaged or not at all.
 
 use crate::gates::{Gated, Gatekeeper, Moment, is_announcement};
+use crate::transcript::{Place, Transcript};
 use port::{Cells, Layout, NodeId};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -68,6 +69,7 @@ pub struct Medium {
     pub delays_ns: BTreeMap<(NodeId, NodeId), u64>,
     /// What a node wrote in its cells that have no reader.
     pub unrouted: BTreeMap<u32, Sample>,
+    pub(crate) transcript: Rc<Transcript>,
 }
 
 impl Medium {
@@ -249,6 +251,9 @@ impl Cells for SimCells {
         let cell = self.layout.outgoing[cell];
         assert!(bytes.len() <= cell.bytes.into(), "{} bytes overflow {cell:?}", bytes.len());
         let medium = &mut *self.medium.borrow_mut();
+        allocation_counter::opt_out(|| {
+            medium.transcript.note(self.node, Place::Carried(cell.id), bytes)
+        });
         // Real cells are memory that is already there.
         allocation_counter::opt_out(|| match &mut medium.wires[cell.id as usize] {
             Some(wire) => {
