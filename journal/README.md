@@ -107,6 +107,7 @@ outdated, with the test that keeps its scenario.
 | [standby-election](standby-election.md) | Who decides that a controller is dead? |
 | [stale-invitations](stale-invitations.md) | Why did lamps fall every ten seconds, after some calm minutes? |
 | [time-outs](time-outs.md) | How long may a leader be silent, on machines that stall? |
+| [hosts-time-out-together](hosts-time-out-together.md) | Which silences mean a death, by the recorded stalls of real machines? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
 | [leaving-a-strained-host](leaving-a-strained-host.md) | How is a late host or a bad link measured, and when do leads leave it? |
 | [takeovers-of-real-processes](takeovers-of-real-processes.md) | Where does a real takeover spend its time? |

@@ -38,3 +38,14 @@ A resignation no longer keeps a home away, since the supervisor's mark does. `a_
 - The test of a home that stays away keeps its 60 s, and now also requires the home's return within 5 s. The home loses its lead by a stall, where it resigned.
   `a_switch_keeps_a_home_away_through_its_restart_until_it_is_switched_home` has the real `switch`, and the two together are as strict.
 - `b402a227` only adds assertions to the detector's test and to `nothing_moves_if_the_standby_is_no_better_off`. Both keep their scenarios and seeds, and are as strict.
+
+## Tests of a zone's unrest and reprieve
+
+[A host's leaders now learn from each other](../hosts-time-out-together.md), and a zone as a whole learns nothing.
+
+| Test | Now |
+|---|---|
+| `where_other_leaders_are_often_late_a_leaders_first_long_stall_costs_no_takeover` | `where_another_leader_of_its_host_is_late_...` survives the same stall of five triggers. Its neighbour is late twice, by up to two triggers, where it was late seven times by one. |
+| `a_leader_that_has_stalled_before_may_stall_for_longer_but_not_for_ever` | It keeps its limit of 7 triggers for a leader that stalls alone. A log with a host of its own stalls with that host, and takes 11. |
+| `late_beats_in_several_seconds_give_every_writer_the_cap_...` | `a_late_beat_lengthens_the_time_outs_of_its_host_...` has the same limits, and requires that another host keeps the shortest. |
+| `only_a_writer_that_has_been_very_late_itself_gets_its_zones_reprieve` | `only_a_stall_of_the_whole_host_that_lamps_could_outlast_raises_the_cap` |

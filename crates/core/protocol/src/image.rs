@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 use machine::program::Program;
 use port::{Layout, NodeId};
-use quorum::{Instance, RecorderWiring, WriterWiring};
+use quorum::{Instance, Recorder, RecorderWiring, WriterWiring};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +76,16 @@ pub struct RecorderImage {
     pub logs: Vec<LogColumns>,
     /// In the same order.
     pub(crate) programs: Vec<Logged>,
+}
+
+impl RecorderImage {
+    /// Tells its new `recorder` where the instances of its controllers run.
+    pub fn among(&self, recorder: Recorder, host_of: impl Fn(NodeId) -> u32) -> Recorder {
+        recorder.among(&self.wiring, |log, instance| match instance {
+            Instance::Home => host_of(NodeId::Controller(self.logs[log].controller)),
+            Instance::Standby => host_of(NodeId::Standby(self.logs[log].controller)),
+        })
+    }
 }
 
 /// What it takes to audit a log.

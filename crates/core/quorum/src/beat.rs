@@ -10,8 +10,9 @@ use crate::SEATS;
 use crate::epoch::{Vote, quorums};
 use serde::{Deserialize, Serialize};
 
-/// How many beats a writer may be ahead of an echo. It covers a slow round trip and a slow commit.
-const UNECHOED: u8 = 7;
+/// How many beats a writer may be ahead of an echo. With the time-out, it covers the 300 ms for which a crowded
+/// machine has been seen to get no datagram.
+const UNECHOED: u8 = 12;
 /// For how many triggers a writer asks to be replaced. That outlasts an election on the slowest disks.
 const RESIGNING: u8 = 150;
 /// A new leader replays once its neighbours' rows have come, which is within so many triggers.

@@ -57,6 +57,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// All recorders, by zone and seat.
     pub zones: BTreeMap<u32, [net::Endpoint; quorum::SEATS]>,
+    /// Of each instance of its controllers. Those of one segment stall and fail together.
+    pub segments: BTreeMap<port::NodeId, u32>,
     /// By log, what this host knew to be committed when it started.
     pub committed: Vec<quorum::Claim>,
     /// Of the columns that do not begin at tick 0.

@@ -46,7 +46,10 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     if store::take_handed(&config.port) {
         tuning.third_peer = THIRD_PEER_IN_AN_UPGRADE;
     }
-    let mut core = Recorder::new(&config.image.wiring, tuning, rand::random(), &mut store)?
+    let core = Recorder::new(&config.image.wiring, tuning, rand::random(), &mut store)?;
+    let segment_of = |node| config.segments.get(&node).copied().unwrap_or(u32::MAX);
+    let core = config.image.among(core, segment_of);
+    let mut core = core
         .on(config.machine())
         .auditing(config.image.audit(), crate::unix_ms())
         .expecting(&config.committed);

@@ -4,6 +4,7 @@ use port::NodeId;
 
 /// Carries cells, and shares out the machines' time. `now_ns` never goes back.
 pub trait Carrier {
+    fn host_of(&self, node: NodeId) -> u32;
     /// When a node that is due now gets its processor.
     fn admit(&mut self, now_ns: u64, node: NodeId) -> u64;
     /// Visits each cell that has reached a node since its last trigger, by id.

@@ -282,6 +282,10 @@ impl Cluster {
                         image.clone().beginning_at(|it| self.plans.start(node, it)).audit(),
                         0,
                     );
+                let recorder = match &self.carrier {
+                    Some(carrier) => image.among(recorder, |node| carrier.borrow().host_of(node)),
+                    None => recorder,
+                };
                 let is_intact = self.footprints.remove(&node).is_some_and(|it| it == store);
                 let recorder = if is_intact { recorder.intact() } else { recorder };
                 let saved_before = image

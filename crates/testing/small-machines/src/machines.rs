@@ -243,6 +243,10 @@ impl Machines {
 }
 
 impl Carrier for Machines {
+    fn host_of(&self, node: NodeId) -> u32 {
+        self.ports[&node].host as u32
+    }
+
     fn admit(&mut self, now_ns: u64, node: NodeId) -> u64 {
         self.run_to(now_ns);
         let port = self.ports.get_mut(&node).expect("it has a port");

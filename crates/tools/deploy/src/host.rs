@@ -440,6 +440,7 @@ impl HostBundle {
                 network: network(),
                 listen: self.socket(zones[zone][usize::from(*seat)].port),
                 zones: zones.clone(),
+                segments: self.share.segments_beside(image),
                 origins: Default::default(),
                 inherited: Vec::new(),
                 floor: 0,

@@ -3,8 +3,9 @@
 
 use super::alarmist::LaterStarts;
 use super::catch_up::CatchUp;
-use super::detector::Unrest;
+use super::detector::Detector;
 use super::election::Election;
+use super::hosts::Hosts;
 use super::ledger::{HeardClaims, Ledger};
 use super::replica::{Offer, Replica};
 use crate::SEATS;
@@ -12,7 +13,7 @@ use crate::chain::Prefix;
 use crate::claim::Claim;
 use crate::entry::Break;
 use crate::entry_cells::ring;
-use crate::epoch::{Epoch, EraTag, Rank, Starts, Vote, mark};
+use crate::epoch::{Epoch, EraTag, Instance, Rank, Starts, Vote, mark};
 use crate::frames::{
     Call, Control, Demand, FrameEncoder, Holding, Promise, Rest, Run, RunCells, Status, decode,
 };
@@ -21,6 +22,7 @@ use crate::store::{Store, look_up};
 use crate::tail::Tail;
 use crate::wiring::{LOGS_PER_CELL, Link, PeerLink, RUN_BYTES, RecorderWiring, StandbyLink};
 use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
 use alloc::vec;
 use alloc::vec::Vec;
 use core::ops::{ControlFlow, Range};
@@ -37,9 +39,7 @@ pub(super) struct Cells {
     /// The start numbers that every status carries. None until all cells have been shown once.
     shown_starts: Option<Starts>,
     sample_all_peers: bool,
-    /// When the logs that have a standby last counted their votes. None if there is no such log.
-    elected_at: Option<Duration>,
-    pub unrest: Unrest,
+    pub hosts: Hosts,
     encoder: FrameEncoder,
 }
 
@@ -93,7 +93,12 @@ impl Dates {
 }
 
 impl Cells {
-    pub fn new(wiring: &RecorderWiring, beat_gap: Duration) -> Self {
+    /// `host_of` gives any number for the host of a log's instance.
+    pub fn new(
+        wiring: &RecorderWiring,
+        beat_gap: Duration,
+        host_of: impl Fn(usize, Instance) -> u32,
+    ) -> Self {
         let log = |link: &Link| LogCells {
             link: link.clone(),
             election: None,
@@ -106,14 +111,18 @@ impl Cells {
             heard: Default::default(),
         };
         let mut logs: Vec<_> = wiring.logs.iter().map(log).collect();
+        let mut hosts = BTreeMap::new();
         for StandbyLink { log, link, route_wait } in &wiring.standbys {
-            logs[*log].election =
-                Some(Box::new(Election::new(link.clone(), beat_gap, *route_wait)));
+            let places = [Instance::Home, Instance::Standby].map(|instance| {
+                let next = hosts.len();
+                *hosts.entry(host_of(*log, instance)).or_insert(next)
+            });
+            let detector = Detector::new(places, beat_gap, *route_wait);
+            logs[*log].election = Some(Box::new(Election::new(link.clone(), detector)));
         }
         Self {
             logs,
-            elected_at: (!wiring.standbys.is_empty()).then_some(Duration::ZERO),
-            unrest: Unrest::default(),
+            hosts: Hosts::new(hosts.len()),
             peers: wiring.peers.clone(),
             shown_starts: None,
             sample_all_peers: false,
@@ -195,7 +204,7 @@ impl Cells {
             {
                 let replica = ledger.touch(log);
                 let before = replica.gathered();
-                match cells.sample_writer(port, replica, era) {
+                match cells.sample_writer(port, replica, era, &mut self.hosts) {
                     Some(Lack::Dropped) => catch_up.left_behind(log),
                     Some(Lack::Unsure(claimed)) if !replica.lacks(store, log, claimed)? => {}
                     Some(Lack::Unsure(_) | Lack::OtherHistory) => doubted = Some(log),
@@ -219,29 +228,27 @@ impl Cells {
         catch_up: &mut CatchUp,
         now: Duration,
     ) {
-        let Some(last) = &mut self.elected_at else { return };
-        let elapsed = now.saturating_sub(core::mem::replace(last, now));
-        let era = ledger.lineage().opened;
-        let (allowance, reprieve) = (self.unrest.allowance(), self.unrest.reprieve());
-        let mut was_late = false;
+        let (era, hosts) = (ledger.lineage().opened, &mut self.hosts);
+        hosts.look(now);
+        // All that has arrived from a host is read before any of its leaders is judged.
         for (log, cells) in self.logs.iter_mut().enumerate() {
             let Some(election) = &mut cells.election else { continue };
-            was_late |= election.share(allowance);
-            let peers = cells.heard.map(|(_, holding)| holding);
             let promised = ledger.replicas[log].meta().promised;
-            cells.revisit |= election.follow(promised, era, &mut cells.link);
+            cells.revisit |= election.follow(promised, era, &mut cells.link, hosts);
+            cells.revisit |= election.listen(port, &cells.link, hosts);
+        }
+        for (log, cells) in self.logs.iter_mut().enumerate() {
+            let Some(election) = &mut cells.election else { continue };
             let suspected = election.suspects();
-            cells.revisit |= election.count((port, &cells.link), peers, elapsed, reprieve);
-            election.review_takeover(elapsed, &mut self.unrest);
+            cells.revisit |= election.count(cells.heard.map(|(_, holding)| holding), hosts);
             if election.suspects() && !suspected {
                 catch_up.hurry(log);
             }
             if let Some(winner) = election.winner() {
                 ledger.touch(log).promise(winner);
-                cells.revisit |= election.follow(winner, era, &mut cells.link);
+                cells.revisit |= election.follow(winner, era, &mut cells.link, hosts);
             }
         }
-        self.unrest.pass(elapsed, was_late);
     }
 
     /// Shows the touched logs, which must be on disk.
@@ -371,6 +378,7 @@ impl LogCells {
         port: &mut impl Port,
         replica: &mut Replica,
         open_era: Epoch,
+        hosts: &mut Hosts,
     ) -> Option<Lack> {
         let control = port.sample(self.link.control).and_then(decode::<Control>);
         // Rule 2.
@@ -386,7 +394,7 @@ impl LogCells {
                 Demand::Audit { .. } => return Some(Lack::OtherHistory),
                 Demand::Read { from, committed, clock } => {
                     self.asked_at = clock.map(|clock| (epoch, clock));
-                    self.election.iter_mut().for_each(|election| election.hear_read(from));
+                    self.election.iter_mut().for_each(|election| election.hear_read(from, hosts));
                     (self.read_from, self.watched) = (Some(from), (0, 0));
                     return settled_part(committed, replica).map(Lack::Unsure);
                 }
@@ -402,7 +410,7 @@ impl LogCells {
         self.watched = (0, 0);
         let cells = &self.link.entries;
         let (run, entries) = port.sample(cells.start).and_then(Run::decode)?;
-        self.election.iter_mut().for_each(|election| _ = election.hear_run(&run));
+        self.election.iter_mut().for_each(|election| _ = election.hear_run(&run, hosts));
         let offer = offer.filter(|offer| offer.epoch == run.epoch)?;
         if run.rest == Rest::WithPeers {
             return (replica.gathered().length <= run.before.length).then_some(Lack::Dropped);

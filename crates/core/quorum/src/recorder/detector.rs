@@ -1,4 +1,4 @@
-//! Judges a writer by its silences. It knows nothing of cells, votes or standbys.
+//! Judges a leader by its silences, and by those of its [host](Hosts). It knows nothing of cells, votes or standbys.
 //!
 //! ```text
 //!   last beat ......... patience ......... + GRACE
@@ -7,33 +7,24 @@
 //!
 //! Patience begins at the longest gap between two beats that the clocks and the route can cause. A
 //! longer silence that ends shows a machine that stalls, or a route that loses beats. The next such
-//! silence may well be longer, so patience grows by a multiple of the excess, up to a cap.
+//! silence may well be longer, so patience grows by an *allowance*. A plan has cells wait only where machines
+//! are small or busy, so such a route has the allowance of a late leader from the start. journal/hosts-time-out-together.md has the figures.
 //!
-//! A machine's own past is a poor guide to its next stall, though. So a recorder also counts how often any of its zone's
-//! writers is late, as the [`Unrest`]. Where that is common, every writer gets the cap. And a plan has cells wait only where machines
-//! are small or busy, so such a wait counts as a late beat from the start.
-//!
-//! No cap suits every machine. Where deposed leaders keep turning out to be alive, takeovers only add to the load that
-//! has delayed them, so the zone grants its late writers a *reprieve* beyond the cap. The time-out also doubles with each leader that does not last,
-//! until one does. A leader that keeps restarting is gone whatever the time-out, which its pauses might never reach.
+//! The time-out also doubles with each leader that does not last, until one does. A leader that keeps restarting is
+//! gone whatever the time-out, which its pauses might never reach.
 
+use super::hosts::{BLUR, Hosts, Lateness, QUICK_STEP};
 use core::time::Duration;
 
 /// A writer may miss one trigger.
 const GRACE: Duration = Duration::from_millis(20);
-/// The most that patience grows by. A route's wait takes up to half of it, since the longest wait seldom meets a long stall.
-const MOST_LEARNT: Duration = Duration::from_millis(80);
-/// The observer's own steps blur a silence by about this much, so no smaller excess counts.
-const BLUR: Duration = Duration::from_millis(5);
-/// So many seconds with a late beat, of the last 64, may be one mishap. Each further one adds a share of the cap.
-const MISHAP_SECONDS: u32 = 2;
-const SHARES: u32 = 4;
-/// The longest reprieve. A lamp does not outlast a longer silence, so a takeover is then worth trying.
-const LONGEST_REPRIEVE: Duration = Duration::from_millis(200);
 /// Stalls have a long tail: of those over some length, about one in 30 is four times as long.
 const TIMES_THE_EXCESS: u32 = 4;
-/// A silence counts for at least this long, and at most twice as long.
-const MEMORY: Duration = Duration::from_secs(10);
+/// The most that a late leader adds. A route's wait takes up to half of it, since the longest wait seldom meets a long stall.
+pub(super) const MOST_LEARNT: Duration = Duration::from_millis(80);
+/// The same two for a host that has been late as a whole.
+const TIMES_THE_STALL: u32 = 2;
+const MOST_FOR_STALLS: Duration = Duration::from_millis(160);
 /// A leader has lasted once it has beaten for this long.
 const TRIAL: Duration = Duration::from_secs(1);
 /// Two snapshot intervals of ticks that each take a whole trigger.
@@ -41,14 +32,10 @@ const LONGEST_REPLAY: Duration = Duration::from_millis(800);
 const MAX_BACK_OFF: u32 = 1 << 10;
 /// So many new boots of a leader, none of which has lasted, are a crash loop.
 const CRASH_LOOP: u8 = 2;
-/// Any more between two looks may be the observer's own stall, which has held up the beats too.
-const QUICK_STEP: Duration = Duration::from_millis(10);
-/// Unless the step before took as long, as on a slow disk. This is the slowest that is supported.
-const SLOWEST_STEP: Duration = Duration::from_millis(100);
 
 /// The longest that a writer which was running can be silent and not count as gone, if its beats
 /// come at most `gap` apart. Only a leader that has just taken over, or whose standby lacks some of
-/// its inputs, gets longer. So does a zone in which takeovers keep proving needless.
+/// its inputs, gets longer. So does one whose whole host has just stalled.
 pub fn longest_time_out(gap: Duration) -> Duration {
     gap + MOST_LEARNT + GRACE
 }
@@ -74,160 +61,60 @@ pub(super) enum Expecting {
     Replay,
 }
 
-/// In which of the last 64 seconds a recorder has heard a late beat from any writer, and in which it has found a takeover needless.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Unrest {
-    /// The lowest bit is for the present second.
-    late_seconds: u64,
-    mistaken_seconds: u64,
-    in_second: Duration,
-}
-
-impl Unrest {
-    /// For the first seconds of a plan, in which every machine starts and ends all its processes.
-    pub const AT_A_CHANGE: Self = Self {
-        late_seconds: !(u64::MAX >> (MISHAP_SECONDS + SHARES)),
-        mistaken_seconds: 0,
-        in_second: Duration::ZERO,
-    };
-
-    /// Takes the time since the last call, and whether a beat was late in it.
-    #[inline]
-    pub fn pass(&mut self, elapsed: Duration, was_late: bool) {
-        self.in_second += elapsed;
-        if self.in_second >= Duration::from_secs(1) {
-            (self.late_seconds, self.in_second) = (self.late_seconds << 1, Duration::ZERO);
-            self.mistaken_seconds <<= 1;
-        }
-        self.late_seconds |= u64::from(was_late);
-    }
-
-    /// The least that patience grows by.
-    #[inline]
-    pub fn allowance(self) -> Duration {
-        Self::share(MOST_LEARNT, self.late_seconds)
-    }
-
-    pub fn note_needless_takeover(&mut self) {
-        self.mistaken_seconds |= 1;
-    }
-
-    /// The most that a writer's own lateness adds to the cap.
-    #[inline]
-    pub fn reprieve(self) -> Duration {
-        Self::share(LONGEST_REPRIEVE, self.mistaken_seconds)
-    }
-
-    #[inline]
-    fn share(whole: Duration, seconds: u64) -> Duration {
-        whole * seconds.count_ones().saturating_sub(MISHAP_SECONDS).min(SHARES) / SHARES
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Detector {
+    /// The leader's, and the other instance's.
+    hosts: [usize; 2],
     /// It includes the route's wait.
     gap: Duration,
     route_wait: Duration,
-    /// The [`Unrest::allowance`], and whether a beat has been late since that was last told.
-    allowance: Duration,
-    was_late: bool,
-    silence: Duration,
-    /// The observer's last two steps, the latest first.
-    steps: [Duration; 2],
-    /// Of the present span of `MEMORY`, and the longest silence in the one before.
-    recent: Span,
-    earlier: Duration,
-    /// Since the leader changed, or the back-off could last fall.
-    trial: Span,
+    heard_at: Duration,
+    /// When the leader changed, or the back-off could last fall, and the longest silence since.
+    trial: (Duration, Duration),
     has_lasted: bool,
     back_off: u32,
     /// The leader's new boots since it last lasted.
     reboots: u8,
 }
 
-/// Some time, and the longest silence in it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Span {
-    length: Duration,
-    longest: Duration,
-}
-
-impl Span {
-    /// Takes a silence that has ended. Once it is `length` long, it begins again, and gives its longest.
-    fn add(&mut self, silence: Duration, length: Duration) -> Option<Duration> {
-        self.longest = self.longest.max(silence);
-        (self.length >= length).then(|| core::mem::take(self).longest)
-    }
-}
-
 impl Detector {
-    pub fn new(gap: Duration, route_wait: Duration) -> Self {
-        let (silence, steps, earlier, recent, trial) = Default::default();
-        Self {
-            gap: gap + route_wait,
-            route_wait,
-            allowance: Duration::ZERO,
-            was_late: false,
-            silence,
-            steps,
-            recent,
-            earlier,
-            trial,
-            has_lasted: true,
-            back_off: 1,
-            reboots: 0,
-        }
-    }
-
-    /// Takes the [`Unrest::allowance`], and returns whether a beat has been late since the last call.
-    #[inline]
-    pub fn share(&mut self, allowance: Duration) -> bool {
-        self.allowance = allowance;
-        core::mem::take(&mut self.was_late)
-    }
-
-    /// What counts of the observer's last step.
-    #[inline]
-    pub fn step(&self) -> Duration {
-        self.steps[0].min(self.steps[1].clamp(QUICK_STEP, SLOWEST_STEP))
-    }
-
-    /// The observer looks again. If it `has_heard` anything, the time since its last look was no silence.
-    #[inline]
-    pub fn look(&mut self, elapsed: Duration, has_heard: bool) {
-        self.steps = [elapsed, self.steps[0]];
-        self.recent.length += elapsed;
-        self.trial.length += elapsed;
-        if !has_heard {
-            self.silence += self.step();
-        }
+    pub fn new(hosts: [usize; 2], gap: Duration, route_wait: Duration) -> Self {
+        let (heard_at, trial) = Default::default();
+        let gap = gap + route_wait;
+        Self { hosts, gap, route_wait, heard_at, trial, has_lasted: true, back_off: 1, reboots: 0 }
     }
 
     /// A beat has followed the one before.
     #[inline]
-    pub fn hear_beat(&mut self) {
-        let silence = core::mem::take(&mut self.silence);
-        let is_late = silence > self.gap + BLUR;
-        self.was_late |= is_late;
-        let lesson = if is_late { silence } else { Duration::ZERO };
-        self.earlier = self.recent.add(lesson, MEMORY).unwrap_or(self.earlier);
-        if let Some(longest) = self.trial.add(silence, TRIAL) {
-            (self.has_lasted, self.reboots) = (true, 0);
-            while self.back_off > 1 && longest < self.learnt() * (self.back_off / 2) {
+    pub fn hear_beat(&mut self, hosts: &mut Hosts) {
+        let silence = hosts.ended(core::mem::replace(&mut self.heard_at, hosts.now()));
+        hosts.hear_beat(self.hosts[0], silence, self.gap);
+        let (began, longest) = (self.trial.0, self.trial.1.max(silence));
+        self.trial.1 = longest;
+        if hosts.now() >= began + TRIAL {
+            (self.has_lasted, self.reboots, self.trial) = (true, 0, (hosts.now(), Duration::ZERO));
+            while self.back_off > 1
+                && longest < (self.gap + self.allowance(hosts)) * (self.back_off / 2)
+            {
                 self.back_off /= 2;
             }
         }
     }
 
     /// Any other sign of life, which says nothing of how regular beats are.
-    pub fn hear_other(&mut self) {
-        self.silence = Duration::ZERO;
+    pub fn hear_other(&mut self, hosts: &mut Hosts) {
+        self.heard_at = hosts.now();
+        hosts.hear_other(self.hosts[0]);
+    }
+
+    /// The other instance, which was deposed for its silence, has not died.
+    pub fn hear_deposed(&self, hosts: &mut Hosts) {
+        hosts.hear_deposed(self.hosts[1], self.gap);
     }
 
     /// A new epoch begins, of either instance.
-    pub fn begin_epoch(&mut self) {
-        (self.silence, self.trial) = Default::default();
+    pub fn begin_epoch(&mut self, hosts: &Hosts) {
+        (self.heard_at, self.trial) = (hosts.now(), (hosts.now(), Duration::ZERO));
     }
 
     /// The leader's process has started again.
@@ -246,34 +133,37 @@ impl Detector {
             self.back_off = MAX_BACK_OFF.min(2 * self.back_off);
         }
         self.reboots = 0;
+        self.hosts.reverse();
     }
 
-    /// A silence that outlasted the time-out has proved to be a stall.
-    pub fn note_long_stall(&mut self) {
-        self.recent.longest = self.recent.longest.max(longest_time_out(self.gap));
-    }
-
-    /// It takes the [`Unrest::reprieve`].
+    /// A recorder that is often late itself learns too long a time-out. So one whose peer `suspects` the leader goes by that
+    /// peer's patience, as soon as it misses a beat too.
     #[inline]
-    pub fn verdict(&self, expecting: Expecting, reprieve: Duration) -> Verdict {
-        if reprieve.is_zero() {
-            return self.judge(self.silence, expecting);
+    pub fn verdict(&self, hosts: &Hosts, expecting: Expecting, suspects: bool) -> Verdict {
+        let mut silence = hosts.now() - self.heard_at;
+        if silence <= self.gap || expecting != Expecting::Beat {
+            return self.judge(hosts, silence, expecting);
         }
-        let beyond_cap = (TIMES_THE_EXCESS * self.excess()).saturating_sub(self.cap());
-        self.judge(self.silence.saturating_sub(reprieve.min(beyond_cap)), expecting)
+        // A host's leaders beat in turn, so the first of them has been silent for about a trigger longer than the host.
+        if let Some(still) = hosts.still_for(self.hosts[0]).filter(|&it| it > self.gap) {
+            silence = silence.max(still + self.allowance(hosts).min(GRACE));
+        }
+        let least = if suspects { Verdict::Overdue } else { Verdict::Alive };
+        self.judge(hosts, silence, expecting).max(least)
     }
 
     /// What a silence of this length would mean.
     #[inline]
-    pub fn judge(&self, silence: Duration, expecting: Expecting) -> Verdict {
+    pub fn judge(&self, hosts: &Hosts, silence: Duration, expecting: Expecting) -> Verdict {
         if silence <= self.gap {
             return Verdict::Alive;
         }
         // Where machines stall or disks are slow, the standby needs longer to prepare.
-        let early = ((self.learnt() - self.gap) / 2).max(self.step().saturating_sub(QUICK_STEP));
+        let (allowance, step) = (self.allowance(hosts), hosts.step());
+        let early = (allowance / 2).max(step.saturating_sub(QUICK_STEP));
         let (patience, head_start) = match expecting {
-            Expecting::Beat => (self.learnt(), early),
-            Expecting::Answer => (self.gap + self.cap().max(2 * self.step()), early),
+            Expecting::Beat => (self.gap + allowance, early),
+            Expecting::Answer => (self.gap + allowance.max(self.cap()).max(2 * step), early),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
             Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),
         };
@@ -284,14 +174,11 @@ impl Detector {
         }
     }
 
-    fn excess(&self) -> Duration {
-        self.earlier.max(self.recent.longest).saturating_sub(self.gap)
-    }
-
-    fn learnt(&self) -> Duration {
-        let excess = self.excess();
-        let excess = if self.route_wait > BLUR { excess.max(self.route_wait) } else { excess };
-        self.gap + (TIMES_THE_EXCESS * excess).max(self.allowance).min(self.cap())
+    fn allowance(&self, hosts: &Hosts) -> Duration {
+        let Lateness { of_a_leader, of_all } = hosts.lateness(self.hosts[0]);
+        let excess = if self.route_wait > BLUR { MOST_LEARNT } else { of_a_leader };
+        let for_stalls = (TIMES_THE_STALL * of_all).min(MOST_FOR_STALLS);
+        (TIMES_THE_EXCESS * excess).min(self.cap()).max(for_stalls)
     }
 
     fn cap(&self) -> Duration {
@@ -303,93 +190,132 @@ impl Detector {
 mod tests {
     use super::*;
 
-    const STEP: Duration = Duration::from_millis(2);
-
-    fn detector() -> Detector {
-        Detector::new(Duration::from_millis(28), Duration::ZERO)
+    fn ms(count: u32) -> Duration {
+        Duration::from_millis(count.into())
     }
 
-    fn beat(detector: &mut Detector, times: u32, gap_ms: u32) {
-        for _ in 0..times {
-            (0..gap_ms / 2).for_each(|_| detector.look(STEP, false));
-            detector.hear_beat();
+    /// Two leaders of one host, and one of another.
+    #[derive(Clone)]
+    struct Watched {
+        hosts: Hosts,
+        leaders: [Detector; 3],
+        now: Duration,
+    }
+
+    impl Watched {
+        fn new(route_wait_ms: u32) -> Self {
+            let leader = |host| Detector::new([host, 1 - host], ms(28), ms(route_wait_ms));
+            Self { hosts: Hosts::new(2), leaders: [0, 0, 1].map(leader), now: Duration::ZERO }
         }
-    }
 
-    /// The silences after which the writer is overdue, and gone.
-    fn limits_ms(detector: &Detector) -> [u64; 2] {
-        let verdict = |&ms: &u64| detector.judge(Duration::from_millis(ms), Expecting::Beat);
-        [Verdict::Overdue, Verdict::Gone].map(|it| (0..).find(|ms| verdict(ms) >= it).unwrap())
+        fn look(&mut self, step_ms: u32) {
+            self.now += ms(step_ms);
+            self.hosts.look(self.now);
+        }
+
+        /// These leaders beat so many times, after silences of `gap_ms`. The others beat at every look.
+        fn beat(&mut self, late: &[usize], times: u32, gap_ms: u32) {
+            for look in (0..times).flat_map(|_| (0..=gap_ms).rev()) {
+                self.look(1);
+                for at in (0..3).filter(|at| look == 0 || !late.contains(at)) {
+                    self.leaders[at].hear_beat(&mut self.hosts);
+                }
+            }
+        }
+
+        fn verdict(&self, leader: usize) -> Verdict {
+            self.leaders[leader].verdict(&self.hosts, Expecting::Beat, false)
+        }
+
+        /// How long after the deaths of these leaders the first of them is overdue, and gone.
+        fn limits_ms(&self, dead: &[usize]) -> [u32; 2] {
+            [Verdict::Overdue, Verdict::Gone].map(|verdict| {
+                let mut copy = self.clone();
+                let mut is_reached = |_: &u32| {
+                    copy.look(1);
+                    for at in (0..3).filter(|at| !dead.contains(at)) {
+                        copy.leaders[at].hear_other(&mut copy.hosts);
+                    }
+                    copy.verdict(dead[0]) >= verdict
+                };
+                (1..).find(&mut is_reached).unwrap()
+            })
+        }
     }
 
     #[test]
     fn gaps_that_the_plan_expects_teach_nothing() {
-        let mut detector = detector();
-        beat(&mut detector, 1_000, 32);
-        assert_eq!(limits_ms(&detector), [29, 48]);
-        assert!(!detector.share(Duration::ZERO));
+        let mut watched = Watched::new(0);
+        watched.beat(&[0, 1], 1_000, 32);
+        assert_eq!([&[0][..], &[0, 1]].map(|dead| watched.limits_ms(dead)), [[29, 48]; 2]);
     }
 
     #[test]
     fn a_route_with_planned_waits_has_a_long_time_out_before_any_beat_is_late() {
-        let ms = Duration::from_millis;
-        let time_outs = [4, 10, 25, 60].map(|wait| limits_ms(&Detector::new(ms(28), ms(wait)))[1]);
-        assert_eq!(time_outs, [52, 98, 128, 148]);
+        let time_outs = [4, 10, 25, 60].map(|wait| Watched::new(wait).limits_ms(&[0])[1]);
+        assert_eq!(time_outs, [52, 128, 128, 148]);
     }
 
     #[test]
-    fn late_beats_in_several_seconds_give_every_writer_the_cap_and_an_earlier_alert_for_a_minute() {
-        let (mut unrest, mut detector) = (Unrest::default(), detector());
-        let mut limits_after = |seconds, was_late| {
-            (0..500 * seconds).for_each(|_| unrest.pass(STEP, was_late));
-            detector.share(unrest.allowance());
-            limits_ms(&detector)
-        };
-        assert_eq!(limits_after(1, true), [29, 48]);
-        assert_eq!(limits_after(5, true), [69, 128]);
-        assert_eq!(limits_after(50, false), [69, 128]);
-        assert_eq!(limits_after(14, false), [29, 48]);
+    fn a_late_beat_lengthens_the_time_outs_of_its_host_up_to_the_cap_until_it_is_forgotten() {
+        let mut watched = Watched::new(0);
+        watched.beat(&[0], 1, 34);
+        assert_eq!([0, 1, 2].map(|it| watched.limits_ms(&[it])), [[41, 72], [41, 72], [29, 48]]);
+        watched.beat(&[0], 1, 200);
+        watched.beat(&[0], 500, 20);
+        assert_eq!(ms(watched.limits_ms(&[0])[1]), longest_time_out(ms(28)));
+        watched.beat(&[0], 500, 20);
+        assert_eq!(watched.limits_ms(&[0]), [29, 48]);
     }
 
     #[test]
-    fn a_late_beat_lengthens_the_time_out_up_to_the_cap_until_it_is_forgotten() {
-        let mut detector = detector();
-        beat(&mut detector, 1, 34);
-        assert_eq!(limits_ms(&detector), [41, 72]);
-        beat(&mut detector, 1, 400);
-        beat(&mut detector, 500, 20);
-        assert_eq!(limits_ms(&detector)[1], longest_time_out(detector.gap).as_millis() as u64);
-        beat(&mut detector, 500, 20);
-        assert_eq!(limits_ms(&detector), [29, 48]);
-    }
-
-    #[test]
-    fn only_a_writer_that_has_been_very_late_itself_gets_its_zones_reprieve() {
-        for (gap_ms, expected) in [(44, Verdict::Gone), (100, Verdict::Alive)] {
-            let mut detector = detector();
-            beat(&mut detector, 1, gap_ms);
-            (0..64).for_each(|_| detector.look(STEP, false));
-            assert_eq!(detector.verdict(Expecting::Beat, LONGEST_REPRIEVE), expected);
+    fn the_leaders_of_a_still_host_are_gone_together() {
+        let mut watched = Watched::new(0);
+        watched.beat(&[0], 1, 60);
+        for (leader, after_ms) in [(1, 18), (0, 2), (1, 18)] {
+            (0..after_ms).for_each(|_| watched.look(1));
+            watched.leaders[leader].hear_beat(&mut watched.hosts);
         }
+        assert_eq!([[0, 1], [1, 0]].map(|dead| watched.limits_ms(&dead)), [[49, 108]; 2]);
+    }
+
+    #[test]
+    fn only_a_stall_of_the_whole_host_that_lamps_could_outlast_raises_the_cap() {
+        let time_outs = [50, 90, 200, 400].map(|stall_ms| {
+            let mut watched = Watched::new(0);
+            watched.beat(&[0, 1], 1, stall_ms);
+            watched.limits_ms(&[0, 1])[1]
+        });
+        assert_eq!(time_outs, [108, 152, 188, 108]);
+    }
+
+    #[test]
+    fn a_change_gives_every_host_the_cap_for_its_first_seconds() {
+        let mut watched = Watched::new(0);
+        watched.hosts.expect_a_change(MOST_LEARNT);
+        watched.beat(&[], 3_900, 0);
+        assert_eq!(watched.limits_ms(&[0]), [69, 128]);
+        watched.beat(&[], 200, 0);
+        assert_eq!(watched.limits_ms(&[0]), [29, 48]);
     }
 
     #[test]
     fn an_observer_that_stalls_neither_blames_the_writer_nor_forgets_its_silence() {
-        let mut detector = detector();
-        detector.look(Duration::from_millis(180), false);
-        assert_eq!(detector.verdict(Expecting::Beat, Duration::ZERO), Verdict::Alive);
-        (0..4).for_each(|_| detector.look(Duration::from_millis(180), false));
-        assert_eq!(detector.verdict(Expecting::Beat, Duration::ZERO), Verdict::Gone);
+        let mut watched = Watched::new(0);
+        watched.look(180);
+        assert_eq!(watched.verdict(0), Verdict::Alive);
+        (0..4).for_each(|_| watched.look(180));
+        assert_eq!(watched.verdict(0), Verdict::Gone);
     }
 
     #[test]
     fn leaders_that_do_not_last_get_ever_longer_and_keep_only_what_they_need() {
-        let mut detector = detector();
-        (0..8).for_each(|_| detector.change_leader(true));
-        assert_eq!(limits_ms(&detector), [28 * 128 + 1, 28 * 128 + 20]);
-        beat(&mut detector, 4, 300);
-        assert_eq!(limits_ms(&detector), [108 * 4 - 40 + 1, 108 * 4 + 20]);
-        beat(&mut detector, 50, 20);
-        assert_eq!(limits_ms(&detector), [108 - 40 + 1, 108 + 20]);
+        let mut watched = Watched::new(0);
+        (0..8).for_each(|_| watched.leaders[0].change_leader(true));
+        assert_eq!(watched.limits_ms(&[0]), [28 * 128 + 1, 28 * 128 + 20]);
+        watched.beat(&[0], 4, 300);
+        assert_eq!(watched.limits_ms(&[0]), [108 * 4 - 40 + 1, 108 * 4 + 20]);
+        watched.beat(&[0], 50, 20);
+        assert_eq!(watched.limits_ms(&[0]), [108 - 40 + 1, 108 + 20]);
     }
 }

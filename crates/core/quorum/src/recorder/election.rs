@@ -25,7 +25,8 @@
 //! All of this only chooses which samples go unread, and the log is safe under any such loss. A
 //! wrong suspicion costs a gap, and never a value.
 
-use super::detector::{Detector, Expecting, Unrest, Verdict};
+use super::detector::{Detector, Expecting, Verdict};
+use super::hosts::Hosts;
 use crate::beat::Beat;
 use crate::epoch::{Epoch, Instance, Starts};
 use crate::frames::{Control, Holding, Run, decode};
@@ -36,8 +37,6 @@ use port::Port;
 
 /// A leader that resigns runs on for this long after the other instance's echo. That one's neighbours then have their rows ready, with ages.
 const PREPARATION: Duration = Duration::from_millis(60);
-/// A takeover costs about so much more than its time-out. It was needless if the deposed leader is heard again sooner.
-const SOON_BACK: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Election {
@@ -69,8 +68,8 @@ pub(super) struct Election {
     has_had_echo: bool,
     /// The highest epoch that is known to have won.
     winner: Epoch,
-    /// The epoch of a leader that has just been deposed for its silence, and the time since.
-    deposed: Option<(Epoch, Duration)>,
+    /// The epoch of a leader that was deposed for its silence, and has not been heard since.
+    deposed: Option<Epoch>,
 }
 
 /// Asks the other instance for a sign of life.
@@ -98,10 +97,10 @@ impl Alert {
 }
 
 impl Election {
-    /// For a log whose cells in use are its home's, and whose beats come at most `gap` apart on a direct route.
-    pub fn new(standby: Link, gap: Duration, route_wait: Duration) -> Self {
+    /// For a log whose cells in use are its home's.
+    pub fn new(standby: Link, detector: Detector) -> Self {
         Self {
-            detector: Detector::new(gap, route_wait),
+            detector,
             leader: Instance::Home,
             promised: Epoch::default(),
             is_vacant: false,
@@ -132,15 +131,9 @@ impl Election {
         self.suspects && (self.is_silent || self.has_had_echo)
     }
 
-    /// As [`Detector::share`].
-    #[inline]
-    pub fn share(&mut self, allowance: Duration) -> bool {
-        self.detector.share(allowance)
-    }
-
     /// Makes `link` that of the instance whose epoch is promised. Returns whether it is a new epoch.
     #[inline]
-    pub fn follow(&mut self, promised: Epoch, era: Epoch, link: &mut Link) -> bool {
+    pub fn follow(&mut self, promised: Epoch, era: Epoch, link: &mut Link, hosts: &Hosts) -> bool {
         if promised == self.promised {
             return false;
         }
@@ -152,50 +145,51 @@ impl Election {
             let is_for_era = is_for_era && !without!(EraDeposesNobody);
             let was_silent = !matches!(self.beat, Beat::Resign(_)) && !is_for_era;
             self.detector.change_leader(was_silent);
-            self.deposed =
-                (was_silent && self.outdone.is_zero()).then_some((self.promised, Duration::ZERO));
+            self.deposed = (was_silent && self.outdone.is_zero()).then_some(self.promised);
         } else if promised.nonce != self.promised.nonce && !is_for_era {
             self.detector.reboot();
         }
         (self.promised, self.winner, self.outdone) = (promised, promised, Duration::ZERO);
         (self.beat, self.read_from) = (Beat::None, None);
         (self.suspects, self.alert.is_raised) = (false, false);
-        self.detector.begin_epoch();
+        self.detector.begin_epoch(hosts);
         true
     }
 
-    /// Takes the time since the last step, and notes if the last takeover has proved needless.
+    /// Reads what has arrived from both instances. The leader's cells are `link`. Returns whether there is anything
+    /// new to show or to sample.
     #[inline]
-    pub fn review_takeover(&mut self, elapsed: Duration, unrest: &mut Unrest) {
-        let Some((old, since)) = self.deposed else { return };
-        let is_back = self.asked.is_some_and(|it| it.nonce == old.nonce && it > old);
-        self.deposed = Some((old, since + elapsed)).filter(|it| !is_back && it.1 < SOON_BACK);
-        if is_back {
-            unrest.note_needless_takeover();
-            if !unrest.reprieve().is_zero() {
-                self.detector.note_long_stall();
+    pub fn listen(&mut self, port: &mut impl Port, link: &Link, hosts: &mut Hosts) -> bool {
+        let before = self.others_note();
+        if self.asked.is_none() || port.changed(self.other.control) {
+            let control = port.sample(self.other.control).and_then(decode::<Control>);
+            self.asked = control.map(|it| it.epoch).or(self.asked).or(Some(Epoch::default()));
+            if let Some(Control { epoch, note, alert, latest, .. }) = control {
+                self.winner = self.winner.max(latest);
+                (self.notes[self.leader.other() as usize], self.alert.echo) = (note, alert);
+                if self.deposed.take_if(|old| old.nonce == epoch.nonce && *old < epoch).is_some() {
+                    self.detector.hear_deposed(hosts);
+                }
             }
         }
+        let has_arrived = port.changed(link.entries.start);
+        let is_wanted = has_arrived || self.beat == Beat::None;
+        let run = is_wanted.then(|| port.sample(link.entries.start).and_then(decode::<Run>));
+        let has_beaten = run.flatten().is_some_and(|run| self.hear_run(&run, hosts));
+        has_arrived || has_beaten || before != self.others_note()
     }
 
-    /// Returns whether the leader has a new beat.
+    /// Returns whether a sample of the leader's first entry cell has a new beat. Whoever samples that must pass it on,
+    /// since the cell then no longer counts as changed.
     #[inline]
-    fn hear(&mut self, port: &mut impl Port, link: &Link) -> bool {
-        let run = port.sample(link.entries.start).and_then(decode::<Run>);
-        run.is_some_and(|run| self.hear_run(&run))
-    }
-
-    /// The same for a sample of the leader's first entry cell. Whoever samples that must pass it on, since the cell then
-    /// no longer counts as changed.
-    #[inline]
-    pub fn hear_run(&mut self, &Run { epoch, beat, .. }: &Run) -> bool {
+    pub fn hear_run(&mut self, &Run { epoch, beat, .. }: &Run, hosts: &mut Hosts) -> bool {
         if epoch != self.promised {
             return false;
         }
         match (core::mem::replace(&mut self.beat, beat), beat) {
             (last, _) if last == beat => return false,
-            (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(),
-            _ => self.detector.hear_other(),
+            (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(hosts),
+            _ => self.detector.hear_other(hosts),
         }
         if let Beat::Count(count)
         | Beat::Waiting(count)
@@ -220,9 +214,9 @@ impl Election {
         self.notes[self.leader.other() as usize]
     }
 
-    pub fn hear_read(&mut self, from: Option<u64>) {
+    pub fn hear_read(&mut self, from: Option<u64>, hosts: &mut Hosts) {
         if core::mem::replace(&mut self.read_from, from) != from {
-            self.detector.hear_other();
+            self.detector.hear_other(hosts);
         }
     }
 
@@ -245,33 +239,14 @@ impl Election {
         self.alert.is_raised.then_some(self.alert.nonce)
     }
 
-    /// Counts the time since the last step, and the peers' last words. The leader's
-    /// cells are `link`. Returns whether there is anything new to show or to sample.
+    /// Counts the time since the last step, and the peers' last words. Returns whether there is anything new to show.
     #[inline]
-    pub fn count(
-        &mut self,
-        (port, link): (&mut impl Port, &Link),
-        peers: [Holding; 2],
-        elapsed: Duration,
-        reprieve: Duration,
-    ) -> bool {
-        let shown = |it: &Self| (it.alert(), it.suspects(), it.others_note());
+    pub fn count(&mut self, peers: [Holding; 2], hosts: &Hosts) -> bool {
+        let shown = |it: &Self| (it.alert(), it.suspects());
         let before = shown(self);
-        if self.asked.is_none() || port.changed(self.other.control) {
-            let control = port.sample(self.other.control).and_then(decode::<Control>);
-            self.asked = control.map(|it| it.epoch).or(self.asked).or(Some(Epoch::default()));
-            if let Some(Control { note, alert, latest, .. }) = control {
-                self.winner = self.winner.max(latest);
-                (self.notes[self.leader.other() as usize], self.alert.echo) = (note, alert);
-            }
-        }
-        // What has arrived is read before the leader is judged.
-        let has_arrived = port.changed(link.entries.start);
-        let has_beaten = (has_arrived || self.beat == Beat::None) && self.hear(port, link);
-        self.detector.look(elapsed, has_beaten);
-        let verdict = self.judge(reprieve);
         let is_supported = peers.iter().any(|it| it.suspects);
-        self.suspect(verdict >= Verdict::Overdue, is_supported);
+        let verdict = self.judge(hosts, is_supported);
+        self.suspect(verdict >= Verdict::Overdue, is_supported, hosts);
         // A promise is never below the epoch of the log, so this word cannot be an old one.
         let has_elected = |it: &Holding| it.rank.epoch == self.promised && it.leader != self.leader;
         if verdict == Verdict::Gone && is_supported && self.alert.is_answered()
@@ -279,15 +254,14 @@ impl Election {
         {
             self.winner = self.winner.max(self.asked.unwrap_or_default());
         }
-        has_arrived || has_beaten || before != shown(self)
+        before != shown(self)
     }
 
     #[inline]
-    fn judge(&mut self, reprieve: Duration) -> Verdict {
+    fn judge(&mut self, hosts: &Hosts, is_supported: bool) -> Verdict {
         let (own, others) = (self.notes[self.leader as usize], self.others_note());
         let is_outdone = others.outdoes(&own);
-        self.outdone =
-            if is_outdone { self.outdone + self.detector.step() } else { Duration::ZERO };
+        self.outdone = if is_outdone { self.outdone + hosts.step() } else { Duration::ZERO };
         self.is_silent = !matches!(self.beat, Beat::Resign(_));
         let expecting = match self.beat {
             Beat::Resign(_) if !self.alert.is_raised || self.alert.answered < PREPARATION => {
@@ -301,21 +275,22 @@ impl Election {
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,
         };
-        let by_notes = self.detector.judge(self.outdone, Expecting::Beat);
-        let by_silence = self.detector.verdict(expecting, reprieve);
+        let by_notes = self.detector.judge(hosts, self.outdone, Expecting::Beat);
+        let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;
         by_silence.max(by_notes)
     }
 
     /// An echo grows old. A recorder that is alone in its suspicion then asks for no other.
     #[inline]
-    fn suspect(&mut self, suspects: bool, is_supported: bool) {
+    fn suspect(&mut self, suspects: bool, is_supported: bool, hosts: &Hosts) {
         let suspected = core::mem::replace(&mut self.suspects, suspects);
         self.has_had_echo = suspected && (self.has_had_echo || self.alert.is_answered());
         if self.alert.is_answered() {
-            self.alert.answered += self.detector.step();
+            self.alert.answered += hosts.step();
         }
-        let is_old = || self.detector.judge(self.alert.answered, Expecting::Start) > Verdict::Alive;
+        let is_old =
+            || self.detector.judge(hosts, self.alert.answered, Expecting::Start) > Verdict::Alive;
         self.alert.is_raised &= suspects && !is_old();
         if suspects && !self.alert.is_raised && (!suspected || is_supported) {
             self.alert.raise();

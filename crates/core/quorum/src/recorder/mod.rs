@@ -9,6 +9,7 @@ mod catch_up;
 mod cells;
 mod detector;
 mod election;
+mod hosts;
 mod ledger;
 mod marking;
 mod membership;
@@ -28,7 +29,7 @@ pub use phase::RecorderPhase;
 pub use tuning::Tuning;
 
 use crate::claim::Claim;
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, Instance};
 use crate::era::auditor::Audit;
 use crate::era::reason::Sign;
 use crate::message::{Address, Question, Reply, Request, Route, Stage};
@@ -51,6 +52,11 @@ use write_off::Heard;
 
 /// A recorder whose steps are this far apart may have been put back with its memory (rule 11).
 pub const ABSENCE: Duration = Duration::from_secs(1);
+
+/// A host for each instance.
+fn alone(log: usize, instance: Instance) -> u32 {
+    2 * log as u32 + instance as u32
+}
 
 /// Drive it from one thread: [`step`](Self::step) every few milliseconds, and between steps
 /// [`answer`](Self::answer) the peers' requests and [`receive`](Self::receive) their replies.
@@ -121,7 +127,7 @@ impl Recorder {
             bases: Vec::new(),
             is_covered: false,
             disowned: None,
-            cells: Cells::new(wiring, tuning.beat_gap),
+            cells: Cells::new(wiring, tuning.beat_gap, alone),
             replies: Vec::new(),
             is_intact: false,
             stopped: false,
@@ -132,6 +138,11 @@ impl Recorder {
     /// Tells it what the entries mean, and the date at which its clock is zero.
     pub fn auditing(self, audit: Audit, unix_ms: u64) -> Self {
         Self { audit, unix_ms, ..self }
+    }
+
+    /// Tells it, before its first step, which instances of its logs share a host. Otherwise none do.
+    pub fn among(self, wiring: &RecorderWiring, host_of: impl Fn(usize, Instance) -> u32) -> Self {
+        Self { cells: Cells::new(wiring, self.tuning.beat_gap, host_of), ..self }
     }
 
     /// Tells it which machine it runs on (rule 23).
@@ -153,7 +164,7 @@ impl Recorder {
     /// was there when the disk was made can know that it is no copy, put back later.
     pub fn founding(mut self) -> Self {
         self.open();
-        self.cells.unrest = detector::Unrest::AT_A_CHANGE;
+        self.cells.hosts.expect_a_change(detector::MOST_LEARNT);
         self
     }
 

@@ -42,7 +42,7 @@ impl Recorder {
     /// Drops what the next step can sample or ask afresh, so that the model check meets fewer
     /// states.
     pub(crate) fn forget_samples(&mut self, wiring: &RecorderWiring) {
-        self.cells = Cells::new(wiring, self.tuning.beat_gap);
+        self.cells = Cells::new(wiring, self.tuning.beat_gap, super::alone);
         self.cells.revisit_all();
         self.caretaker = Caretaker::default();
         self.ledger.replicas.iter_mut().for_each(replica::Replica::forget_comparison);

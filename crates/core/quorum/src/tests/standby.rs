@@ -168,28 +168,59 @@ fn a_standby_that_starts_long_after_the_leader_has_died_takes_over_at_once() {
 
 #[test]
 fn a_leader_that_has_stalled_before_may_stall_for_longer_but_not_for_ever() {
-    let mut zone = running();
-    for triggers in [1, 3, 5] {
-        pause(&mut zone, HOME, triggers);
-        zone.run(100);
+    // A log that has its host to itself stalls with the whole host.
+    for (mut zone, standby, time_out) in [(two_logs(), 2, 7), (running(), STANDBY, 11)] {
+        for triggers in [1, 3, 5] {
+            pause(&mut zone, HOME, triggers);
+            zone.run(100);
+        }
+        assert_eq!(events(&zone, HOME), [Event::Started]);
+        zone.controllers[HOME] = None;
+        assert_eq!(zone.run_until(100, |zone| leads(zone, standby)), time_out);
     }
-    assert_eq!(events(&zone, HOME), [Event::Started]);
-    zone.controllers[HOME] = None;
-    assert_eq!(zone.run_until(100, |zone| leads(zone, STANDBY)), 7);
 }
 
-#[test]
-fn where_other_leaders_are_often_late_a_leaders_first_long_stall_costs_no_takeover() {
+fn two_logs() -> Zone {
     let mut zone = Zone::wired(Wires::with_standbys(2, 1, Limits::default()));
     (0..SEATS).for_each(|seat| zone.boot_recorder(seat));
     (0..4).rev().for_each(|writer| drop(zone.boot_controller(writer)));
-    for _ in 0..7 {
+    zone.run(50);
+    zone
+}
+
+#[test]
+fn where_another_leader_of_its_host_is_late_a_leaders_first_long_stall_costs_no_takeover() {
+    let mut zone = two_logs();
+    for triggers in [1, 2] {
+        pause(&mut zone, 1, triggers);
         zone.run(50);
-        pause(&mut zone, 1, 1);
     }
     pause(&mut zone, 0, 5);
     zone.run(20);
     assert_eq!([0, 2].map(|writer| events(&zone, writer).len()), [1, 0]);
+}
+
+/// Nothing passes from the first of each pair to the second for a while.
+fn hold_up(zone: &mut Zone, cuts: &[(End, End)], triggers: usize) {
+    zone.cuts = cuts.to_vec();
+    zone.run(triggers);
+    zone.cuts.clear();
+    zone.run(20);
+}
+
+#[test]
+fn a_recorder_that_is_often_late_itself_slows_no_takeover() {
+    let mut zone = running();
+    hold_up(&mut zone, &[(End::Writer(HOME), End::Recorder(1))], 6);
+    (zone.controllers[HOME], zone.processes[0]) = (None, None);
+    assert_eq!(zone.run_until(100, |zone| leads(zone, STANDBY)), 3);
+}
+
+#[test]
+fn a_leader_that_gets_no_datagram_for_300_ms_stays() {
+    let mut zone = running();
+    hold_up(&mut zone, &[0, 1, 2].map(|seat| (End::Recorder(seat), End::Writer(HOME))), 15);
+    assert_eq!(events(&zone, STANDBY), []);
 }
 
 #[test]

@@ -215,11 +215,13 @@ impl Zone {
         })
     }
 
+    /// All homes are on one host, and all standbys on another.
     pub fn boot_recorder(&mut self, seat: usize) {
         let nonce = self.fresh();
         let wiring = &self.wires.recorders[seat];
+        let recorder = Recorder::new(wiring, self.tuning, nonce, &mut self.disks[seat]).unwrap();
         self.processes[seat] = Some(Process {
-            recorder: Recorder::new(wiring, self.tuning, nonce, &mut self.disks[seat]).unwrap(),
+            recorder: recorder.among(wiring, |_, instance| instance as u32),
             seen: self.cells.iter().map(|cell| cell.version).collect(),
             served_at_boot: self.served.clone(),
             checked: vec![0; self.served.len()],

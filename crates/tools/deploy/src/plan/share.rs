@@ -158,6 +158,20 @@ impl Share {
         self.peers().map(|peer| peer.endpoint.host).filter(|&host| host != self.host).collect()
     }
 
+    /// The segment of each node that shares a cell with this recorder.
+    pub(crate) fn segments_beside(&self, recorder: &RecorderImage) -> BTreeMap<NodeId, u32> {
+        let wanted = BTreeSet::from_iter(recorder.layout.incoming.iter().filter_map(|it| it.peer));
+        let mut segments = BTreeMap::new();
+        for Member { node, job } in &self.members {
+            segments.extend(job.cells().map(|(id, _)| (id, node.segment)));
+            for peer in if let Job::Medium { peers, .. } = job { peers.as_slice() } else { &[] } {
+                segments.extend(peer.nodes.iter().map(|&id| (id, peer.segment)));
+            }
+        }
+        segments.retain(|id, _| wanted.contains(id));
+        segments
+    }
+
     /// Itself, and all that it may talk to.
     pub fn acquaintances(&self) -> BTreeSet<u32> {
         let mut hosts = &self.neighbours() | &self.informants;
