@@ -151,6 +151,12 @@ pub(crate) struct Holding {
 
 /// Postcard's bytes, without its cost: a recorder handles all of a zone's at every step.
 impl Holding {
+    /// All that an election goes by.
+    #[inline]
+    pub fn vote(&self) -> (Epoch, Instance, bool) {
+        (self.rank.epoch, self.leader, self.suspects)
+    }
+
     #[inline(always)]
     pub fn put(&self, out: &mut Vec<u8>) {
         out.put(self.rank.epoch.counter);

@@ -55,14 +55,14 @@ impl NodeSide {
     /// Until [`Self::end_batch`], the medium is not told of writes. Telling it takes a locked
     /// instruction, which would wait for each write's cache misses in turn.
     ///
-    /// Also asks the cache for the cells that have changed, and for those of the last batch.
+    /// Also asks the cache for the cells that have changed since a read, and for those of the last batch.
     #[inline]
     pub fn begin_batch(&mut self) {
         self.end_batch();
         let (words, banks) = (self.mapping.words(), &self.mapping.banks);
         let incoming = banks.incoming.states(words).iter().zip(&banks.incoming.places);
         for ((state, place), &seen) in incoming.zip(&self.seen) {
-            if cell::version(state) != seen {
+            if cell::version(state) != seen && seen != UNREAD {
                 place.warm_read(words);
             }
         }

@@ -115,8 +115,6 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             }
         }
         port.cells().beat();
-        port.cells().warm();
-        port.warm();
         port.cells().begin_batch();
         let requests = core.step_with_clock(&mut port, &mut store, uptime.read(), |it| {
             Some(it.reader().clock())
@@ -226,9 +224,10 @@ fn update(readiness: &mut Readiness, core: &Recorder, config: &Config) -> bool {
     };
     let mut changed = (&readiness.phase, readiness.era) != (&phase, core.era());
     (readiness.phase, readiness.era) = (phase, core.era());
-    for (log, known) in readiness.logs.iter_mut().enumerate() {
+    let all = 0..if changed { readiness.logs.len() } else { 0 };
+    for log in all.chain(core.changed_logs()) {
         let reach = Reach { settled: core.servable(log).unwrap_or(0), vouches: core.vouches(log) };
-        changed |= std::mem::replace(known, reach) != reach;
+        changed |= std::mem::replace(&mut readiness.logs[log], reach) != reach;
     }
     changed
 }

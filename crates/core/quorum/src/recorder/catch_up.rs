@@ -129,7 +129,7 @@ impl CatchUp {
     /// store takes only an archive that its logs have come up to, and the peers' may have moved beyond.
     pub fn can_reach_goals(&self, ledger: &Ledger) -> bool {
         self.idle_reviews < MOST_IDLE_REVIEWS
-            && self.logs.iter().zip(&ledger.replicas).all(|(progress, replica)| {
+            && self.logs.iter().zip(ledger.replicas.iter()).all(|(progress, replica)| {
                 !matches!(progress.need, Need::Reach(goal) if replica.meta().rank() < goal)
                     || (0..2).any(|peer| progress.wants(peer, replica))
             })
@@ -209,10 +209,12 @@ impl CatchUp {
     ) -> Result<Vec<(usize, Question)>, S::Error> {
         if now >= self.review_at {
             (self.review_at, self.urgent) = (now + tuning.lag, true);
-            let logs = self.logs.iter_mut().zip(&ledger.replicas);
+            let logs = self.logs.iter_mut().zip(ledger.replicas.iter());
             logs.for_each(|(progress, replica)| progress.review(replica));
             let is_at_goal = |(progress, replica): (&Progress, &Replica)| matches!(progress.need, Need::Reach(goal) if replica.meta().rank() >= goal);
-            if self.logs.iter().zip(&ledger.replicas).all(is_at_goal) && !store.is_complete()? {
+            if self.logs.iter().zip(ledger.replicas.iter()).all(is_at_goal)
+                && !store.is_complete()?
+            {
                 self.idle_reviews = self.idle_reviews.saturating_add(1);
             }
             for peer in &mut self.peers {

@@ -1,95 +1,39 @@
-//! A serving recorder's cells: writers' entries in, promises and receipts out, and marks from the
-//! peers' receipts. An idle log costs a look at whether two cells have changed.
+//! A serving recorder's cells: those of each log, and the *echoes*, in which recorders tell each other what they hold.
 
+use super::agenda::Agenda;
 use super::alarmist::LaterStarts;
 use super::catch_up::CatchUp;
 use super::detector::Detector;
 use super::election::Election;
 use super::hosts::Hosts;
 use super::ledger::{HeardClaims, Ledger};
-use super::replica::{Offer, Replica};
+use super::log_cells::{Lack, LogCells};
 use crate::SEATS;
-use crate::chain::Prefix;
-use crate::claim::Claim;
-use crate::entry::Break;
-use crate::entry_cells::ring;
 use crate::epoch::{Epoch, EraTag, Instance, Rank, Starts, Vote, mark};
-use crate::frames::{
-    Call, Control, Demand, FrameEncoder, Holding, Promise, Rest, Run, RunCells, Status, decode,
-};
-use crate::proof::{Receipt, Tip};
-use crate::store::{Store, look_up};
-use crate::tail::Tail;
-use crate::wiring::{LOGS_PER_CELL, Link, PeerLink, RUN_BYTES, RecorderWiring, StandbyLink};
-use alloc::boxed::Box;
+use crate::frames::{Control, Demand, FrameEncoder, Holding, Run, decode};
+use crate::store::Store;
+use crate::wiring::{LOGS_PER_CELL, PeerLink, RecorderWiring, StandbyLink};
 use alloc::collections::BTreeMap;
 use alloc::vec;
 use alloc::vec::Vec;
-use core::ops::{ControlFlow, Range};
+use core::ops::Range;
 use core::time::Duration;
 use fixedbitset::FixedBitSet;
 use port::Port;
-use port::bytes::Pen;
 use port::cache::warm;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Cells {
     logs: Vec<LogCells>,
+    agenda: Agenda,
+    /// The logs that the last step may have changed.
+    pub changed: FixedBitSet,
     peers: [PeerLink; 2],
     /// The start numbers that every status carries. None until all cells have been shown once.
     shown_starts: Option<Starts>,
     sample_all_peers: bool,
     pub hosts: Hosts,
     encoder: FrameEncoder,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct LogCells {
-    /// Of the instance whose epoch is promised.
-    link: Link,
-    election: Option<Box<Election>>,
-    /// The part of the ring of entry cells that the writer was last seen to use: a place and a count.
-    watched: (usize, usize),
-    /// Sample the writer's cells even if they have not changed.
-    revisit: bool,
-    /// The starting writer's demand, until it is met: where to read back from.
-    read_from: Option<Option<u64>>,
-    read_back: RunCells,
-    /// The clock in the demand of a starting writer, with its epoch.
-    asked_at: Option<(Epoch, u32)>,
-    dates: Option<Dates>,
-    /// Each peer's latest word on the log.
-    heard: [(Starts, Holding); 2],
-}
-
-/// Readings of the recorder's clock, in milliseconds. They move only when the status does anyway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Dates {
-    /// The rank, promise and call that were first shown at `shown_at`.
-    shown: (Rank, Epoch, Call),
-    shown_at: i64,
-    /// When that rank was first shown. Its last entry had been sampled by then.
-    ranked_at: i64,
-}
-
-impl Dates {
-    /// Readings that are further apart than this may be of two dials.
-    const ONE_DIAL_MS: i64 = 60_000;
-
-    fn next(last: Option<Self>, shown: (Rank, Epoch, Call), clock: Option<i64>) -> Option<Self> {
-        last.filter(|it| it.shown == shown).or_else(|| {
-            let ranked_at = last.filter(|it| it.shown.0 == shown.0).map(|it| it.ranked_at);
-            clock.map(|shown_at| Self { shown, shown_at, ranked_at: ranked_at.unwrap_or(shown_at) })
-        })
-    }
-
-    /// Both readings are rounded down, so their difference may be nearly 1 too high.
-    fn silent_ms(self) -> u8 {
-        match self.shown_at - self.ranked_at {
-            ms @ 1..Self::ONE_DIAL_MS => u8::try_from(ms - 1).unwrap_or(u8::MAX),
-            _ => 0,
-        }
-    }
 }
 
 impl Cells {
@@ -99,18 +43,7 @@ impl Cells {
         beat_gap: Duration,
         host_of: impl Fn(usize, Instance) -> u32,
     ) -> Self {
-        let log = |link: &Link| LogCells {
-            link: link.clone(),
-            election: None,
-            watched: (0, 0),
-            revisit: false,
-            read_from: None,
-            read_back: RunCells::default(),
-            asked_at: None,
-            dates: None,
-            heard: Default::default(),
-        };
-        let mut logs: Vec<_> = wiring.logs.iter().map(log).collect();
+        let mut logs = Vec::from_iter(wiring.logs.iter().map(LogCells::new));
         let mut hosts = BTreeMap::new();
         for StandbyLink { log, link, route_wait } in &wiring.standbys {
             let places = [Instance::Home, Instance::Standby].map(|instance| {
@@ -118,9 +51,11 @@ impl Cells {
                 *hosts.entry(host_of(*log, instance)).or_insert(next)
             });
             let detector = Detector::new(places, beat_gap, *route_wait);
-            logs[*log].election = Some(Box::new(Election::new(link.clone(), detector)));
+            logs[*log].election = Some(Election::new(link.clone(), detector));
         }
         Self {
+            agenda: Agenda::new(logs.len()),
+            changed: FixedBitSet::with_capacity(logs.len()),
             logs,
             hosts: Hosts::new(hosts.len()),
             peers: wiring.peers.clone(),
@@ -133,13 +68,18 @@ impl Cells {
     /// The log has changed, so what its writer shows may now fit.
     pub fn revisit(&mut self, log: usize) {
         self.logs[log].revisit = true;
+        self.agenda.wake(log);
     }
 
     pub fn revisit_all(&mut self) {
-        for cells in &mut self.logs {
-            (cells.revisit, cells.heard, cells.dates) = (true, Default::default(), None);
-        }
+        self.logs.iter_mut().for_each(LogCells::begin);
+        self.agenda.wake_all();
         (self.shown_starts, self.sample_all_peers) = (None, true);
+    }
+
+    /// In place of a step that hears the writers.
+    pub fn skip_writers(&mut self) {
+        self.agenda.wake_all();
     }
 
     /// For a recorder that is not open: notes what the writers show to be committed, and what the
@@ -193,15 +133,9 @@ impl Cells {
         catch_up: &mut CatchUp,
     ) -> Result<Option<usize>, S::Error> {
         let (mut doubted, era) = (None, ledger.lineage().opened);
-        warm(&self.logs);
-        warm(&ledger.replicas);
-        for (log, cells) in self.logs.iter_mut().enumerate() {
-            let (entries, (place, count)) = (&cells.link.entries, cells.watched);
-            if core::mem::take(&mut cells.revisit)
-                || port.changed(cells.link.control)
-                || port.changed(entries.start)
-                || ring(entries.len(), place, count).any(|at| port.changed(entries.start + at))
-            {
+        for log in self.agenda.due() {
+            let cells = &mut self.logs[log];
+            if cells.take_news(port) {
                 let replica = ledger.touch(log);
                 let before = replica.gathered();
                 match cells.sample_writer(port, replica, era, &mut self.hosts) {
@@ -213,6 +147,7 @@ impl Cells {
                 }
             }
         }
+        self.agenda.set_alarms(|log| self.logs[log].alarm(ledger.replicas[log].meta().promised));
         if self.shown_starts != Some(ledger.disk.starts) {
             self.shown_starts = Some(ledger.disk.starts);
             ledger.touched.insert_range(..);
@@ -220,7 +155,7 @@ impl Cells {
         Ok(doubted)
     }
 
-    /// Lets a standby take over each log whose leader two recorders find silent.
+    /// Begins a step. Lets a standby take over each log whose leader two recorders find silent.
     pub fn elect(
         &mut self,
         port: &mut impl Port,
@@ -230,14 +165,21 @@ impl Cells {
     ) {
         let (era, hosts) = (ledger.lineage().opened, &mut self.hosts);
         hosts.look(now);
+        self.agenda.draw_up(port, hosts.now(), &ledger.touched);
+        for log in self.agenda.due() {
+            warm(&self.logs[log..=log]);
+            ledger.replicas.warm(log);
+        }
         // All that has arrived from a host is read before any of its leaders is judged.
-        for (log, cells) in self.logs.iter_mut().enumerate() {
+        for log in self.agenda.due() {
+            let cells = &mut self.logs[log];
             let Some(election) = &mut cells.election else { continue };
             let promised = ledger.replicas[log].meta().promised;
             cells.revisit |= election.follow(promised, era, &mut cells.link, hosts);
             cells.revisit |= election.listen(port, &cells.link, hosts);
         }
-        for (log, cells) in self.logs.iter_mut().enumerate() {
+        for log in self.agenda.due() {
+            let cells = &mut self.logs[log];
             let Some(election) = &mut cells.election else { continue };
             let suspected = election.suspects();
             cells.revisit |= election.count(cells.heard.map(|(_, holding)| holding), hosts);
@@ -268,6 +210,9 @@ impl Cells {
             self.encoder.put(&(ledger.lineage().opened.tag(), ledger.disk.starts));
             let logs = logs_in(row, self.logs.len());
             self.encoder.put_row(logs.map(|log| self.logs[log].holding(&ledger.replicas[log])));
+            if ledger.is_damaged() {
+                break;
+            }
             self.encoder
                 .show_in_each(port, self.peers.each_ref().map(|to| to.outgoing.start + row));
         }
@@ -283,8 +228,8 @@ impl Cells {
         catch_up: &mut CatchUp,
         mut note_life: impl FnMut(usize),
     ) -> [Option<LaterStarts>; 2] {
-        let none = FixedBitSet::with_capacity(self.logs.len());
-        let mut changed = core::mem::replace(&mut ledger.touched, none);
+        core::mem::swap(&mut self.changed, &mut ledger.touched);
+        ledger.touched.clear();
         let all = core::mem::take(&mut self.sample_all_peers);
         let era = Some(ledger.lineage().opened.tag()).filter(|_| !without!(ReceiptsEra));
         let mut later_starts = [None; 2];
@@ -296,10 +241,13 @@ impl Cells {
                     later_starts[peer] = later_starts[peer].max(known);
                     let heard = &mut self.logs[log].heard[peer];
                     if heard.1 != holding || !heard.0.iter().eq(&starts) {
+                        if heard.1.vote() != holding.vote() {
+                            self.agenda.wake(log);
+                        }
                         *heard = (starts, holding);
                         note_life(peer);
                         catch_up.note(peer, log, holding.rank);
-                        changed.insert(log);
+                        self.changed.insert(log);
                         if starts[ledger.seat] == ledger.disk.starts[ledger.seat] {
                             ledger.replicas[log].compare(holding.rank);
                         }
@@ -307,7 +255,7 @@ impl Cells {
                 }
             }
         }
-        for log in changed.ones() {
+        for log in self.changed.ones() {
             let replica = &mut ledger.replicas[log];
             let mut words = [(ledger.disk.starts, self.logs[log].holding(replica)); SEATS];
             for (seat, (starts, mut holding)) in ledger.peers.into_iter().zip(self.logs[log].heard)
@@ -351,179 +299,4 @@ fn words(
 #[inline]
 fn receipt((starts, Holding { rank, is_receipt, .. }): (Starts, Holding)) -> Option<Vote> {
     is_receipt.then_some(Vote { starts, rank })
-}
-
-/// Why a writer and a replica cannot simply go on.
-enum Lack {
-    /// The entries that the replica needs have left the writer's tail.
-    Dropped,
-    /// It starts, and claims these entries, which the replica should have settled (rule 15).
-    Unsure(Prefix),
-    /// It has met a sign of two histories, or its log lacks what the replica has settled (rule 17).
-    OtherHistory,
-}
-
-impl LogCells {
-    #[inline]
-    fn holding(&self, replica: &Replica) -> Holding {
-        let leader = replica.meta().promised.instance();
-        let is_receipt = replica.meta().is_receipt();
-        let suspects = self.election.as_ref().is_some_and(|it| it.suspects());
-        let (rank, digest) = (replica.meta().rank(), replica.ranked().digest.short());
-        Holding { rank, digest, is_receipt, leader, suspects }
-    }
-
-    fn sample_writer(
-        &mut self,
-        port: &mut impl Port,
-        replica: &mut Replica,
-        open_era: Epoch,
-        hosts: &mut Hosts,
-    ) -> Option<Lack> {
-        let control = port.sample(self.link.control).and_then(decode::<Control>);
-        // Rule 2.
-        let control = control
-            .filter(|control| control.epoch >= replica.meta().promised || without!(KeepPromise));
-        let control = control
-            .filter(|it| self.election.as_mut().is_none_or(|election| election.hear_control(it)));
-        let mut offer = None;
-        self.read_from = None;
-        if let Some(Control { epoch, demand, .. }) = control {
-            replica.promise(epoch);
-            match demand {
-                Demand::Audit { .. } => return Some(Lack::OtherHistory),
-                Demand::Read { from, committed, clock } => {
-                    self.asked_at = clock.map(|clock| (epoch, clock));
-                    self.election.iter_mut().for_each(|election| election.hear_read(from, hosts));
-                    (self.read_from, self.watched) = (Some(from), (0, 0));
-                    return settled_part(committed, replica).map(Lack::Unsure);
-                }
-                // What it adopted may be of another history. It starts again once two show it another era.
-                Demand::Write { era, .. } if era != open_era.tag() && !without!(WriterEra) => {}
-                Demand::Write { adopted, digest, settled, .. } => {
-                    let adoption = *offer.insert(Offer { epoch, covers: adopted.length, settled });
-                    let adopted = Prefix { length: adopted.length, digest };
-                    let _ = replica.accept(adoption, adopted, core::iter::empty());
-                }
-            }
-        }
-        self.watched = (0, 0);
-        let cells = &self.link.entries;
-        let (run, entries) = port.sample(cells.start).and_then(Run::decode)?;
-        self.election.iter_mut().for_each(|election| _ = election.hear_run(&run, hosts));
-        let offer = offer.filter(|offer| offer.epoch == run.epoch)?;
-        if run.rest == Rest::WithPeers {
-            return (replica.gathered().length <= run.before.length).then_some(Lack::Dropped);
-        }
-        let joined = replica.accept(Offer { settled: run.settled, ..offer }, run.before, entries);
-        // Within one epoch, the writer sees a fork in the receipts and takes a new one.
-        if joined == Err(Break::Fork) && replica.meta().epoch < offer.epoch {
-            return Some(Lack::OtherHistory);
-        }
-        let Rest::Ring(place) = run.rest else { return None };
-        for at in ring(cells.len(), place as usize, cells.len() - 1) {
-            self.watched = (place as usize, self.watched.1 + 1);
-            let sample = port.sample(cells.start + at).and_then(Run::decode);
-            let (run, entries) = sample.filter(|it| it.0.epoch == offer.epoch)?;
-            let _ = replica.accept(Offer { settled: run.settled, ..offer }, run.before, entries);
-            if run.rest == Rest::NotShown {
-                break;
-            }
-        }
-        None
-    }
-
-    fn show<S: Store>(
-        &mut self,
-        port: &mut impl Port,
-        store: &mut S,
-        encoder: &mut FrameEncoder,
-        log: usize,
-        ledger: &Ledger,
-    ) -> Result<(), S::Error> {
-        let replica = &ledger.replicas[log];
-        let (meta, rank) = (replica.meta(), replica.meta().rank());
-        let mut promise = None;
-        if meta.partial || meta.promised != meta.epoch {
-            let replay_from = look_up(store, log, rank.length)?.map_or(0, |(from, _)| from);
-            let gathered = replica.gathered();
-            let gathered = if gathered.epoch == meta.promised { gathered.length } else { 0 };
-            let (epoch, settled) = (meta.promised, meta.settled);
-            promise = Some(Promise {
-                epoch,
-                era: ledger.lineage().opened.tag(),
-                replay_from,
-                settled,
-                gathered,
-                silent_ms: 0,
-            });
-        }
-        let cells = &self.link.read_back;
-        match (promise, self.read_from.take()) {
-            (Some(promise), Some(from)) => {
-                let first = from.unwrap_or(promise.read_from()).min(rank.length);
-                if let Some(tail) = read_tail(store, log, rank, first, cells.len() * RUN_BYTES)? {
-                    self.read_back.show(port, cells, encoder, &tail, first);
-                }
-            }
-            (Some(_), None) => {}
-            (None, _) => self.read_back.keep(port, cells, 0),
-        }
-        let (starts, echo) = (ledger.disk.starts, self.election.as_ref().map_or(0, |it| it.echo()));
-        let call = match (promise, self.asked_at) {
-            (Some(Promise { epoch, gathered: 0, .. }), Some((asker, clock))) if asker == epoch => {
-                Call::Answer(clock)
-            }
-            _ => Call::None,
-        };
-        self.dates = Dates::next(self.dates, (rank, meta.promised, call), ledger.clock);
-        let (clock, silent_ms) = self.dates.map(|it| (it.shown_at, it.silent_ms())).unzip();
-        let promise = promise.map(|it| Promise { silent_ms: silent_ms.unwrap_or(0), ..it });
-        let note = self.election.as_ref().map(|it| it.others_note()).unwrap_or_default();
-        let digest = replica.ranked().digest;
-        let status = Status { call, starts, rank, digest, promise, clock, echo, note };
-        // A receipt's annex takes the room of the promise that it lacks.
-        let mut annex = Pen { bytes: &mut [0; Receipt::BYTES], at: 0 };
-        if promise.is_none() {
-            let tip = Tip::new(ledger.lineage().opened.tag(), rank.epoch, status.tip());
-            Receipt::new(tip, ledger.seat, starts, clock.unwrap_or(0)).put(&mut annex);
-        }
-        encoder.put(&status).show_with_annex(port, self.link.status, annex.written());
-        if let Some((other, alert, note)) =
-            self.election.as_mut().and_then(|it| it.tell(meta.promised, starts))
-        {
-            let era = ledger.lineage().opened.tag();
-            let call = alert.map_or(Call::Rest(era), |nonce| Call::Alert(nonce, era));
-            encoder
-                .put(&Status { clock: ledger.clock, ..status.calling(call, note) })
-                .show(port, other);
-        }
-        Ok(())
-    }
-}
-
-/// What a claim names among a replica's settled entries. Its writer checks any others itself.
-fn settled_part(claim: Claim, replica: &Replica) -> Option<Prefix> {
-    claim.prefix().filter(|it| it.length <= replica.meta().settled && !without!(LateClaim))
-}
-
-/// At least `bytes` of the log from index `first`, if it has as many. None if that is archived.
-fn read_tail<S: Store>(
-    store: &mut S,
-    log: usize,
-    rank: Rank,
-    first: u64,
-    bytes: usize,
-) -> Result<Option<Tail>, S::Error> {
-    let Some((_, digest)) = look_up(store, log, first)? else { return Ok(None) };
-    let mut tail = Tail::default();
-    tail.reset(rank.epoch, Prefix { length: first, digest }, 0);
-    if first < rank.length {
-        store.read(log, first..rank.length, |entry| {
-            tail.push(entry);
-            let full = tail.bytes_from(first) >= bytes;
-            if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
-    }
-    Ok(Some(tail))
 }

@@ -136,6 +136,12 @@ impl Detector {
         self.hosts.reverse();
     }
 
+    /// Whatever it expects, the leader is alive until then.
+    #[inline]
+    pub fn alive_until(&self) -> Option<Duration> {
+        (!self.is_crash_looping()).then(|| self.heard_at + self.gap)
+    }
+
     /// A recorder that is often late itself learns too long a time-out. So one whose peer `suspects` the leader goes by that
     /// peer's patience, as soon as it misses a beat too.
     #[inline]

@@ -297,6 +297,18 @@ impl Election {
         }
     }
 
+    /// Until then, [`count`](Self::count) has nothing to do unless a cell or a peer brings news.
+    #[inline]
+    pub fn calm_until(&self, promised: Epoch) -> Duration {
+        let is_calm = [self.promised, self.winner] == [promised; 2]
+            && matches!(self.beat, Beat::Count(_))
+            && self.asked.is_some()
+            && !self.suspects
+            && self.outdone.is_zero()
+            && !self.others_note().outdoes(&self.notes[self.leader as usize]);
+        self.detector.alive_until().filter(|_| is_calm).unwrap_or_default()
+    }
+
     /// An epoch to promise.
     #[inline]
     pub fn winner(&self) -> Option<Epoch> {

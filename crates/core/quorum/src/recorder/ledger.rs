@@ -1,5 +1,6 @@
 //! What the parts of a recorder share: the state that goes to disk, and the group commit.
 
+use super::guarded::Guarded;
 use super::replica::Replica;
 use crate::chain::Prefix;
 use crate::claim::{Claim, Claims};
@@ -28,9 +29,9 @@ pub(super) struct Ledger {
     stored_disk: DiskMeta,
     lineage: Lineage,
     is_lineage_stored: bool,
-    pub replicas: Vec<Replica>,
+    pub replicas: Guarded<Replica>,
     /// By log, the last receipt that it gave before it closed. Two tell an audit what was committed.
-    pub receipts: Vec<Option<Vote>>,
+    pub receipts: Guarded<Option<Vote>>,
     /// The logs that may have changed since their cells were last shown.
     pub touched: FixedBitSet,
     /// For statuses to show. It is not stored.
@@ -41,14 +42,14 @@ pub(super) struct Ledger {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct HeardClaims {
     /// By log.
-    pub claims: Vec<Claims>,
+    pub claims: Guarded<Claims>,
     /// No claim is of a later epoch, so none is of an era above this.
     pub highest: Epoch,
 }
 
 impl HeardClaims {
     pub fn new(logs: usize) -> Self {
-        Self { claims: vec![Claims::default(); logs], highest: Epoch::default() }
+        Self { claims: vec![Claims::default(); logs].into(), highest: Epoch::default() }
     }
 
     pub fn note(&mut self, log: usize, committed: Claim, seen_in: Epoch) {
@@ -69,8 +70,8 @@ impl Ledger {
             stored_disk: DiskMeta::default(),
             lineage: Lineage::default(),
             is_lineage_stored: true,
-            replicas: Vec::new(),
-            receipts: vec![None; wiring.logs.len()],
+            replicas: Vec::new().into(),
+            receipts: vec![None; wiring.logs.len()].into(),
             touched: FixedBitSet::with_capacity(wiring.logs.len()),
             clock: None,
             machine: None,
@@ -88,10 +89,30 @@ impl Ledger {
         (self.stored_disk, self.lineage) = (store.disk()?, store.lineage()?);
         self.is_lineage_stored = true;
         let logs = 0..self.receipts.len();
-        self.replicas = logs.map(|log| Replica::read(store, log)).collect::<Result<_, _>>()?;
+        let replicas: Result<Vec<_>, _> = logs.map(|log| Replica::read(store, log)).collect();
+        self.replicas = replicas?.into();
         self.receipts.fill(None);
         self.remember_receipts();
         Ok(())
+    }
+
+    /// Whether it has used a log's state that had changed by itself. Nothing may then be stored or shown.
+    #[inline]
+    pub fn is_damaged(&self) -> bool {
+        self.replicas.is_damaged() || self.receipts.is_damaged()
+    }
+
+    /// Lets the logs' states rest, and returns a checksum of all else.
+    pub fn seal(&mut self) -> u64 {
+        #[rustfmt::skip]
+        let Self {
+            zone, seat, peers, is_linked, machine, served, disk, stored_disk, lineage, is_lineage_stored, replicas, receipts,
+            touched, clock,
+        } = self;
+        replicas.seal();
+        receipts.seal();
+        let own = (zone, seat, peers, is_linked, machine, served, replicas.len(), receipts.len());
+        crate::checksum(&(own, disk, stored_disk, lineage, is_lineage_stored, touched, clock))
     }
 
     /// Before a promise or a new start number hides them. A disk that was stored while its start had
@@ -100,7 +121,7 @@ impl Ledger {
         if !self.disk.has_served && !without!(ReceiptsServed) {
             return;
         }
-        for (receipt, replica) in self.receipts.iter_mut().zip(&self.replicas) {
+        for (receipt, replica) in self.receipts.iter_mut().zip(self.replicas.iter()) {
             // It keeps the start numbers that it first had, since its peers' later starts would void it.
             let rank = replica.meta().rank();
             let is_new = receipt.is_none_or(|it| it.rank != rank);
@@ -112,6 +133,9 @@ impl Ledger {
 
     /// Gives up a disk of another history. What takes its place is like a copy from the run's start.
     pub fn set_aside<S: Store>(&mut self, store: &mut S) -> Result<(), S::Error> {
+        if self.is_damaged() {
+            return Ok(());
+        }
         store.set_aside()?;
         self.disk.written_off = None;
         self.load(store)?;
@@ -199,6 +223,7 @@ impl Ledger {
         let disk = (self.disk != self.stored_disk).then_some(self.disk);
         let lineage = (!self.is_lineage_stored).then(|| self.lineage.clone());
         (self.stored_disk, self.is_lineage_stored) = (self.disk, true);
-        Some(Batch { disk, lineage, changes }).filter(|batch| *batch != Batch::default())
+        Some(Batch { disk, lineage, changes })
+            .filter(|it| *it != Batch::default() && !self.is_damaged())
     }
 }

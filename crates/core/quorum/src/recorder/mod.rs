@@ -2,6 +2,7 @@
 //!
 //! Nothing leaves a recorder, in a cell, a message or a served length, before it is on disk.
 
+mod agenda;
 mod alarmist;
 mod answers;
 mod caretaker;
@@ -9,8 +10,10 @@ mod catch_up;
 mod cells;
 mod detector;
 mod election;
+mod guarded;
 mod hosts;
 mod ledger;
+mod log_cells;
 mod marking;
 mod membership;
 mod opener;
@@ -209,14 +212,20 @@ impl Recorder {
     /// None unless the recorder is serving. It falls only if the store is set aside.
     #[inline]
     pub fn servable(&self, log: usize) -> Option<u64> {
-        self.era().map(|_| self.ledger.replicas[log].meta().settled)
+        let settled = self.ledger.replicas[log].meta().settled;
+        self.era().filter(|_| !self.is_faulty()).map(|_| settled)
+    }
+
+    /// The logs for which the last step may have changed that, or [`vouches`](Self::vouches), if it has served throughout.
+    pub fn changed_logs(&self) -> impl Iterator<Item = usize> {
+        self.cells.changed.ones()
     }
 
     /// Whether [`servable`](Self::servable) covers all that any recorder served before this one
     /// started. Until then it is a safe length to read to, but no count of what is saved.
     #[inline]
     pub fn vouches(&self, log: usize) -> bool {
-        self.era().is_some() && self.ledger.replicas[log].vouches()
+        self.servable(log).is_some() && self.ledger.replicas[log].vouches()
     }
 
     /// Samples, commits at most one batch while it serves, and then shows. Returns the requests to
@@ -254,6 +263,8 @@ impl Recorder {
                 {
                     this.doubt_at(Sign::Writer(log));
                 }
+            } else {
+                this.cells.skip_writers();
             }
             this.ledger.clock = clock(store);
             this.has_read_cells = matches!(this.membership.stage, Stage::Starting | Stage::Closed);
@@ -261,7 +272,7 @@ impl Recorder {
                 this.cells.sample_claims(port, &mut this.heard_claims);
             }
             this.commit_guarded(store)?;
-            if this.is_faulty {
+            if this.is_faulty() {
                 return Ok(Vec::new());
             }
             if this.membership.takes_entries(now) {
@@ -306,11 +317,14 @@ impl Recorder {
 
     /// Whether its memory has changed by itself. It then does nothing more.
     pub fn is_faulty(&self) -> bool {
-        self.is_faulty
+        self.is_faulty || self.ledger.is_damaged() || self.heard_claims.claims.is_damaged()
     }
 
-    pub(crate) fn checksum(&self) -> u64 {
-        crate::checksum(&(&self.ledger, &self.membership, &self.heard_claims, &self.bases))
+    /// Of all but the state of single logs, which is checked when it is next used.
+    pub(crate) fn checksum(&mut self) -> u64 {
+        self.heard_claims.claims.seal();
+        let ledger = self.ledger.seal();
+        crate::checksum(&(ledger, &self.membership, self.heard_claims.highest, &self.bases))
     }
 
     pub(crate) fn expect_checksum(&mut self, expected: u64) {
@@ -351,7 +365,9 @@ impl Recorder {
         if self.stopped {
             return Ok(T::default());
         }
-        work(self).inspect_err(|_| self.stopped = true)
+        let outcome = work(self).inspect_err(|_| self.stopped = true)?;
+        self.stopped |= self.is_faulty();
+        Ok(if self.is_faulty() { T::default() } else { outcome })
     }
 
     /// At a sign of two histories it serves no more, until an audit has replayed the logs (rule 17).

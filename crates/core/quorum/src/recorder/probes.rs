@@ -19,6 +19,13 @@ impl Recorder {
         self.doubt_at(crate::Sign::Peer);
     }
 
+    /// As a bit that flips while it waits would.
+    pub(crate) fn flip_promise(&mut self, log: usize) {
+        self.guard(|| ());
+        let replica = &mut self.ledger.replicas.unguarded()[log];
+        replica.promise(replica.meta().promised.next(0));
+    }
+
     /// Drops what only an audit reads.
     pub(crate) fn forget_evidence(&mut self) {
         self.ledger.receipts.fill(None);

@@ -9,7 +9,7 @@ use crate::epoch::{EraTag, Starts};
 use crate::era::report::Report;
 use crate::frames::{Promise, Status, decode};
 use crate::message::{Answer, EraStatus, Question, Stage};
-use crate::{Epoch, Limits, Machine, RecorderPhase, Reply, Request, SEATS};
+use crate::{Epoch, Limits, Machine, RecorderPhase, Reply, Request, SEATS, Store};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 #[derive(Clone, Copy)]
@@ -356,4 +356,21 @@ fn a_recorder_whose_memory_changes_while_it_waits_falls_silent() {
     zone.run(20);
     assert!(zone.writes[writes..].iter().all(|it| zone.wires.cells[it.0].from != End::Recorder(0)));
     assert_eq!(zone.committed[0].len(), committed + 20);
+}
+
+#[test]
+fn a_recorder_whose_log_changes_at_rest_stores_and_shows_nothing_of_that() {
+    // The log is busy, or shares its echo with one that is, or the whole zone is idle.
+    for idle in [&[][..], &[1], &[0, 1]] {
+        let mut zone = Zone::running(2, 1);
+        idle.iter().for_each(|&log| zone.controllers[log] = None);
+        zone.run(10);
+        let (writes, stored) = (zone.writes.len(), zone.disks[0].store.meta(1));
+        zone.processes[0].as_mut().unwrap().recorder.flip_promise(1);
+        zone.run(3);
+        assert!(zone.recorder(0).is_faulty() && zone.recorder(0).servable(1).is_none());
+        assert_eq!(zone.disks[0].store.meta(1), stored);
+        let mut cells = zone.writes[writes..].iter().map(|it| zone.wires.cells[it.0]);
+        assert!(cells.all(|it| it.from != End::Recorder(0) || it.to == End::Writer(0)));
+    }
 }

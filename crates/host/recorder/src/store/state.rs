@@ -294,7 +294,7 @@ impl State {
 
     /// The journal record that makes a batch's changes to this state.
     pub fn record(&self, batch: &Batch, time_ms: u64, form: Form) -> Vec<u8> {
-        port::cache::warm(&self.logs);
+        batch.changes.iter().for_each(|it| port::cache::warm(&self.logs[it.log..=it.log]));
         let (follows, lineage) = (self.digest.to_le_bytes(), batch.lineage.clone());
         let opening = Opening { time_ms, follows, disk: batch.disk, lineage };
         let room = size_of::<Opening>() + batch.changes.len() * 3 * USUAL_PAYLOAD;
