@@ -212,6 +212,7 @@ async fn send_frames(
     let mut lacks_pedigree = vec![request.pedigrees; request.spans.len()];
     let mut sent = Instant::now();
     let poll = (POLL_PER_SPAN * request.spans.len() as u32).clamp(SHORTEST_POLL, LONGEST_POLL);
+    let _follows = (pause <= LONGEST_POLL).then(|| shared.reader.followers.clone());
     loop {
         let draft = shared.reader.draft(&request, FRAME_VALUES)?;
         let behind = draft.needs_disk();

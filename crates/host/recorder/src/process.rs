@@ -114,6 +114,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 }
             }
         }
+        core.set_awaited(began < alert_until || core.is_proposing() || reader.is_followed());
         port.cells().beat();
         port.cells().begin_batch();
         let requests = core.step_with_clock(&mut port, &mut store, uptime.read(), |it| {

@@ -502,6 +502,7 @@ impl Cluster {
             ),
             (Machine::Recorder(it), NodeId::Recorder { zone, seat }) => {
                 let clock = it.dial.at(boot.schedule.reading(now_ns));
+                it.recorder.set_awaited(self.follows_saved);
                 match it.recorder.step_with_clock(
                     &mut boot.port,
                     &mut it.store,

@@ -12,7 +12,7 @@ use crate::SEATS;
 use crate::epoch::{Epoch, EraTag, Instance, Rank, Starts, Vote, mark};
 use crate::frames::{Control, Demand, FrameEncoder, Holding, Run, decode};
 use crate::store::Store;
-use crate::wiring::{LOGS_PER_CELL, PeerLink, RecorderWiring, StandbyLink};
+use crate::wiring::{LOGS_PER_CELL, PeerLink, RecorderWiring, StandbyLink, receipt_cells};
 use alloc::collections::BTreeMap;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -32,6 +32,9 @@ pub(super) struct Cells {
     /// The start numbers that every status carries. None until all cells have been shown once.
     shown_starts: Option<Starts>,
     sample_all_peers: bool,
+    /// The rows of logs whose echo is out of date, and when that may next be mended with no urgent news.
+    stale_rows: FixedBitSet,
+    echo_at: Duration,
     pub hosts: Hosts,
     encoder: FrameEncoder,
 }
@@ -56,6 +59,8 @@ impl Cells {
         Self {
             agenda: Agenda::new(logs.len()),
             changed: FixedBitSet::with_capacity(logs.len()),
+            stale_rows: FixedBitSet::with_capacity(receipt_cells(logs.len())),
+            echo_at: Duration::ZERO,
             logs,
             hosts: Hosts::new(hosts.len()),
             peers: wiring.peers.clone(),
@@ -149,7 +154,7 @@ impl Cells {
         }
         self.agenda.set_alarms(|log| self.logs[log].alarm(ledger.replicas[log].meta().promised));
         if self.shown_starts != Some(ledger.disk.starts) {
-            self.shown_starts = Some(ledger.disk.starts);
+            (self.shown_starts, self.echo_at) = (Some(ledger.disk.starts), Duration::ZERO);
             ledger.touched.insert_range(..);
         }
         Ok(doubted)
@@ -193,20 +198,25 @@ impl Cells {
         }
     }
 
-    /// Shows the touched logs, which must be on disk.
+    /// Shows the touched logs, which must be on disk. Echoes in which logs have only grown are a `period` apart.
     pub fn show<S: Store>(
         &mut self,
         port: &mut impl Port,
         store: &mut S,
         ledger: &Ledger,
+        (now, period): (Duration, Duration),
     ) -> Result<(), S::Error> {
-        let mut shown_row = None;
+        let mut is_due = now >= self.echo_at || period.is_zero();
         for log in ledger.touched.ones() {
             self.logs[log].show(port, store, &mut self.encoder, log, ledger)?;
-            let row = log / LOGS_PER_CELL;
-            if shown_row.replace(row) == Some(row) {
-                continue;
-            }
+            is_due |= self.logs[log].has_urgent_echo(&ledger.replicas[log]);
+            self.stale_rows.insert(log / LOGS_PER_CELL);
+        }
+        if !is_due || self.stale_rows.is_clear() {
+            return Ok(());
+        }
+        self.echo_at = now + period;
+        for row in self.stale_rows.ones() {
             self.encoder.put(&(ledger.lineage().opened.tag(), ledger.disk.starts));
             let logs = logs_in(row, self.logs.len());
             self.encoder.put_row(logs.map(|log| self.logs[log].holding(&ledger.replicas[log])));
@@ -216,6 +226,7 @@ impl Cells {
             self.encoder
                 .show_in_each(port, self.peers.each_ref().map(|to| to.outgoing.start + row));
         }
+        self.stale_rows.clear();
         Ok(())
     }
 

@@ -37,6 +37,8 @@ pub(super) struct LogCells {
     /// The clock in the demand of a starting writer, with its epoch.
     asked_at: Option<(Epoch, u32)>,
     dates: Option<Dates>,
+    /// What it held when it was last shown.
+    echoed: Holding,
     /// Each peer's latest word on the log.
     pub heard: [(Starts, Holding); 2],
 }
@@ -86,7 +88,19 @@ impl LogCells {
         let (election, watched, revisit, read_from, read_back, asked_at, dates, heard) =
             Default::default();
         let link = link.clone();
-        Self { link, election, watched, revisit, read_from, read_back, asked_at, dates, heard }
+        let echoed = Holding::default();
+        Self {
+            link,
+            election,
+            watched,
+            revisit,
+            read_from,
+            read_back,
+            asked_at,
+            dates,
+            echoed,
+            heard,
+        }
     }
 
     /// For a recorder that opens.
@@ -124,6 +138,14 @@ impl LogCells {
         let suspects = self.election.as_ref().is_some_and(|it| it.suspects());
         let (rank, digest) = (replica.meta().rank(), replica.ranked().digest.short());
         Holding { rank, digest, is_receipt, leader, suspects }
+    }
+
+    /// Whether a start or an election may wait for the peers to hear of the log. The echo must then be shown.
+    #[inline]
+    pub fn has_urgent_echo(&mut self, replica: &Replica) -> bool {
+        let now = self.holding(replica);
+        let before = core::mem::replace(&mut self.echoed, now);
+        now.suspects || (now.vote(), now.is_receipt) != (before.vote(), before.is_receipt)
     }
 
     pub fn sample_writer(

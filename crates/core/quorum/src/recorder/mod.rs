@@ -92,6 +92,8 @@ pub struct Recorder {
     /// An opener whose bases have contradicted its own audit, and until when it goes unanswered (rule 28).
     disowned: Option<(Address, Duration)>,
     cells: Cells,
+    /// Whether somebody waits for each entry to be settled.
+    is_awaited: bool,
     replies: Vec<Reply>,
     /// Whether its disk has all for which it has ever given a receipt. Unlike being current, that outlasts a start.
     is_intact: bool,
@@ -131,6 +133,7 @@ impl Recorder {
             is_covered: false,
             disowned: None,
             cells: Cells::new(wiring, tuning.beat_gap, alone),
+            is_awaited: false,
             replies: Vec::new(),
             is_intact: false,
             stopped: false,
@@ -181,6 +184,12 @@ impl Recorder {
     /// The same, but only for an audit to weigh a fork by (rule 16). Its start still asks both peers.
     pub fn intact(self) -> Self {
         Self { is_intact: true, ..self }
+    }
+
+    /// While a client or a change waits for entries to be settled, every step echoes. Otherwise recorders mostly learn of
+    /// a commit from its writer's next trigger, which spares many datagrams.
+    pub fn set_awaited(&mut self, is_awaited: bool) {
+        self.is_awaited = is_awaited;
     }
 
     pub fn phase(&self) -> RecorderPhase {
@@ -276,7 +285,8 @@ impl Recorder {
                 return Ok(Vec::new());
             }
             if this.membership.takes_entries(now) {
-                this.cells.show(port, store, &this.ledger)?;
+                let period = if this.is_awaited { Duration::ZERO } else { this.tuning.echo };
+                this.cells.show(port, store, &this.ledger, (now, period))?;
             }
             let note = |peer| {
                 if !without!(SignsOfLife) {

@@ -12,6 +12,9 @@ pub struct Tuning {
     pub fetch_retry: Duration,
     /// How long a log may stand still behind a peer's before it is fetched.
     pub lag: Duration,
+    /// How often it tells its peers how its logs have grown, while no client waits for that. With more than a
+    /// trigger, a dead writer's last entry is settled too late for its successor.
+    pub echo: Duration,
     /// A reply ends with the entry that brings it to this size.
     pub reply_bytes: usize,
     /// How often a recorder that needs nothing asks the others which era they are in.
@@ -41,6 +44,7 @@ impl Default for Tuning {
             start_retry: Duration::from_millis(50),
             fetch_retry: Duration::from_millis(500),
             lag: Duration::from_millis(40),
+            echo: Duration::from_millis(20),
             reply_bytes: 256 << 10,
             poll: Duration::from_millis(200),
             patience: Duration::from_millis(700),

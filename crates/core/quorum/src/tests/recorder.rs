@@ -295,3 +295,25 @@ fn a_recorder_skips_to_its_peers_first_entries_once_it_has_their_archive_and_cou
     zone.disks[0].is_incomplete = false;
     zone.run_until(2, |zone| has_caught_up(zone, 0));
 }
+
+#[test]
+fn echoes_are_rare_unless_a_client_waits_and_a_last_entry_is_settled_either_way() {
+    for (is_awaited, expected) in [(false, 8), (true, 40)] {
+        let mut zone = Zone::running(1, 1);
+        zone.processes.iter_mut().flatten().for_each(|it| it.recorder.set_awaited(is_awaited));
+        zone.writes.clear();
+        // An entry comes at every step.
+        for _ in 0..40 {
+            zone.trigger(0);
+            zone.refresh(|| true);
+            (0..SEATS).for_each(|seat| zone.step(seat));
+            zone.now += super::zone::STEP;
+        }
+        let echo = zone.wires.recorders[0].peers[0].outgoing.start;
+        assert_eq!(zone.writes.iter().filter(|it| it.0 == echo).count(), expected);
+        let length = zone.writer(0).len();
+        zone.controllers[0] = None;
+        zone.run(1);
+        assert!((0..SEATS).all(|seat| zone.recorder(seat).servable(0) == Some(length)));
+    }
+}

@@ -26,7 +26,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use volumes::{Library, Marks, Name, Shelf, Sources, Sum, Volume};
 
 const CACHE_BYTES: usize = 16 << 20;
@@ -50,6 +50,8 @@ pub struct Reader {
     pub(super) witnesses: Witnesses,
     pub(super) jury: Jury,
     pub(super) jobs: Sender<Job>,
+    /// Each client that waits for every tick holds a copy.
+    pub(crate) followers: Arc<()>,
     mirror: Mutex<Mirror>,
     clock: Clock,
 }
@@ -99,6 +101,7 @@ impl Reader {
             witnesses: Witnesses::default(),
             jury: Jury::default(),
             jobs,
+            followers: Arc::default(),
             mirror: Mutex::new(mirror),
             clock: Clock::new(),
         }
@@ -106,6 +109,10 @@ impl Reader {
 
     pub fn seat(&self) -> u8 {
         self.identity.seat
+    }
+
+    pub(crate) fn is_followed(&self) -> bool {
+        Arc::strong_count(&self.followers) > 1
     }
 
     /// The clock by which ages are told.

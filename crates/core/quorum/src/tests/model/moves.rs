@@ -25,6 +25,7 @@ const TUNING: Tuning = Tuning {
     start_retry: Duration::ZERO,
     fetch_retry: Duration::ZERO,
     lag: Duration::ZERO,
+    echo: Duration::ZERO,
     reply_bytes: 1,
     write_off: Duration::from_secs(1),
     third_peer: Duration::ZERO,
