@@ -5,20 +5,29 @@
 use nix::libc;
 use rustix::process::Pid;
 
-/// A higher rank takes the core from a lower rank at once.
-#[derive(Clone, Copy)]
+/// A higher rank takes the core from a lower rank at once. Units allow no priority above 4.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Rank {
-    /// Its work has no fixed bound, since it also helps its peers to catch up.
-    Recorder = 1,
-    /// Its work depends on how much its program writes.
-    Driver = 2,
-    /// A controller or a feeder.
-    Trigger = 3,
+    /// Work that may keep the core for many ticks: a large controller, with its replays, or a recorder that catches up.
+    Bulk = 1,
+    Controller = 2,
+    /// A recorder that serves, a driver or a feeder. Many controllers wait for each, and a trigger costs as much when
+    /// it finds nothing to do.
+    Service = 3,
     /// Every other process waits for its cells.
     Medium = 4,
 }
 
-/// Raises the calling thread, but no thread or process that it starts.
+impl Rank {
+    /// A controller's file grows with its program. With so many bytes, a replay takes about a trigger.
+    const LARGE_BYTES: u64 = 64 << 10;
+
+    pub fn of_controller(file_bytes: u64) -> Self {
+        if file_bytes < Self::LARGE_BYTES { Self::Controller } else { Self::Bulk }
+    }
+}
+
+/// Ranks the calling thread, but no thread or process that it starts.
 ///
 /// It does nothing on a large machine, which has a free core for each thread that wakes, or in a process whose
 /// niceness was raised. A refusal by the kernel only costs time.

@@ -7,6 +7,7 @@ use crate::peers::{Message, Peers};
 use crate::store::{self, Reach, Readiness, Store};
 use crate::{Config, http, mender};
 use axum::{Json, routing::get};
+use cells::priority::{self, Rank};
 use node::clock::Timer;
 use quorum::{Recorder, RecorderPhase, Store as _};
 use std::path::Path;
@@ -93,10 +94,12 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut readiness =
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, logs };
     let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
-    cells::priority::raise(cells::priority::Rank::Recorder);
+    let mut rank = None;
+    let mut rank_as = |new| (rank.replace(new) != Some(new)).then(|| priority::raise(new));
     let (mut woken_by, mut alert_until) = (None, Instant::now());
     loop {
         let began = Instant::now();
+        rank_as(if core.era().is_some() { Rank::Service } else { Rank::Bulk });
         let mut questions = Vec::new();
         for message in woken_by.take().into_iter().chain(peers.inbox.try_iter()) {
             if let Message::Request(request, _) = &message {
@@ -159,6 +162,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
         let serves = core.era().is_some();
         for (logs, asker) in wishes.try_iter().filter(|_| serves) {
+            rank_as(Rank::Bulk);
             let ends =
                 logs.into_iter().map(|(log, most)| core.committed_replay(&mut store, log, most));
             let _ = asker.send(ends.collect::<Result<_>>()?);

@@ -128,7 +128,7 @@ pub fn run(args: Args) -> Result<()> {
     let scans = has_scans.then(|| stdin.as_fd());
     let noticed = |notice| tracing::warn!("warning: {notice}");
     let program = Program { scans, outputs: stdout.as_fd(), refused: &mut refused, noticed };
-    cells::priority::raise(cells::priority::Rank::Driver);
+    cells::priority::raise(cells::priority::Rank::Service);
     let outcome = lines::serve(&mut driver, &streams, program, &*stop_flag()?);
     notice::flush();
     match outcome {

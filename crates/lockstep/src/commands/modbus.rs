@@ -49,7 +49,7 @@ pub fn run(Args { host, map, scan_ms, ahead, parent }: Args) -> anyhow::Result<(
     let gateway = Gateway::new(&mut host.open()?, &map, period, ahead, tell).map_err(blame)?;
     let runtime = net::runtime_for(gateway.devices())?;
     let served = gateway.run(stop_flag()?);
-    cells::priority::raise(cells::priority::Rank::Driver);
+    cells::priority::raise(cells::priority::Rank::Service);
     let outcome = runtime.block_on(served);
     notice::flush();
     outcome.map_err(blame)

@@ -31,14 +31,17 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
     rustix::thread::set_name(c"lockstep")?;
     abort_at_any_panic();
     let be = || match kind {
-        Kind::Controller => at(Rank::Trigger, load_controller(&file, wait)?).run(),
+        Kind::Controller => {
+            let rank = Rank::of_controller(file.metadata().map_or(0, |it| it.len()));
+            at(rank, load_controller(&file, wait)?).run()
+        }
         Kind::Medium => anyhow::Ok(node::medium::run_after(deploy::read(&file)?, || {
             pass_gate(wait);
             at(Rank::Medium, ())
         })?),
         Kind::Feeder => {
             node::fault::watch_code()?;
-            Ok(node::feeder::run(at(Rank::Trigger, load(&file, wait)?.0))?)
+            Ok(node::feeder::run(at(Rank::Service, load(&file, wait)?.0))?)
         }
         Kind::Recorder => {
             node::fault::watch_code()?;
@@ -53,7 +56,7 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         }
         Kind::Linker => {
             let credentials = serde_json::from_reader(std::io::stdin().lock())?;
-            Ok(node::linker::run(at(Rank::Driver, &file), credentials)?)
+            Ok(node::linker::run(at(Rank::Service, &file), credentials)?)
         }
         Kind::Checker => checker::run(&file),
         Kind::Crosschecker => crosscheck::run(&file),

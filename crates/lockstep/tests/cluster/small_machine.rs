@@ -45,15 +45,19 @@ fn priority_of(pid: u64) -> u64 {
     stat.rsplit_once(") ").unwrap().1.split(' ').nth(37).unwrap().parse().unwrap()
 }
 
+fn may_take_priorities() -> bool {
+    let tried = Command::new("chrt").args(["--rr", "4", "true"]).output().unwrap();
+    tried.status.success() && getpriority_process(None).unwrap() <= 0
+}
+
 #[test]
 fn nodes_on_one_core_take_real_time_priorities_if_the_kernel_allows_it() {
-    let tried = Command::new("chrt").args(["--rr", "4", "true"]).output().unwrap();
-    let is_allowed = tried.status.success() && getpriority_process(None).unwrap() <= 0;
+    let is_allowed = may_take_priorities();
     let site = Sandbox::new();
     site.ok("generate line --controllers 2 --ticks 0 --out rail");
     keep_to_one_core();
     let _run = site.start("rail/model.lus --placement rail/placement.csv --random-inputs");
-    let ranks = [("recorder", 1), ("feeder", 3), ("controller", 3), ("medium", 4)];
+    let ranks = [("controller", 2), ("recorder", 3), ("feeder", 3), ("medium", 4)];
     for (role, rank) in ranks {
         eventually(&format!("each {role} has its priority"), || {
             let status = site.status()?;
@@ -64,4 +68,27 @@ fn nodes_on_one_core_take_real_time_priorities_if_the_kernel_allows_it() {
             found.filter(|it| !it.is_empty() && it.iter().all(|&it| it == wanted))
         });
     }
+}
+
+#[test]
+fn a_large_controller_ranks_below_an_ordinary_one() {
+    let site = Sandbox::new();
+    let model = "node main(x: int; track: bool) returns (sum: int; clear: bool); var a: int^10000; let \
+        a[i] = if i = 0 then x mod 1000 else (a[i - 1] * 31 + i) mod 1003; sum = a[9999]; clear = not track; tel";
+    site.write("two.lus", model);
+    site.write(
+        "two.csv",
+        "signal,controller\nx,large\na,large\nsum,large\ntrack,small\nclear,small\n",
+    );
+    keep_to_one_core();
+    let _run = site.start("two.lus --placement two.csv --random-inputs");
+    let wanted = if may_take_priorities() { [1, 2] } else { [0, 0] };
+    eventually("both have their priorities", || {
+        let status = site.status()?;
+        let priority = |name| {
+            let node = status["nodes"].as_array()?.iter().find(|it| it["name"] == name)?;
+            node["pid"].as_u64().map(priority_of)
+        };
+        (["large", "small"].map(priority) == wanted.map(Some)).then_some(())
+    });
 }
