@@ -132,3 +132,10 @@ longest_gap() {
         NR > 1 { for (i = 3; i <= NF; i += 2) { if (last[i] && $i - last[i] > gap) gap = $i - last[i]; last[i] = $i } }
         END { print "longest gap " gap " ms" }'
 }
+
+# Prints a scan for `lockstep field`, with these members.
+timed_scan() {
+    local uptime
+    read -r uptime _ </proc/uptime
+    echo "{\"@taken_ms\": ${uptime/./}0${1:+, $1}}"
+}

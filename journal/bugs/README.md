@@ -411,8 +411,8 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [An outage of the recorders spent the wait for a takeover](p-outage-spends-the-wait-for-a-takeover.md)
 - [A move repeated a train if each old driver had missed one](s-move-repeats-what-each-old-driver-missed.md)
 - [A pause of the new host's driver repeated trains in a move](s-paused-new-driver-repeats-trains.md)
-- [A driver that succeeds another repeats the trains in its pipe (open)](s-successor-repeats-its-backlog.md)
-- [Open: a `switch` invents a train on a busy link beside an older link](t-old-link-ages-its-report.md)
+- [A driver that succeeds another repeats the trains in its pipe](s-successor-repeats-its-backlog.md)
+- [A `switch` invents a train on a busy link beside an older link](t-old-link-ages-its-report.md)
 
 ### Regions
 

@@ -32,3 +32,5 @@ A train that both old drivers sleep through is now missed although a new driver 
 `a_train_that_only_the_new_source_sees_counts_although_no_rest_is_heard_before_the_next` is expected to fail.
 
 Listening throughout would narrow that to trains with no rest between them. It would ask every host a dozen times a second for as long as a change takes, which can be hours, and was not built.
+
+All of this has since been [replaced by timed scans, and by moves that keep a source](../timed-scans.md).

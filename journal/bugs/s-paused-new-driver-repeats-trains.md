@@ -58,3 +58,5 @@ These are the pulses on real processes, with the driver paused from before the c
 | The input moves from a dead host. | 4 | 1 | 4 |
 | A first safe value, and the other driver lives. | 4 | 8 | 4 |
 | A first safe value, and the other driver dies. | 4 | 4 | 4 |
+
+All of this has since been [replaced by timed scans, and by moves that keep a source](../timed-scans.md).

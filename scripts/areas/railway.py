@@ -17,7 +17,7 @@ from typing import Any
 from trains.machine import TrialError, wait_for
 
 from .host import Host, Process, make_switches
-from .record import Deed, Record, now, trunk, twins
+from .record import Deed, Record, clock_offset_s, now, trunk, twins
 
 FILES = "model.lus --placement placement.csv --hosts hosts.toml --safe safe.csv --links links.csv"
 FIELD = "--field track_* --field speed_* --field stamp_*"
@@ -173,7 +173,7 @@ class Railway:
                 assert driver.stdin
                 if any(fcntl.ioctl(driver.stdin, termios.FIONREAD, bytes(4))):
                     continue
-                line: dict[str, int] = {}
+                line = {"@taken_ms": stamp + 1000 * clock_offset_s(number)}
                 for n in self.hosts[number].sections:
                     line[f"track_{n}"] = n in busy and (stamp + 137 * n) % 6000 < 800
                     line[f"speed_{n}"] = (stamp // 500 + n) % 60

@@ -62,12 +62,16 @@ class Machine:
         self.data, self.log = self.disk / "data", work / f"h{number}.log"
         self.processes: list[subprocess.Popen[bytes]] = []
         # The process that keeps the namespaces, or 0 while the power is off.
-        self.keeper = 0
+        self.keeper = self.clock_offset = 0
         self.disk.mkdir()
         shell(f"truncate -s 2G '{self.image}'; mkfs.ext4 -q -J size=16 -N 4000 '{self.image}'")
 
+    def boot_ms(self) -> int:
+        """What its boot clock reads."""
+        return int((time.clock_gettime(time.CLOCK_BOOTTIME) + self.clock_offset) * 1000)
+
     def power_on(self) -> None:
-        offset = 100 * (self.number + 1) - int(time.monotonic())
+        offset = self.clock_offset = 100 * (self.number + 1) - int(time.monotonic())
         boot = (
             f"mount -t tmpfs shm /dev/shm; mount -o loop,noinit_itable '{self.image}' '{self.disk}';"
             "echo $$; exec cat"

@@ -36,6 +36,11 @@ class Watches:
             self.handover((new[0][0], old[0][1]), old[1], new[1], latched)
             for old, new in pairwise(self.plans)
         ]
+        # For each plan and each of its new hosts: it is no source before that plan's first tick.
+        self.arrivals: list[dict[int, Span]] = [{}] + [
+            {it: (start, old[0][1]) for it in new[1] if it not in old[1]}
+            for start, (old, new) in zip(self.needed_from[1:], pairwise(self.plans))
+        ]
         self.has_standby = len(self.plans[0][1]) > 1
         # For a reading, once the last lease has run out.
         self.wait = 240 if self.has_standby else 100
@@ -77,10 +82,18 @@ class Watches:
         return max(move[0], max(led, default=0) - LONGEST_SILENCE)
 
     def is_seen(self, track: Track, train: int, span: Span) -> bool:
-        """Whether a driver counted a train. Round a handover, an old and a new driver must have."""
+        """Whether a source counted a train. Round a handover, an old and a new one must have."""
+
+        def is_joining(hosts: list[int], arrival: Span | None) -> bool:
+            return arrival is not None and span[0] < self.rejoined(track, hosts, arrival[1])
+
+        plans = zip(self.needed_from, self.plans, self.arrivals)
         return all(
-            any(self.has_counted(it, track, train) for it in hosts)
-            for start, ((_, end), hosts) in zip(self.needed_from, self.plans)
+            any(
+                self.has_counted(it, track, train) and not is_joining(hosts, new.get(it))
+                for it in hosts
+            )
+            for start, ((_, end), hosts), new in plans
             if overlap([(start, end)], [span])
         )
 
@@ -139,15 +152,13 @@ class Watches:
     def allowed_breaks(self, track: Track) -> list[Span]:
         """One driver does not count, and the other does not either or cannot be heard."""
         allowed = []
-        for during, hosts in self.plans:
+        for (during, hosts), new in zip(self.plans, self.arrivals):
+            lapses = [self.lapses[it] + ([new[it]] if it in new else []) for it in hosts]
             if len(hosts) == 1:
-                spans = [
-                    (a, self.heard_by(hosts[0], (a, b)) + HOP) for a, b in self.lapses[hosts[0]]
-                ]
+                spans = [(a, self.heard_by(hosts[0], (a, b)) + HOP) for a, b in lapses[0]]
             else:
                 first, second = (
-                    [(a, self.rejoined(track, hosts, b)) for a, b in self.lapses[it]]
-                    for it in hosts
+                    [(a, self.rejoined(track, hosts, b)) for a, b in it] for it in lapses
                 )
                 spans = overlap(first, second + self.absences(hosts[1]))
                 spans += overlap(second, self.absences(hosts[0]))
@@ -155,9 +166,11 @@ class Watches:
         return sorted(allowed)
 
     def demanded_breaks(self) -> list[Span]:
-        """All drivers were in a lapse at once."""
+        """All drivers were in a lapse at once, or a change has kept none."""
         demanded = []
-        for during, hosts in self.plans:
+        for (during, hosts), new in zip(self.plans, self.arrivals):
+            if len(new) == len(hosts):
+                demanded.append(new[hosts[0]])
             spans = [during]
             for host in hosts:
                 spans = overlap(spans, self.sure_lapses[host])

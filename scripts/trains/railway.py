@@ -132,8 +132,9 @@ class Railway:
                 is_unread = any(fcntl.ioctl(process.stdin, termios.FIONREAD, bytes(4)))
                 if is_unread or driver.host in self.silent:
                     continue
+                taken = {"@taken_ms": self.machines[driver.host].boot_ms()}
                 now, tracks = self.now(), self.record.yards[driver.yard]
-                line = json.dumps({it.name: it.reading(now, driver.host) for it in tracks})
+                line = json.dumps(taken | {it.name: it.reading(now, driver.host) for it in tracks})
                 with suppress(BrokenPipeError):
                     os.write(process.stdin.fileno(), f"{line}\n".encode())
                     driver.scans.append(now)

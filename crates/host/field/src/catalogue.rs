@@ -88,7 +88,7 @@ pub struct LinkNetwork {
 }
 
 /// A catalogue with more ports, in which drivers watch inputs that a change is about to
-/// [move](crate::moves) here. They keep their seats in the others.
+/// [bring](crate::prospect) here. They keep their seats in the others.
 #[derive(Serialize, Deserialize)]
 pub struct Prospect {
     /// The inode of the catalogue whose ports come first, and the position of the next.
@@ -145,13 +145,23 @@ impl Catalogue {
 }
 
 /// The file in `dir` for the `json` of a catalogue or a prospect. It names that directory, since a
-/// copy would have the same ports but locks of its own.
+/// copy would have the same ports but locks of its own. And it has the present time, from which new drivers count trains.
 pub fn text(dir: &Path, json: &[u8]) -> io::Result<Vec<u8>> {
-    Ok(checked::object(&[&stamp(dir)?, &json["{".len()..]].concat()))
+    let since = format!("\"since_us\":{},", crate::since_boot().as_micros());
+    Ok(checked::object(&[&stamp(dir)?, since.as_bytes(), &json["{".len()..]].concat()))
 }
 
 fn stamp(dir: &Path) -> io::Result<Vec<u8>> {
     fs::metadata(dir).map(|it| format!("\"directory\":[{},{}],", it.dev(), it.ino()).into())
+}
+
+/// When such a file was made.
+pub(crate) fn since(text: &[u8]) -> io::Result<Duration> {
+    #[derive(Deserialize)]
+    struct Head {
+        since_us: u64,
+    }
+    Ok(Duration::from_micros(serde_json::from_slice::<Head>(text)?.since_us))
 }
 
 /// Reads such a file, and says whether it was made for `dir`.
@@ -160,13 +170,18 @@ pub(crate) fn parse<T: DeserializeOwned>(dir: &Path, text: &[u8]) -> io::Result<
     Ok((serde_json::from_slice(text)?, rest.starts_with(&stamp(dir)?)))
 }
 
-/// Whether a running host should put its `own` text in `dir` again. A catalogue whose ports are there is
+/// Whether a running host should put its own `json` in `dir` again. A catalogue whose ports are there is
 /// another host's, which has been given the same directory.
-pub fn is_lost(dir: &Path, own: &[u8]) -> bool {
+pub fn is_lost(dir: &Path, json: &[u8]) -> bool {
     let is_live = |(found, is_here): (Catalogue, _)| {
         is_here && !found.ports.is_empty() && !found.is_defunct()
     };
-    !fs::read(dir.join(FILE)).is_ok_and(|it| it == own || parse(dir, &it).is_ok_and(is_live))
+    let is_own = |rest: &[u8]| {
+        rest.ends_with(&json["{".len()..]) && stamp(dir).is_ok_and(|it| rest.starts_with(&it))
+    };
+    !fs::read(dir.join(FILE)).is_ok_and(|it| {
+        checked::rest(&it).is_some_and(is_own) || parse(dir, &it).is_ok_and(is_live)
+    })
 }
 
 /// What a standby's name has after its controller's.

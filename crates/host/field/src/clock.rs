@@ -48,13 +48,25 @@ pub(crate) fn time_running() -> Duration {
 /// One moment on this clock and on `CLOCK_BOOTTIME`, which programs in any language can read.
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
-    boottime: Duration,
+    pub boottime: Duration,
     pub now: Duration,
 }
 
 impl Moment {
     pub fn take() -> Self {
         Self { boottime: read(ClockId::Boottime), now: since_boot() }
+    }
+
+    /// In this order of readings, a pause between them makes [a past time](Self::of_past) earlier.
+    pub fn for_the_past() -> Self {
+        Self { now: since_boot(), boottime: read(ClockId::Boottime) }
+    }
+
+    /// None if that `boottime` is still to come. For as long as a reading is of use, it allows for a slew of 10%.
+    #[inline(always)]
+    pub fn of_past(self, boottime: Duration) -> Option<Duration> {
+        let wait = self.boottime.checked_sub(boottime)?;
+        Some(self.now.saturating_sub(wait + wait.min(crate::LEASE) / 9))
     }
 
     /// For a time that is still to come.

@@ -164,16 +164,17 @@ impl Driver {
     /// An input that is left out keeps its reading. After an error, the scan counts as [lost](Self::lose_scan).
     pub fn write(&mut self, Scan([a, b]): &Scan) -> Result<(), Error> {
         let outcome =
-            self.count_scan([a, b], false).and_then(|()| self.show_scan([a.taken, b.taken]));
+            self.count_scan([a, b], false).and_then(|_| self.show_scan([a.taken, b.taken]));
         outcome.inspect_err(|_| _ = self.lose_scan())
     }
 
     /// Takes a scan, which `follows` if the last has not been shown. No other call may come before [`Self::show_scan`].
+    /// Returns whether another scan may.
     pub(crate) fn count_scan(
         &mut self,
         [a, b]: [&Readings; 2],
         follows: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         self.soundness()?;
         let results = [self.a.count_scan(a, follows), self.b.count_scan(b, follows)];
         self.note_agreement(tape::finish());

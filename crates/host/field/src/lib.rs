@@ -32,9 +32,9 @@ pub mod faults;
 mod lamps;
 pub mod lines;
 mod linker;
-pub mod moves;
 mod opened;
 pub mod owners;
+mod prospect;
 pub mod served;
 mod tape;
 
@@ -100,6 +100,12 @@ pub enum Error {
     /// Only among a driver's [notices](Driver::take_notices).
     #[error("the controllers on this machine no longer have `{0}`, or it has another kind of type")]
     Changed(String),
+    /// Only among the notices of [`lines::serve`].
+    #[error(
+        "scans are {} ms old when they come, and none counts after {} ms: flush each line, and give `{}` in milliseconds of CLOCK_BOOTTIME",
+        .0.as_millis(), LEASE.as_millis(), lines::TAKEN
+    )]
+    Late(std::time::Duration),
     #[error(transparent)]
     Port(#[from] cells::Error),
 }

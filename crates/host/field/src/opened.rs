@@ -4,7 +4,7 @@
 //! only the ports of its own signals, so that the work follows the map and not the machine.
 
 use crate::catalogue::{
-    Catalogue, FILE, FORMAT, LAMP_BYTES, PROSPECT, Port, Prospect, clock_offsets, parse,
+    Catalogue, FILE, FORMAT, LAMP_BYTES, PROSPECT, Port, Prospect, clock_offsets, parse, since,
 };
 use crate::owners::Owner;
 use crate::tape::Side;
@@ -66,6 +66,8 @@ struct Parsed {
     _prospect: Option<Arc<File>>,
     /// How many of the ports are not a prospect's.
     own_ports: usize,
+    /// When those were published, and the others.
+    since: [Duration; 2],
     /// The ports that carry each signal.
     carriers: HashMap<String, Vec<usize>>,
 }
@@ -147,6 +149,11 @@ impl Opened {
     /// Whether a port is a prospect's.
     pub fn is_ahead(&self, number: usize) -> bool {
         self.position(number) >= self.parsed().own_ports
+    }
+
+    /// From when its host has had a port's inputs, as far as it knows.
+    pub fn source_since(&self, number: usize) -> Duration {
+        self.parsed().since[usize::from(self.is_ahead(number))]
     }
 
     pub fn ports(&self) -> impl Iterator<Item = &Port> {
@@ -232,12 +239,15 @@ impl Parsed {
         if catalogue.clock_offsets != clock_offsets() {
             return Err(Error::OtherClock);
         }
-        let own_ports = catalogue.ports.len();
-        let read = |file| Some(parse::<Prospect>(dir, &contents(file).ok()?).ok()?.0);
-        if let Some(prospect) =
-            prospect.as_deref().and_then(read).filter(|it| it.extends == inodes.0)
+        let (own_ports, mut times) = (catalogue.ports.len(), [since(&text).map_err(&failed)?; 2]);
+        let read = |file| {
+            let text = contents(file).ok()?;
+            Some((parse::<Prospect>(dir, &text).ok()?.0, since(&text).ok()?))
+        };
+        if let Some((prospect, time)) =
+            prospect.as_deref().and_then(read).filter(|it| it.0.extends == inodes.0)
         {
-            catalogue = prospect.catalogue;
+            (catalogue, times[1]) = (prospect.catalogue, time);
         }
         let mut carriers = HashMap::<_, Vec<_>>::new();
         for (position, port) in catalogue.ports.iter().enumerate() {
@@ -247,7 +257,7 @@ impl Parsed {
             }
         }
         let site = site(dir).map_err(&failed)?;
-        Ok(Self { catalogue, inodes, site, _prospect: prospect, own_ports, carriers })
+        Ok(Self { catalogue, inodes, site, _prospect: prospect, own_ports, since: times, carriers })
     }
 }
 

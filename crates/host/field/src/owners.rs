@@ -15,8 +15,6 @@ use std::path::{Path, PathBuf};
 pub const FILE: &str = "field.lock";
 /// There is a byte for each input on the homes, and as many for the standbys.
 const INPUT_BYTES: u32 = 1 << 30;
-/// The same bytes come again from here. They say that scans may wait in a queue before the owner.
-const QUEUES: u32 = 2 * INPUT_BYTES;
 
 fn byte(instance: Instance, number: u32) -> u32 {
     instance as u32 * INPUT_BYTES + number
@@ -56,17 +54,6 @@ pub fn owned(dir: &Path) -> io::Result<BTreeMap<String, bool>> {
     text.split(|&byte| byte == b'\n').zip(0..).map(entry).collect()
 }
 
-/// For a host: tells by an input's number whether its driver may have scans that it has yet to count.
-pub(crate) fn queues(dir: &Path) -> impl Fn(Instance, u32) -> Result<bool, Error> {
-    let path = dir.join(FILE);
-    let file = open(&path);
-    move |instance, number| {
-        let file = file.as_ref().map_err(|it| it.kind().into());
-        file.and_then(|it| cells::lock::is_locked(it, QUEUES + byte(instance, number)))
-            .map_err(|cause| Error::File { path: path.clone(), cause })
-    }
-}
-
 /// One driver's locks.
 pub(crate) struct Owner {
     file: File,
@@ -74,14 +61,13 @@ pub(crate) struct Owner {
     /// None for a driver that serves both, whichever a plan gives its machine.
     instance: Option<Instance>,
     numbers: BTreeSet<u32>,
-    has_queue: bool,
 }
 
 impl Owner {
     pub fn new(dir: &Path, instance: Option<Instance>) -> Result<Self, Error> {
         let path = dir.join(FILE);
         let file = open(&path).map_err(|cause| Error::File { path: path.clone(), cause })?;
-        Ok(Self { file, path, instance, numbers: BTreeSet::new(), has_queue: false })
+        Ok(Self { file, path, instance, numbers: BTreeSet::new() })
     }
 
     /// Gives up all but the `kept` inputs. If the file has been deleted or put back, it goes over to the
@@ -100,28 +86,13 @@ impl Owner {
     pub fn take(&mut self, number: u32) -> Result<bool, Error> {
         self.numbers.insert(number);
         let lock = |is_own, byte| Ok(is_own && cells::lock::try_lock(&self.file, byte)?);
-        let queues = self.bytes(number).filter(|_| self.has_queue).map(|it| QUEUES + it);
-        self.bytes(number).chain(queues).try_fold(true, lock).map_err(|cause| self.failed(cause))
+        self.bytes(number).try_fold(true, lock).map_err(|cause| self.failed(cause))
     }
 
     pub fn release(&mut self, number: u32) -> Result<(), Error> {
         self.numbers.remove(&number);
         let unlock = |byte| cells::lock::unlock(&self.file, byte);
-        let queues = self.bytes(number).filter(|_| self.has_queue).map(|it| QUEUES + it);
-        queues.chain(self.bytes(number)).try_for_each(unlock).map_err(|cause| self.failed(cause))
-    }
-
-    /// Says whether scans may wait before this driver. That stays said if it is paused, and ends with its life.
-    pub fn set_queue(&mut self, has_queue: bool) -> Result<(), Error> {
-        if std::mem::replace(&mut self.has_queue, has_queue) == has_queue {
-            return Ok(());
-        }
-        let set = |byte| match has_queue {
-            true => cells::lock::try_lock(&self.file, QUEUES + byte).map(drop),
-            false => cells::lock::unlock(&self.file, QUEUES + byte),
-        };
-        let mut bytes = self.numbers.iter().flat_map(|&it| self.bytes(it));
-        bytes.try_for_each(set).map_err(|cause| self.failed(cause))
+        self.bytes(number).try_for_each(unlock).map_err(|cause| self.failed(cause))
     }
 
     fn bytes(&self, number: u32) -> impl Iterator<Item = u32> {

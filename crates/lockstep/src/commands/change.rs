@@ -172,6 +172,7 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     if let Some(deployment) = &deployment {
         listing.add_hosts(&cluster, deployment, &planned)?;
     }
+    listing.add_unwatched(&change, (&cluster, deployment.as_ref()), (&planned, &run_options))?;
     if let (Course::Even(carry), Some(bundles)) = (&change.course, &args.bundles) {
         let losses = renames::check_rights(bundles, &cluster, (carry, &planned.graph))?;
         listing.add("rights that a rename ends", losses.iter().map(String::as_str).collect());
@@ -328,6 +329,27 @@ impl Lists {
         }
         self.add("controllers and standbys that move", moves.iter().map(String::as_str).collect());
         deployment.crowding().inspect(|warning| self.text += &format!("warning: {warning}\n"));
+        Ok(())
+    }
+
+    fn add_unwatched(
+        &mut self,
+        change: &Change,
+        (cluster, deployment): (&Cluster, Option<&Deployment>),
+        (planned, options): (&Planned, &RunOptions),
+    ) -> Result<()> {
+        let roster = deployment.map(|it| Roster::new(it, cluster)).transpose()?;
+        let topology = &planned.plan.stages.topology;
+        let ledgers = change.ledgers(planned, &options.field, |controller| {
+            let Some(roster) = &roster else { return vec![cluster.manifest.nodes[0].host] };
+            let home = topology.segment_of[controller as usize];
+            let segments = [home].into_iter().chain(topology.standbys[home as usize]);
+            segments
+                .map(|it| roster.numbers[topology.segments[it as usize].host as usize])
+                .collect()
+        });
+        let title = "warning: inputs that keep no driver, and so take their safe value once";
+        self.add(title, ledgers.unwatched().collect());
         Ok(())
     }
 

@@ -28,7 +28,8 @@ const ALL_TOLD: u64 = 20;
   ./sensors | lockstep field --dir run 'aspect_*' | ./lamps
   lockstep field --dir run aspect_17 < /dev/null
 
-A scan is {"track_17": true, "train_3.speed": 12}. Write one at least every 50 ms, even if it is {}."#)]
+A scan is {"@taken_ms": 9120378, "track_17": true, "train_3.speed": 12}. Its time is CLOCK_BOOTTIME, read
+before the sensors. Write one at least every 50 ms, even if it has only the time."#)]
 pub struct Args {
     #[command(flatten)]
     host: HostArgs,

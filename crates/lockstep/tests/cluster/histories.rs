@@ -88,7 +88,7 @@ impl Railway {
         let mut driver = Background::spawn(command);
         let mut scans = driver.child.stdin.take().unwrap();
         std::thread::spawn(move || {
-            while writeln!(scans, "{scan}").is_ok() {
+            while scans.write_all(crate::support::timed(&scan).as_bytes()).is_ok() {
                 std::thread::sleep(Duration::from_millis(10));
             }
         });

@@ -22,7 +22,7 @@ impl Process {
         std::thread::spawn(move || {
             std::iter::once(first).chain(std::iter::repeat(scan)).try_for_each(|line| {
                 std::thread::sleep(Duration::from_millis(10));
-                stdin.write_all(format!("{line}\n").as_bytes())
+                stdin.write_all(crate::support::timed(line).as_bytes())
             })
         });
         Self(child)

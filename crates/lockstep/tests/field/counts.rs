@@ -1,8 +1,9 @@
 //! A driver's count has each train once, however fast its program writes, and whatever plans it misses.
 
-use crate::support::{Background, Sandbox, eventually};
-use crate::{DECLARED, RUN, await_catalogue, sandbox};
+use crate::support::{Background, Sandbox, eventually, signal, timed};
+use crate::{CLEAR, DECLARED, Field, RUN, await_catalogue, sandbox};
 use field::{Driver, Scan};
+use rustix::process::Signal;
 use std::io::Write;
 use std::process::Stdio;
 use std::sync::mpsc::channel;
@@ -40,7 +41,12 @@ fn a_program_that_never_sleeps_has_its_readings_latched_and_its_trains_counted()
         |place| format!("{{\"track\":false,\"train.place\":{place}}}\n{}", "{}\n".repeat(50));
     let scans = String::from_iter((0..20).map(scan));
     std::thread::spawn(move || {
-        while stdin.write_all(ordered.try_recv().as_ref().unwrap_or(&scans).as_bytes()).is_ok() {}
+        loop {
+            let lines = ordered.try_recv().unwrap_or_else(|_| scans.clone());
+            if stdin.write_all(String::from_iter(lines.lines().map(timed)).as_bytes()).is_err() {
+                return;
+            }
+        }
     });
     let from = await_clear(&site, 0).len();
     trains.send("{\"track\":true}\n{}\n{\"track\":false}\n".repeat(5)).unwrap();
@@ -76,4 +82,33 @@ fn a_driver_that_has_missed_a_plan_repeats_none_of_its_earlier_trains() {
     }
     let after = pulses(&latched(0, before));
     assert!((1..TRAINS).contains(&after), "{after} pulses for a break");
+}
+
+#[test]
+fn a_successor_latches_just_those_trains_of_its_backlog_that_its_predecessor_has_not() {
+    let (site, _run) = start();
+    let [old, new] = [(); 2].map(|()| Field::start(&site, ""));
+    signal(new.process.pid(), Signal::STOP);
+    let pass_trains = |programs: &[&Field], count| {
+        for line in [r#"{"track": true}"#, CLEAR].repeat(count) {
+            programs.iter().for_each(|it| it.scan(line));
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    [&old, &new].into_iter().for_each(|it| it.scan(CLEAR));
+    let from = await_clear(&site, 0).len();
+    pass_trains(&[&old, &new], 3);
+    let latched = await_clear(&site, from);
+    assert!(pulses(&latched) >= 3);
+
+    // With the controller paused, the break and the trains are all owed at once.
+    site.signal("hut", Signal::STOP);
+    drop(old);
+    pass_trains(&[&new], 2);
+    signal(new.process.pid(), Signal::CONT);
+    std::thread::sleep(Duration::from_millis(300));
+    site.signal("hut", Signal::CONT);
+    site.await_more("run", 30);
+    let more = pulses(&await_clear(&site, from + latched.len()));
+    assert!((2..=3).contains(&more), "{more} pulses for two trains and a break");
 }

@@ -1,17 +1,13 @@
 //! `lockstep field`.
 
 use crate::sensors::Sensors;
-use crate::support::{eventually, signal};
+pub use crate::support::boot_ms;
+use crate::support::{eventually, signal, timed};
 use crate::{CLEAR, DECLARED, Field, RUN, is_live, is_safe, sandbox};
 use rustix::process::Signal;
 use serde_json::json;
 use std::thread::sleep;
 use std::time::Duration;
-
-pub fn boot_ms() -> u64 {
-    let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-    now.tv_sec as u64 * 1_000 + now.tv_nsec as u64 / 1_000_000
-}
 
 #[test]
 fn scans_come_back_as_saved_outputs_and_a_bad_one_changes_nothing() {
@@ -54,6 +50,40 @@ fn scans_come_back_as_saved_outputs_and_a_bad_one_changes_nothing() {
     let rest = process.expect(2, "refused 6 scans");
     assert!(rest.lines().rev().take(2).all(|line| !line.contains("tick")), "it ends safe");
     site.ok("verify --dir run");
+}
+
+#[test]
+fn a_line_is_refused_without_a_true_time_and_one_from_another_clock_is_named() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    crate::await_catalogue(&site, "run");
+    let mut command = site.command("field --dir run");
+    command.stdin(std::process::Stdio::piped());
+    let field = crate::support::Background::spawn(command);
+    let write = |time: &str| {
+        let line = CLEAR.replace('{', &format!("{{{time}")) + "\n";
+        std::io::Write::write_all(&mut field.child.stdin.as_ref().unwrap(), line.as_bytes())
+            .unwrap();
+    };
+    let at = |ms: &dyn std::fmt::Display| format!(r#""@taken_ms": {ms}, "#);
+    write(&at(&"5.25"));
+    for (time, cause) in [
+        (String::new(), "it has no `@taken_ms`: read CLOCK_BOOTTIME before the sensors"),
+        (at(&(boot_ms() + 600_000)), "and the clock is only at"),
+        (at(&"9".repeat(30)), "999, and the clock is only at"),
+        (at(&-1), "is -1, which is no plain number"),
+        (at(&"\"7\""), "\"7\", which is no plain number"),
+        (at(&5), "is 5, and an earlier line had 5.25"),
+        (at(&6).repeat(2), "`@taken_ms` is named twice"),
+    ] {
+        write(&time);
+        eventually(cause, || field.stderr().contains(cause).then_some(()));
+    }
+    eventually("seconds are not taken for milliseconds", || {
+        write(&at(&(6 + boot_ms() / 1_000)));
+        field.stderr().contains("ms old when they come").then_some(())
+    });
+    assert_eq!(site.saved("run").unwrap_or(0), 0);
 }
 
 #[test]
@@ -161,7 +191,7 @@ fn a_refused_scan_after_a_silence_renews_no_reading() {
     command.stdin(std::process::Stdio::piped());
     let mut program = crate::support::Background::spawn(command);
     try_out(&mut |speed| {
-        let line = speed.map_or("{}".into(), |it| CLEAR.replace("10", &it.to_string())) + "\n";
+        let line = timed(&speed.map_or("{}".into(), |it| CLEAR.replace("10", &it.to_string())));
         std::io::Write::write_all(program.child.stdin.as_mut().unwrap(), line.as_bytes()).unwrap();
     });
 }

@@ -62,7 +62,7 @@ fn await_catalogue(site: &Sandbox, dir: &str) {
     eventually("the run starts", || site.path(dir).join("field.json").exists().then_some(()));
 }
 
-/// `lockstep field`, under a program that writes `{}` whenever it has had nothing else for 10 ms.
+/// `lockstep field`, under a program that writes an empty scan whenever it has had nothing else for 10 ms.
 struct Field {
     process: Background,
     scans: Sender<String>,
@@ -77,7 +77,7 @@ impl Field {
         await_catalogue(site, dir);
         let mut command = site.command(&format!("field --dir {dir} {streams}"));
         command.stdin(Stdio::piped());
-        let (mut process, (scans, queue)) = (Background::spawn(command), channel());
+        let (mut process, (scans, queue)) = (Background::spawn(command), channel::<String>());
         let mut stdin = process.child.stdin.take().unwrap();
         std::thread::spawn(move || {
             loop {
@@ -85,7 +85,7 @@ impl Field {
                     Err(RecvTimeoutError::Disconnected) => return,
                     line => line.unwrap_or_else(|_| "{}".into()),
                 };
-                if stdin.write_all(format!("{line}\n").as_bytes()).is_err() {
+                if stdin.write_all(support::timed(&line).as_bytes()).is_err() {
                     return;
                 }
             }

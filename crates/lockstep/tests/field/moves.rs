@@ -1,4 +1,6 @@
 //! A change that moves a controller to another host, whose drivers are wired to the same tracks.
+//!
+//! While a source stays, each train is one pulse. If none does, each input has one substitute.
 
 use crate::sensors::Sensors;
 use crate::support::{
@@ -11,6 +13,9 @@ use rustix::process::Signal;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+const UNWATCHED: &str =
+    "inputs that keep no driver, and so take their safe value once: 2\n  busy\n  quiet";
+
 /// `hut` goes from h4, which retires, to h2. Only one host's driver sees the train, while nodes are paused.
 fn move_with_a_held_train(keys_of_h4: &str, paused: &[&str], witness: &str) {
     let site = Sandbox::new();
@@ -21,15 +26,21 @@ fn move_with_a_held_train(keys_of_h4: &str, paused: &[&str], witness: &str) {
     sensors[witness][0].see_train();
 
     list_hosts(&site, &["['post']", "['hut']", "[]"]);
-    site.ok(&format!("change --bundles b {PLAN} --yes"));
+    let change = site.output(&format!("change --bundles b {PLAN} --yes"));
+    let (said, breaks) = (String::from_utf8_lossy(&change.stderr), !keys_of_h4.contains("h2"));
+    assert!(change.status.success() && said.contains(UNWATCHED) == breaks, "{said}");
     let [busy, quiet] = tracks::occupied_since(&site, before);
-    assert!(busy > 0, "the train was missed");
+    assert!(busy > 0 && quiet >= breaks.into(), "a train may have been missed");
+    let marked =
+        site.ok(&format!("export --dir b/client --inputs --substitutes quiet --from {before}"));
+    assert!(!marked.contains("true,false"), "{marked}");
     let longest = sensors.into_values().flatten().map(Sensors::end).max().unwrap();
-    assert!((busy, quiet) == (1, 0) || longest > LEASE, "{busy} and {quiet} ticks, {longest:?}");
+    let is_exact = (busy, quiet) == (1, breaks.into());
+    assert!(is_exact || longest > LEASE, "{busy} and {quiet} ticks, {longest:?}");
 }
 
 #[test]
-fn a_held_train_moves_with_its_controller_and_a_clear_track_stays_clear() {
+fn a_move_that_keeps_no_driver_says_so_and_its_one_substitute_stands_for_a_held_train() {
     move_with_a_held_train("['hut']", &["hut"], "h4");
 }
 
@@ -39,8 +50,36 @@ fn a_held_train_moves_to_the_host_of_a_standby_whose_driver_has_missed_it() {
 }
 
 #[test]
-fn a_train_that_a_standby_has_not_told_its_leader_of_moves_with_its_controller() {
+fn it_also_stands_for_a_train_that_a_standby_has_not_told_its_leader_of() {
     move_with_a_held_train("['hut']\nstandby = 'h3'", &["hut+standby", "post"], "h3");
+}
+
+#[test]
+fn a_pair_moves_in_two_changes_amid_trains_with_each_latched_once() {
+    let site = Sandbox::new();
+    let _hosts = tracks::start(&site, STANDBY_MOVES.0);
+    let sensors = ["h1", "h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
+    let (first, mut passed) = (tracks::await_clear(&site), 0);
+    let steps = [
+        (STANDBY_MOVES.1, [1, 2, 3]),
+        (["['post', 'hut']\nstandby = 'h2'", "[]", "[]", "[]"], [0, 1, 3]),
+    ];
+    for (keys, wired) in steps {
+        list_hosts(&site, &keys);
+        let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+        while is_alive(change.pid()) {
+            wired.iter().for_each(|&host| sensors[host][0].offer_train());
+            std::thread::sleep(4 * LEASE);
+            passed += 1;
+        }
+        assert!(!change.stderr().contains("keep no driver"));
+        change.expect(0, "");
+        eventually("it rests", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
+        site.await_more("b/client", 25);
+    }
+    let pulses = tracks::pulses_since(&site, first);
+    let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
+    assert!(pulses == [passed, 0] || longest > LEASE, "{pulses:?} for {passed} trains");
 }
 
 /// The standby on h3 is paused while both drivers see a train, which is logged. Then `hut` goes to h2 or h3.
@@ -59,6 +98,7 @@ fn move_after_a_logged_train(keys_of_h2: &str, keys_of_h3: &str) {
         Some(tracks::occupied_since(&site, before)).filter(|it| it[0] > 0)
     });
 
+    let logged = logged.map(|it| it + usize::from(keys_of_h3 == "[]"));
     list_hosts(&site, &["['post']", keys_of_h2, keys_of_h3]);
     site.ok(&format!("change --bundles b {PLAN} --yes"));
     let occupied = tracks::occupied_since(&site, before);
@@ -94,84 +134,51 @@ fn a_move_while_the_standbys_host_is_down_repeats_no_logged_train() {
 
     list_hosts(&site, &["['post']", "['hut']\nstandby = 'h3'", "[]", "[]"]);
     site.ok(&format!("change --bundles b {PLAN} --yes"));
+    // The source that stays cannot be heard.
+    let moved = eventually("there is a break", || {
+        Some(tracks::occupied_since(&site, before)).filter(|it| it[1] > logged[1])
+    });
     let _h3 = site.spawn("host b/hosts/h3");
     eventually("h3 is back", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
     // A later train shows that the standby has been heard.
     sensors[1][1].see_train();
     let [busy, _] = eventually("its next train is logged", || {
-        Some(tracks::occupied_since(&site, before)).filter(|it| it[1] > logged[1])
+        Some(tracks::occupied_since(&site, before)).filter(|it| it[1] > moved[1])
     });
     let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
-    assert!(busy == logged[0] || longest > LEASE, "{logged:?} ticks, and then {busy}");
+    let is_exact = busy == moved[0] && tracks::pulses_since(&site, before)[0] == 2;
+    assert!(is_exact || longest > LEASE, "{logged:?} ticks, and then {busy}");
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Moment {
-    /// h2 has the next plan, and only its driver sees the train.
-    Staged,
-    /// The tracks stand at their last tick, and the drivers of both h4 and h2 see it.
-    Held,
-    /// `change` has read their ledgers and heard h4, and only h4's driver sees it.
-    Carried,
-}
-
-fn move_with_a_passing_train(keys: (&str, [&str; 4]), moment: Moment) {
-    until_met("the train passes in the attempt that succeeds", || pass_in_a_move(keys, moment));
-}
-
-/// Gives h2 an instance of `hut` while all is healthy. Returns whether a train has passed at that `moment`.
-fn pass_in_a_move((before, after): (&str, [&str; 4]), moment: Moment) -> bool {
+/// Gives h2 an instance of `hut`. All drivers see a train while the tracks stand at their last tick, if that succeeds.
+fn pass_in_the_hold((before, after): (&str, [&str; 4])) -> bool {
     let site = Sandbox::new();
     let hosts = tracks::start(&site, before);
-    let sensors = BTreeMap::from(["h2", "h3", "h4"].map(|it| (it, tracks::drivers(&site, it))));
+    let sensors = ["h2", "h3", "h4"].map(|it| tracks::drivers(&site, it));
     let first = tracks::await_clear(&site);
 
     list_hosts(&site, &after);
-    let mut change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
-    let (witnesses, last) = match moment {
-        Moment::Held => (&["h4", "h2"][..], await_last_tick(&hosts[0], &change)),
-        Moment::Staged => {
-            await_prospect(&site, "h2", &change);
-            (&["h2"][..], None)
-        }
-        Moment::Carried => {
-            let last = await_last_tick(&hosts[0], &change);
-            // `change` then waits for h2, with h4's answer in hand.
-            signal(hosts[1].pid(), Signal::STOP);
-            last.inspect(|&it| tracks::await_saved(&site, it as usize));
-            std::thread::sleep(3 * LEASE);
-            (&["h4"][..], last)
-        }
-    };
+    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
+    let last = await_last_tick(&hosts[0], &change);
     signal(change.pid(), Signal::STOP);
-    signal(hosts[1].pid(), Signal::CONT);
     last.inspect(|&it| tracks::await_saved(&site, it as usize));
-    for host in witnesses {
-        sensors[host][0].see_train();
-    }
+    sensors.iter().for_each(|it| it[0].offer_train());
     let is_late = tracks::has_switched(&site);
     signal(change.pid(), Signal::CONT);
-    assert_eq!(change.exit_code(), Some(0));
-    let was_heeded = change.stderr().contains("only a driver that the change retires has seen it");
     let tick: u64 = change.expect(0, "").trim().parse().unwrap();
     // Otherwise the old plan has run on, and may have latched it.
-    let has_stood = last == Some(tick);
-    let [busy, quiet] = tracks::occupied_since(&site, first);
-    if has_stood {
-        assert!(tracks::occupied_since(&site, tick as usize)[0] > 0, "the new plan has missed it");
-    }
-    assert!(busy > 0 || is_late && moment == Moment::Carried, "the train was missed");
-    let longest = sensors.into_values().flatten().map(Sensors::end).max().unwrap();
-    assert!(quiet == 0 || longest > LEASE, "{quiet} ticks, {longest:?}");
-    !is_late
-        && match moment {
-            Moment::Staged => true,
-            Moment::Held => has_stood,
-            Moment::Carried => was_heeded,
-        }
+    let has_stood = last == Some(tick) && !is_late;
+    let [busy, quiet] =
+        tracks::occupied_since(&site, if has_stood { tick as usize } else { first });
+    assert!(busy > 0, "the train was missed");
+    let pulses = tracks::pulses_since(&site, first);
+    let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
+    assert!((pulses[0], quiet) == (1, 0) || longest > LEASE, "{pulses:?}, {longest:?}");
+    has_stood
 }
 
-const HOME_MOVES: (&str, [&str; 4]) = ("['hut']", ["['post']", "['hut']", "[]", "[]"]);
+const HOME_MOVES: (&str, [&str; 4]) =
+    ("['hut']\nstandby = 'h3'", ["['post']", "['hut']\nstandby = 'h3'", "[]", "[]"]);
 pub const STANDBY_MOVES: (&str, [&str; 4]) =
     ("['hut']\nstandby = 'h3'", ["['post']", "[]", "[]", "['hut']\nstandby = 'h2'"]);
 
@@ -182,23 +189,13 @@ pub fn await_prospect(site: &Sandbox, host: &str, change: &Background) -> PathBu
 }
 
 #[test]
-fn a_train_that_passes_in_the_hold_of_a_move_is_latched() {
-    move_with_a_passing_train(HOME_MOVES, Moment::Held);
+fn a_train_that_passes_in_the_hold_of_a_homes_move_is_latched_once() {
+    until_met("the train passes in the hold", || pass_in_the_hold(HOME_MOVES));
 }
 
 #[test]
-fn a_train_that_only_the_next_homes_driver_has_seen_before_a_move_is_latched() {
-    move_with_a_passing_train(HOME_MOVES, Moment::Staged);
-}
-
-#[test]
-fn a_train_that_only_the_next_standbys_driver_has_seen_before_a_move_is_latched() {
-    move_with_a_passing_train(STANDBY_MOVES, Moment::Staged);
-}
-
-#[test]
-fn a_train_that_only_the_old_homes_driver_sees_after_its_ledger_is_read_is_latched() {
-    move_with_a_passing_train(HOME_MOVES, Moment::Carried);
+fn a_train_that_passes_in_the_hold_of_a_standbys_move_is_latched_once() {
+    until_met("the train passes in the hold", || pass_in_the_hold(STANDBY_MOVES));
 }
 
 #[test]
@@ -283,48 +280,6 @@ fn a_move_from_a_dead_host_with_no_standby_shows_one_break_on_each_input() {
     assert!(pulses == [1, 1] || longest > LEASE, "{pulses:?}");
 }
 
-/// The standby leaves h3, whose `lockstep field` is paused. Only its program sees the train.
-fn move_from_a_paused_driver(is_paused_in_the_hold: bool) -> bool {
-    let site = Sandbox::new();
-    let hosts = tracks::start(&site, STANDBY_MOVES.0);
-    let _sensors = ["h2", "h4"].map(|host| tracks::drivers(&site, host));
-    let old = crate::Field::start_in(&site, "b/hosts/h3/data", "");
-    old.scan(r#"{"busy": false, "quiet": false}"#);
-    tracks::await_clear(&site);
-    eventually("it is read", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
-    let first = tracks::await_clear(&site);
-    let pass_unread = || {
-        signal(old.process.pid(), Signal::STOP);
-        [r#"{"busy": true}"#, r#"{"busy": false}"#].into_iter().for_each(|it| old.scan(it));
-    };
-
-    list_hosts(&site, &STANDBY_MOVES.1);
-    (!is_paused_in_the_hold).then(pass_unread);
-    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
-    if is_paused_in_the_hold {
-        await_hold(&hosts[0], &change);
-        signal(change.pid(), Signal::STOP);
-        pass_unread();
-        let is_late = tracks::has_switched(&site);
-        signal(change.pid(), Signal::CONT);
-        if is_late {
-            return false;
-        }
-    }
-    let has_waited = || change.stderr().contains("on host h3 is not taking its scans");
-    eventually("it waits, or ends", || (has_waited() || !is_alive(change.pid())).then_some(()));
-    signal(old.process.pid(), Signal::CONT);
-    change.expect(0, "");
-    assert!(tracks::occupied_since(&site, first)[0] > 0, "the train was missed");
-    true
-}
-
-#[test]
-fn a_train_that_waits_in_the_pipe_of_a_paused_driver_that_retires_is_latched() {
-    move_from_a_paused_driver(false);
-    until_met("it is paused before the switch", || move_from_a_paused_driver(true));
-}
-
 /// The standby comes to h2, whose `lockstep field` is paused with trains from before the change in its pipe.
 fn move_to_a_paused_driver(is_paused_throughout: bool) {
     let site = Sandbox::new();
@@ -361,17 +316,25 @@ fn old_trains_in_the_pipe_of_a_new_driver_that_runs_on_after_the_change_are_not_
     move_to_a_paused_driver(true);
 }
 
+/// The standby's `lockstep field` is paused from before three trains until after the change.
 #[test]
-fn a_move_does_not_wait_for_a_retiring_driver_whose_scans_are_refused() {
+fn a_first_safe_value_repeats_no_train_of_a_backlog_although_the_other_driver_dies() {
     let site = Sandbox::new();
-    let _hosts = tracks::start(&site, STANDBY_MOVES.0);
-    let _sensors = ["h2", "h4"].map(|host| tracks::drivers(&site, host));
-    let old = crate::Field::start_in(&site, "b/hosts/h3/data", "");
-    old.scan(r#"{"busy": false, "quiet": false}"#);
+    let _hosts = tracks::start_with_safe(&site, STANDBY_MOVES.0, "*", "quiet,true");
+    let home = tracks::drivers(&site, "h4");
+    let standby = crate::Field::start_in(&site, "b/hosts/h3/data", "");
+    let scan = |is_busy: bool| standby.scan(&format!(r#"{{"busy": {is_busy}, "quiet": false}}"#));
+    scan(false);
     tracks::await_clear(&site);
-    old.scan("a line that leaves all in doubt");
-    old.await_refusal("later lines renew nothing");
+    signal(standby.process.pid(), Signal::STOP);
+    [true, false].repeat(3).into_iter().for_each(scan);
+    let first = tracks::await_clear(&site);
 
-    list_hosts(&site, &STANDBY_MOVES.1);
-    site.ok(&format!("change --bundles b {PLAN} --yes"));
+    site.write("safe.csv", "signal,value\nbusy,true\nquiet,true\n");
+    site.ok(&format!("change --bundles b {PLAN} --safe safe.csv --yes"));
+    _ = home.map(Sensors::end);
+    signal(standby.process.pid(), Signal::CONT);
+    site.await_more("b/client", 100);
+    let [busy, quiet] = tracks::pulses_since(&site, first);
+    assert!(busy <= quiet, "{busy} pulses, and {quiet} for breaks");
 }

@@ -13,6 +13,15 @@ fn catalogue(site: &Sandbox) -> Vec<u8> {
     fs::read(site.path("run/field.json")).unwrap()
 }
 
+/// A catalogue that is published anew differs only in its time.
+fn await_replacement(site: &Sandbox, sound: &[u8]) {
+    let untimed =
+        |text: &[u8]| Some(String::from_utf8_lossy(text).split_once("\"format\"")?.1.to_owned());
+    eventually("the host replaces it", || {
+        (untimed(&catalogue(site)) == untimed(sound)).then_some(())
+    });
+}
+
 #[test]
 fn a_driver_that_starts_after_the_ports_were_deleted_is_heard() {
     let site = sandbox("track,true\ntrain,0\n");
@@ -42,7 +51,7 @@ fn a_catalogue_that_is_put_back_leads_no_driver_astray_and_is_replaced() {
 
     fs::write(site.path("copy"), old).unwrap();
     fs::rename(site.path("copy"), site.path("run/field.json")).unwrap();
-    eventually("the host replaces it", || (catalogue(&site) == present).then_some(()));
+    await_replacement(&site, &present);
     site.await_more("run", 20);
     let export = format!("export --dir run --inputs track --from {}", green["tick"]);
     sensors.assert_invented_no_train(&site.ok(&export));
@@ -101,7 +110,7 @@ fn a_damaged_catalogue_is_refused_by_a_new_driver_passed_over_by_a_running_one_a
     field.scan(r#"{"track": true}"#);
     field.until(is_live("Red"));
     signal(run.pid(), Signal::CONT);
-    eventually("the host replaces it", || (catalogue(&site) == sound.as_bytes()).then_some(()));
+    await_replacement(&site, sound.as_bytes());
     field.scan(CLEAR);
     field.until(is_live("Green"));
 }

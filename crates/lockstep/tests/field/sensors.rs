@@ -12,6 +12,8 @@ const LAPSE: Duration = LEASE.saturating_mul(2).saturating_sub(Duration::from_mi
 
 enum Order {
     Train,
+    /// The same in the next scan, whether or not the driver has its inputs.
+    PassingTrain,
     /// For at least this long.
     Silence(Duration),
 }
@@ -66,7 +68,8 @@ impl Sensors {
                 }
                 let is_ordered = matches!(order, Ok((Order::Train, _)));
                 // A first scan shows no change.
-                let train = is_ordered && has_inputs;
+                let is_passing = matches!(order, Ok((Order::PassingTrain, _)));
+                let train = is_passing || is_ordered && has_inputs;
                 let (began, mut scan) = (Instant::now(), Scan::begin());
                 let inputs = inputs(&driver);
                 inputs.iter().for_each(|&input| scan.set(input, train.into()));
@@ -92,6 +95,10 @@ impl Sensors {
     /// For the next scan in which the driver has its inputs, which it waits for.
     pub fn see_train(&self) {
         self.order(Order::Train);
+    }
+
+    pub fn offer_train(&self) {
+        self.order(Order::PassingTrain);
     }
 
     /// Returns once it has scanned again.

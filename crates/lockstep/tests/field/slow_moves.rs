@@ -2,13 +2,13 @@
 
 use crate::moves::{STANDBY_MOVES, await_prospect, spoil_an_attempt};
 use crate::sensors::Sensors;
-use crate::support::{Sandbox, await_hold, eventually, is_alive, signal, until_met};
+use crate::support::{Sandbox, await_hold, eventually, is_alive, signal};
 use crate::tracks::{self, PLAN, list_hosts};
 use rustix::process::Signal;
 
 /// `hut` goes from h4, which alone holds a train, to h2. A supervisor is paused from the hold on, until the plan has
-/// changed or, if it `returns`, until `change` tries again. Gives whether that was for want of its answer.
-fn move_beside_a_paused_supervisor(host: usize, returns: bool) -> bool {
+/// changed or, if it `returns`, until `change` tries again.
+fn move_beside_a_paused_supervisor(host: usize, returns: bool) {
     let site = Sandbox::new();
     let hosts = tracks::start(&site, "['hut']\nstandby = 'h2'");
     let sensors = ["h4", "h2"].map(|host| tracks::drivers(&site, host));
@@ -19,33 +19,28 @@ fn move_beside_a_paused_supervisor(host: usize, returns: bool) -> bool {
     let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
     await_hold(&hosts[1], &change);
     signal(hosts[host - 1].pid(), Signal::STOP);
-    let names_it =
-        |line: &str| line.contains("trying again") && line.contains(&format!("host h{host}"));
-    let is_missed = || change.stderr().lines().any(names_it);
-    let was_in_time = eventually("the attempt has ended", || {
+    eventually("the attempt has ended", || {
         let is_over = tracks::has_switched(&site) || !is_alive(change.pid());
-        (is_over || returns && change.stderr().contains("trying again")).then(is_missed)
+        (is_over || returns && change.stderr().contains("trying again")).then_some(())
     });
     signal(hosts[host - 1].pid(), Signal::CONT);
     change.expect(0, "");
     assert!(tracks::occupied_since(&site, before)[0] > 0, "the train was missed");
-    was_in_time
 }
 
 #[test]
 fn a_train_moves_although_the_host_that_holds_it_is_slow() {
-    until_met("h4 is paused in time", || move_beside_a_paused_supervisor(4, true));
+    move_beside_a_paused_supervisor(4, true);
 }
 
 #[test]
 fn a_train_moves_although_the_host_that_is_to_latch_it_is_slow() {
-    // Its driver stays a source, so no attempt is given up for it.
     move_beside_a_paused_supervisor(2, true);
 }
 
 #[test]
 fn a_logged_train_moves_from_a_host_that_falls_silent_and_passes_for_dead() {
-    until_met("it misses a step", || move_beside_a_paused_supervisor(4, false));
+    move_beside_a_paused_supervisor(4, false);
 }
 
 #[test]
@@ -61,29 +56,6 @@ fn a_logged_train_moves_from_a_host_that_is_silent_from_before_the_change() {
     site.ok(&format!("change --bundles b {PLAN} --yes"));
     signal(hosts[3].pid(), Signal::CONT);
     assert!(tracks::occupied_since(&site, before)[0] > 0, "the train was missed");
-}
-
-#[test]
-fn a_train_that_only_the_new_hosts_driver_has_reported_outlasts_an_attempt() {
-    until_met("an attempt is given up", pass_in_a_spoilt_attempt);
-}
-
-fn pass_in_a_spoilt_attempt() -> bool {
-    let site = Sandbox::new();
-    let hosts = tracks::start(&site, STANDBY_MOVES.0);
-    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
-    let first = tracks::await_clear(&site);
-
-    list_hosts(&site, &STANDBY_MOVES.1);
-    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
-    let prospect = await_prospect(&site, "h2", &change);
-    signal(change.pid(), Signal::STOP);
-    sensors[0][0].see_train();
-    let is_accepted = prospect.exists();
-    signal(change.pid(), Signal::CONT);
-    let is_spoilt = spoil_an_attempt(&hosts[2], change, Signal::STOP);
-    assert!(tracks::occupied_since(&site, first)[0] > 0 || !is_accepted, "the train was missed");
-    is_accepted && is_spoilt
 }
 
 #[test]
@@ -142,27 +114,4 @@ fn a_new_home_that_misses_the_last_steps_repeats_no_logged_train() {
     change.expect(0, "");
     eventually("h2 is back", || site.status_of("b/client").filter(|it| it["state"] == "healthy"));
     assert_eq!(tracks::occupied_since(&site, first), logged, "the train was repeated");
-}
-
-#[test]
-fn a_train_that_only_the_new_hosts_driver_has_reported_outlasts_that_hosts_restart() {
-    let site = Sandbox::new();
-    let [_h1, h2, _h3, _h4] = tracks::start(&site, STANDBY_MOVES.0);
-    let sensors = ["h2", "h3", "h4"].map(|host| tracks::drivers(&site, host));
-    let first = tracks::await_clear(&site);
-
-    list_hosts(&site, &STANDBY_MOVES.1);
-    let change = site.spawn(&format!("change --bundles b {PLAN} --yes"));
-    await_prospect(&site, "h2", &change);
-    signal(change.pid(), Signal::STOP);
-    sensors[0][0].see_train();
-    signal(h2.pid(), Signal::TERM);
-    h2.expect(0, "");
-    let _h2 = site.spawn("host b/hosts/h2");
-    let health = || site.status_of("b/client").filter(|it| it["state"] == "healthy");
-    eventually("h2 is back", health);
-    signal(change.pid(), Signal::CONT);
-    change.expect(0, "");
-    eventually("it stands by", health);
-    assert!(tracks::occupied_since(&site, first)[0] > 0, "the train was missed");
 }

@@ -20,10 +20,19 @@ pub fn start(site: &Sandbox, keys_of_h4: &str) -> [Background; 4] {
 }
 
 pub fn start_with_field(site: &Sandbox, keys_of_h4: &str, field: &str) -> [Background; 4] {
+    start_with_safe(site, keys_of_h4, field, "busy,true\nquiet,true")
+}
+
+pub fn start_with_safe(
+    site: &Sandbox,
+    keys_of_h4: &str,
+    field: &str,
+    safe: &str,
+) -> [Background; 4] {
     let model = "node main(busy, quiet: bool) returns (stop: bool); let stop = busy or quiet; tel";
     site.write("model.lus", model);
     site.write("placement.csv", "signal,controller\nbusy,hut\nquiet,hut\nstop,post\n");
-    site.write("safe.csv", "signal,value\nbusy,true\nquiet,true\n");
+    site.write("safe.csv", &format!("signal,value\n{safe}\n"));
     list_hosts(site, &["['post']", "[]", "[]", keys_of_h4]);
     site.ok(&format!("bundle {PLAN} --out b --field {field} --safe safe.csv"));
     let hosts = spawn_hosts(site);

@@ -530,7 +530,7 @@ fn drivers_join_a_host_that_starts_on_a_full_disk() {
         kill $!; wait
         cat /dev/zero > small/filler || true
         start; await "test -e small/data/field.json -a \"\$(cksum < small/data/field.json)\" != '$old'"
-        echo '{"track": false}' | "$0" field --dir small/data"#;
+        echo '{"@taken_ms": 1, "track": false}' | "$0" field --dir small/data"#;
     let Some(mut shell) = site.with_a_small_disk(script) else { return };
     let output = shell.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -46,7 +46,7 @@ fn a_silence_while_the_run_is_stopped_is_held_for_its_resume() {
 }
 
 #[test]
-fn a_change_that_wires_an_input_or_renames_one_substitutes_nothing() {
+fn a_change_substitutes_nothing_for_an_input_that_it_wires_and_once_for_one_that_it_renames() {
     let site = sandbox("key,true\ntrack,true\ntrain,0\n");
     let _run = site.spawn(&format!("{RUN} {DECLARED} --no-field key"));
     let sensors =
@@ -63,9 +63,12 @@ fn a_change_that_wires_an_input_or_renames_one_substitutes_nothing() {
          --no-field track --field circuit --field key --yes",
     );
     site.await_more("run", 20);
-    let latched = site.ok(&format!("export --dir run --inputs circuit key --from {first}"));
+    let [circuit, key] = ["circuit", "key"]
+        .map(|it| site.ok(&format!("export --dir run --inputs --substitutes {it} --from {first}")));
     let longest = sensors.map(Sensors::end).into_iter().max().unwrap();
-    assert!(!latched.contains("true") || longest > field::LEASE, "{longest:?}: {latched}");
+    assert!(circuit.lines().nth(1).unwrap().ends_with(",true,true"), "{circuit}");
+    let is_exact = !key.contains("true") && circuit.matches(",true,").count() == 1;
+    assert!(is_exact || longest > field::LEASE, "{longest:?}: {circuit}{key}");
 }
 
 /// Returns soon after a controller has had a whole trigger. It sleeps once in each, and at no other time.
@@ -202,8 +205,10 @@ fn a_negative_zero_is_a_train_if_the_safe_value_is_zero() {
         scan.set(input, volts.to_bits());
         driver.write(&scan).unwrap();
     }
-    let found = field::moves::look(&site.path("run"), 0, vec!["volts".into()]).unwrap();
-    assert_eq!(found[0].sighting.watch.count, 2);
+    let catalogue = driver.catalogue();
+    let (port, shape) = (&catalogue.ports[0], catalogue.ports[0].shape());
+    let mut cells = cells::DriverSide::open(&port.path, &shape.layout(), catalogue.run).unwrap();
+    assert_eq!(protocol::field::latest_points(shape, &mut cells)[0].unwrap().watch.count, 2);
 }
 
 #[test]

@@ -146,7 +146,7 @@ fn a_driver_a_setter_and_standbys_go_on_through_a_change() {
     let mut driver = Background::spawn(driver);
     let mut scans = driver.child.stdin.take().unwrap();
     std::thread::spawn(move || {
-        while writeln!(scans, r#"{{"on": true}}"#).is_ok() {
+        while scans.write_all(crate::support::timed(r#"{"on": true}"#).as_bytes()).is_ok() {
             std::thread::sleep(Duration::from_millis(10));
         }
     });

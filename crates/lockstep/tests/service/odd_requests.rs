@@ -258,11 +258,11 @@ fn no_odd_read_of_any_bundle_ends_a_node_or_changes_the_history() {
 
 #[test]
 fn no_bundle_reaches_the_routes_of_hosts_or_changes_the_plan_without_the_authority() {
-    use deploy::change::{crosscheck, sources};
+    use deploy::change::crosscheck;
     let it = deployment_with_bundles();
     let of_hosts =
         [api::HELLO, api::SECOND, api::COPY_EVENTS, api::DIFFERENCE, volumes::PEER_ROUTE];
-    let of_changes = [api::CHANGE, sources::ROUTE, crosscheck::ROUTE];
+    let of_changes = [api::CHANGE, crosscheck::ROUTE];
     for bundle in BUNDLES {
         let token = cluster(&it, bundle).network.credentials.token;
         let of_changes = of_changes.map(|it| format!("{it}/{token}"));

@@ -105,7 +105,8 @@ fn driver(site: &Sandbox, host: usize, lamps: &str) -> Background {
     let mut driver = Background::spawn(driver);
     let mut scans = driver.child.stdin.take().unwrap();
     std::thread::spawn(move || {
-        while std::io::Write::write_all(&mut scans, b"{\"on\": true}\n").is_ok() {
+        let line = || crate::support::timed(r#"{"on": true}"#);
+        while std::io::Write::write_all(&mut scans, line().as_bytes()).is_ok() {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
     });

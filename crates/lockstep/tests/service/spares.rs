@@ -39,7 +39,8 @@ fn a_spare_input_with_no_reading_does_not_hold_up_a_change_of_model() {
     driver.stdin(Stdio::piped());
     let driver = Background::spawn(driver);
     eventually("it is read at last", || {
-        writeln!(driver.child.stdin.as_ref()?, r#"{{"spare": true}}"#).unwrap();
+        write!(driver.child.stdin.as_ref()?, "{}", crate::support::timed(r#"{"spare": true}"#))
+            .unwrap();
         site.saved("run").filter(|&it| it > second as u64)
     });
     site.ok("stop --dir run");
@@ -83,7 +84,8 @@ pub fn change_with_an_input_behind(old: &str, new: &str, code: i32, why: &str) {
         driver.stdin(Stdio::piped());
         let driver = Background::spawn(driver);
         while !is_done() {
-            writeln!(driver.child.stdin.as_ref().unwrap(), r#"{{"{input}": true}}"#).unwrap();
+            let line = crate::support::timed(&format!(r#"{{"{input}": true}}"#));
+            driver.child.stdin.as_ref().unwrap().write_all(line.as_bytes()).unwrap();
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
     };

@@ -287,3 +287,14 @@ pub fn skip(why: &str) {
     std::io::Write::write_all(&mut std::io::stderr(), format!("skipped: {why}\n").as_bytes())
         .unwrap();
 }
+
+pub fn boot_ms() -> u64 {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    now.tv_sec as u64 * 1_000 + now.tv_nsec as u64 / 1_000_000
+}
+
+/// A line for `lockstep field`, with the present time as the first member of the scan's object.
+pub fn timed(scan: &str) -> String {
+    let comma = if scan.ends_with("{}") { "" } else { ", " };
+    scan.replacen('{', &format!(r#"{{"@taken_ms": {}{comma}"#, boot_ms()), 1) + "\n"
+}

@@ -3,7 +3,7 @@
 use crate::observer::{Observer, is_echo};
 use crate::program::Process;
 use crate::record::{self, Entry, Record, await_multiple, now_ms};
-use crate::sensors::{SCAN_MS, Sensors};
+use crate::sensors::{SCAN_MS, Sensors, TAKEN};
 use crate::trial::{SafeSignals, Trial};
 use crate::usage::Meter;
 use anyhow::{Context, Result, ensure};
@@ -76,6 +76,7 @@ pub fn run(trial: &Trial, name: &str, wiring: &Wiring) -> Result<()> {
         command.arg("--dir").arg(&data);
         command
     };
+    let is_timed = String::from_utf8(field().arg("--help").output()?.stdout)?.contains(TAKEN);
     let (mut driver, mut pipes) = (None, None);
     if !wiring.sensors.0.is_empty() || !wiring.streams.is_empty() {
         // A driver with nothing to do succeeds as soon as the host has started.
@@ -100,7 +101,7 @@ pub fn run(trial: &Trial, name: &str, wiring: &Wiring) -> Result<()> {
         // The driver's end, on any way out of here, ends both threads.
         let mut driver = driver;
         let reader = pipes.map(|(scans, outputs)| {
-            scope.spawn(|| scan(scans, &wiring.sensors, observer));
+            scope.spawn(|| scan(scans, (&wiring.sensors, is_timed), observer));
             scope.spawn(|| observe(outputs, observer))
         });
         let has_failed = |status: std::process::ExitStatus| status.code().is_some_and(|it| it != 0);
@@ -129,12 +130,13 @@ pub fn run(trial: &Trial, name: &str, wiring: &Wiring) -> Result<()> {
 }
 
 /// Writes scans until the driver has ended.
-fn scan(mut pipe: ChildStdin, sensors: &Sensors, observer: &Mutex<Observer>) {
+fn scan(mut pipe: ChildStdin, (sensors, is_timed): (&Sensors, bool), observer: &Mutex<Observer>) {
     let mut before = None;
     loop {
         let scan = await_multiple(SCAN_MS);
+        let taken = Duration::try_from(clock_gettime(ClockId::Boottime)).ok().filter(|_| is_timed);
         observer.lock().unwrap().note_scan(scan, now_ms());
-        if pipe.write_all(sensors.line(scan, before.replace(scan)).as_bytes()).is_err() {
+        if pipe.write_all(sensors.line(scan, before.replace(scan), taken).as_bytes()).is_err() {
             return;
         }
     }

@@ -2,9 +2,12 @@
 
 use crate::trial::{TRACE_TICKS, Trial};
 use std::fmt::Write;
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const SCAN_MS: u64 = 20;
+/// The key of a line's time.
+pub const TAKEN: &str = "@taken_ms";
 
 /// The trains on one track circuit, which is occupied for the first quarter of each headway.
 #[derive(Clone, Copy)]
@@ -66,9 +69,13 @@ impl Sensors {
         Ok(Self(trace.headers()?.iter().enumerate().skip(1).map(sensor).collect()))
     }
 
-    /// A line for `lockstep field`, with the readings that differ from those of the scan before.
-    pub fn line(&self, scan: u64, before: Option<u64>) -> String {
-        let mut members = String::new();
+    /// A line for `lockstep field`, with the readings that differ from those of the scan before. Releases up
+    /// to 0.6.0 take no time.
+    pub fn line(&self, scan: u64, before: Option<u64>, taken: Option<Duration>) -> String {
+        let time = |it: Duration| {
+            format!(r#""{TAKEN}":{}.{:03},"#, it.as_millis(), it.as_micros() % 1_000)
+        };
+        let mut members = taken.map(time).unwrap_or_default();
         for (name, readings) in &self.0 {
             let reading = readings.at(scan);
             if before.is_none_or(|before| readings.at(before) != reading) {

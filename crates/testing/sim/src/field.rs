@@ -262,7 +262,7 @@ impl Cluster {
         let site = hasher.hash_one((instance, replacements));
         let boot = Watch::draw_boot(site, hasher.hash_one((instance, seat, self.now_ns())));
         let scanner = (seat < image.shape().seats())
-            .then(|| Scanner::new(image.shape(), (seat, boot), is_paired, safe));
+            .then(|| Scanner::new(image.shape(), (seat, boot), (is_paired, Duration::ZERO), safe));
         Driver {
             scanner,
             written: Written::default(),

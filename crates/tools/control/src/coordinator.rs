@@ -87,7 +87,7 @@ pub enum Task {
     CatchUp,
     /// Wait for the last tick, and work out the state there: [`Event::Closed`].
     Close,
-    /// Check that state against a second machine's, and that no driver has counted a train since: [`Event::Confirmed`].
+    /// Check that state against a second machine's: [`Event::Confirmed`].
     Confirm,
 }
 

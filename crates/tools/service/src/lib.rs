@@ -125,17 +125,6 @@ pub enum Error {
         "{what} needs host {name}: {cause}. Start that host, or leave it out of the deployment file"
     )]
     Host { what: String, name: String, cause: String },
-    #[error("a train could be missed on the inputs that move, for want of host {name}: {cause}")]
-    Unwatched { name: String, cause: String },
-    #[error(
-        "a train has just passed on `{0}`, and only a driver that the change retires has seen it"
-    )]
-    LateTrain(String),
-    #[error(
-        "the driver of `{input}` on host {host} is not taking its scans, which may hold a train; \
-         let it run on, or end it"
-    )]
-    Uncounted { input: String, host: String },
     #[error("{0}; nothing was changed, and the old plan goes on")]
     Abandoned(Box<Error>),
     #[error(

@@ -25,11 +25,11 @@ pub mod node_files;
 mod outliers;
 mod prestart;
 mod processes;
+mod prospect;
 mod quota;
 mod reports;
 mod routes;
 pub mod seconder;
-mod sources;
 pub mod spawn;
 mod storage;
 pub mod upgrade;
@@ -343,7 +343,6 @@ impl Supervisor {
             .merge(change::routes(host.clone()))
             .merge(crosscheck::routes(host.clone()))
             .merge(seconder::routes(host.clone()))
-            .merge(sources::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))
             .merge(upgrade::routes(host.clone()))

@@ -13,9 +13,10 @@
 //! | proof | two recorders' latest receipts, and when each arrived. The medium writes this cell. |
 
 use super::findings::{FINDING_BYTES, FINDINGS_PER_CELL};
+use super::linker::LastTrains;
 use super::pulse::{STREAMS_PER_PULSE, pulse_bytes};
 use super::role::ROLE_BYTES;
-use super::{MAX_DRIVERS, Saved, SourceTick, Trunk, Watch};
+use super::{LinkId, MAX_DRIVERS, Saved, SourceTick, Trunk, Watch};
 use crate::age::Leads;
 use crate::gate;
 use alloc::vec::Vec;
@@ -31,7 +32,8 @@ pub(super) const ROLE: usize = 0;
 pub(super) const THAW: usize = 1;
 /// An attempt fails only if a driver was writing during it.
 pub(super) const READ_ATTEMPTS: usize = 3;
-const INPUT_BYTES: usize = 1 + Watch::BYTES + 4 * MAX_VARINT + 3;
+/// That of a link, which is more than any other input's: its kind, id, value, birth, three ticks, lag and trains.
+const INPUT_BYTES: usize = 3 + 8 + 5 * MAX_VARINT + 3 + LastTrains::BYTES;
 pub(super) const INPUTS_PER_CELL: usize = (MAX_PAYLOAD - 2 * MAX_VARINT) / INPUT_BYTES;
 /// A driver that looks at least once in this many ticks misses no value.
 pub(super) const VALUES_SHOWN: usize = 8;
@@ -138,6 +140,7 @@ pub(super) fn take_time(bytes: &mut &[u8]) -> Option<Duration> {
 pub struct Point {
     /// None if the input is another driver's, whose last point this passes on.
     pub bits: Option<u64>,
+    /// A link has none to speak of.
     pub watch: Watch,
     /// Of the scan that last read the input. For a link, it is the birth of the value.
     pub taken: Duration,
@@ -177,14 +180,19 @@ impl Point {
             };
             out.put(point.map_or(NOTHING, kind));
             let Some(Self { bits, watch, taken, written, source }) = point else { continue };
-            watch.put(&mut boot, out);
-            match bits {
-                Some(bits) => out.put(bits as i64),
-                None => [taken, written].into_iter().for_each(|time| put_time(out, time)),
-            }
-            if let Some(SourceTick { tick, since, lag_ms, .. }) = bits.and(source) {
-                put_time(out, taken);
-                [tick, tick - since, lag_ms.into()].into_iter().for_each(|it| out.put(it));
+            match bits.zip(source) {
+                Some((bits, source)) => {
+                    out.put(bits as i64);
+                    put_time(out, taken);
+                    source.put(out);
+                }
+                None => {
+                    watch.put(&mut boot, out);
+                    match bits {
+                        Some(bits) => out.put(bits as i64),
+                        None => [taken, written].into_iter().for_each(|time| put_time(out, time)),
+                    }
+                }
             }
         }
     }
@@ -197,32 +205,47 @@ impl Point {
         for point in points {
             *point = match bytes.number()? {
                 NOTHING => None,
+                kind @ RELAYED.. => {
+                    let (bits, taken) = (Some(bytes.number::<i64>()? as u64), take_time(bytes)?);
+                    let source = SourceTick::take(Trunk((kind - RELAYED).try_into().ok()?), bytes)?;
+                    let (watch, source) = (Watch::default(), Some(source));
+                    Some(Self { bits, watch, taken, written: times[1], source })
+                }
                 kind => {
                     let watch = Watch::take(&mut boot, bytes)?;
                     let (bits, [taken, written]) = match kind {
                         READ => (Some(bytes.number::<i64>()? as u64), times),
-                        RELAYED.. => {
-                            (Some(bytes.number::<i64>()? as u64), [take_time(bytes)?, times[1]])
-                        }
                         _ => (None, [take_time(bytes)?, take_time(bytes)?]),
                     };
-                    let mut source = None;
-                    if let Some(trunk) = kind.checked_sub(RELAYED) {
-                        let trunk = Trunk(trunk.try_into().ok()?);
-                        let tick = bytes.number::<u64>()?;
-                        let since = tick.checked_sub(bytes.number()?)?;
-                        source = Some(SourceTick {
-                            tick,
-                            since,
-                            lag_ms: bytes.number::<u32>()? as u16,
-                            trunk,
-                        });
-                    }
-                    Some(Self { bits, watch, taken, written, source })
+                    Some(Self { bits, watch, taken, written, source: None })
                 }
             };
         }
         Some(times[0])
+    }
+}
+
+impl SourceTick {
+    fn put(&self, out: &mut Vec<u8>) {
+        let Self { link, tick, since, whole_from, trains, lag_ms, .. } = *self;
+        out.put_array(link.0.to_le_bytes());
+        [tick, tick - since, tick - whole_from, lag_ms.into()]
+            .into_iter()
+            .for_each(|it| out.put(it));
+        trains.put(out);
+    }
+
+    fn take(trunk: Trunk, bytes: &mut &[u8]) -> Option<Self> {
+        let (link, tick) = (LinkId(u64::from_le_bytes(bytes.array()?)), bytes.number::<u64>()?);
+        Some(Self {
+            link,
+            tick,
+            since: tick.checked_sub(bytes.number()?)?,
+            whole_from: tick.checked_sub(bytes.number()?)?,
+            lag_ms: bytes.number::<u32>()? as u16,
+            trains: LastTrains::take(bytes)?,
+            trunk,
+        })
     }
 }
 

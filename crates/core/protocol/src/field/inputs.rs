@@ -6,15 +6,16 @@
 //! Waits are counted in the instance's own triggers. Time in which it did not run does not count, since the
 //! driver may have been held up with it.
 //!
-//! A [link's](super::Linker) input has an age limit in place of a lease, and never waits. Its lack of a value is the
+//! A [link's](super::Linker) input has [rules of its own](Latch), an age limit in place of a lease, and never waits. Its lack of a value is the
 //! other end's doing as a rule, so that is no reason for a takeover.
 
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, put_time};
 use super::findings::{Finding, Findings};
+use super::linker::Latch;
 use super::loans::Loan;
 use super::reports::{Own, Reports};
 use super::{
-    FieldImage, LEASE, LENT_SEAT, Ledger, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Report,
+    FieldImage, LEASE, LENT_SEAT, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Relayed, Report,
     Sources, Trunk,
 };
 use crate::appender::Appender;
@@ -88,9 +89,7 @@ struct Lead {
     waited: u32,
     /// Whether the sensors disagreed when all was last quiet.
     differs: bool,
-    /// For a link: the last tick of its output that has been offered, and a time by which that was saved.
-    offered: Option<(u64, Duration)>,
-    passage: super::linker::Passage,
+    link: Latch,
 }
 
 impl Inputs {
@@ -268,11 +267,34 @@ impl Inputs {
             let sensor = engine.sensor(line.buffer).0;
             sensor.offer_reading(seat, reading.or(borrowed));
             sensor.trunk = line.trunk.filter(|_| line.link_limit.is_some() || seat != NO_SEAT);
-            if let Some(safe) = line.safe {
-                self.judge_trains((at, safe), engine, log, (is_outdone, now));
+            match (line.safe, line.link_limit) {
+                (Some(safe), None) => self.judge_trains((at, safe), engine, log, (is_outdone, now)),
+                (Some(safe), Some(_)) => self.judge_link((at, safe), engine, log, now),
+                (None, _) => {}
             }
         }
         self.reports.iter_mut().for_each(|it| it.challenge(port, now));
+    }
+
+    fn judge_link(
+        &mut self,
+        (at, safe): (usize, u64),
+        engine: &mut Engine,
+        log: &mut Appender,
+        now: Duration,
+    ) {
+        let Line { buffer, point, blind, lead, .. } = &mut self.lines[at];
+        let good = point.filter(|_| *blind == 0);
+        let young = good
+            .and_then(|it| Some(Relayed { bits: it.bits?, dated: Some((it.taken, it.source?)) }));
+        let mut ledger = engine.ledger(*buffer, safe);
+        let verdict = lead.link.judge(&mut ledger, young, now);
+        engine.post_ledger(*buffer, ledger, verdict, log);
+        let source = good.and_then(|it| it.source).filter(|_| !verdict.has_failed);
+        engine.sensor(*buffer).0.settle_link(source.map(|it| it.lag_ms));
+        if verdict.has_overflowed {
+            self.findings.add(at, Finding::Overflow, now);
+        }
     }
 
     #[inline]
@@ -283,16 +305,12 @@ impl Inputs {
         log: &mut Appender,
         (is_outdone, now): (bool, Duration),
     ) {
-        let (Line { buffer, point, blind, lead, link_limit, .. }, own) =
-            (&mut self.lines[at], self.own);
+        let (Line { buffer, point, blind, lead, .. }, own) = (&mut self.lines[at], self.own);
         let (other, mut ledger) = (1 - own, engine.ledger(*buffer, safe));
-        let is_link = link_limit.is_some();
-        let is_good = *blind == 0
-            && (!is_link || point.is_some_and(|it| lead.keep_order(it, &mut ledger, now)));
         if let Some(Point { watch, taken, .. }) = *point {
             lead.sources.hear(own, Report { watch, echo: now, scanned: taken }, &ledger, now);
         }
-        let mut lives = [if is_good { Life::Live } else { Life::Silent }; 2];
+        let mut lives = [if *blind == 0 { Life::Live } else { Life::Silent }; 2];
         lives[other] = match lead.other_live_until.zip(self.reports.as_ref()) {
             Some((until, _)) if now < until => Life::Live,
             Some((_, reports)) if !reports.is_overdue(at, now) => Life::Presumed,
@@ -311,36 +329,24 @@ impl Inputs {
         let waits = if is_outdone { ELECTION } else { RECOVERY };
         let hands_over = *blind > 0 && lead.waited < waits * self.patience;
         let patience = match lead.waited < self.patience {
-            _ if is_link => Patience::Spent,
             true => Patience::Lasts,
             false if hands_over => Patience::AwaitsTakeover,
             false => Patience::Spent,
         };
         let reader = if lead.loan.is_taken { other } else { own };
         let mut verdict = sources.judge(&mut ledger, lives, reader, patience);
-        if sources.count_shown_train(&mut ledger, (lives, is_link.then_some(own)), now) {
+        if sources.count_shown_train(&mut ledger, lives, now) {
             let differs = verdict.differs;
             verdict = sources.judge(&mut ledger, lives, reader, patience);
             verdict.differs |= differs;
         }
-        if is_link {
-            let is_after = |it: Point| {
-                lead.passage.is_after(&ledger, ledger.tally(own, it.watch), (it.taken, now))
-            };
-            verdict.await_own(point.is_some_and(is_after));
-        } else {
-            verdict.differs |= sources.catch_up(&mut ledger);
-        }
+        verdict.differs |= sources.catch_up(&mut ledger);
         lead.waited = if verdict.has_failed {
             u32::MAX
         } else {
             u32::from(verdict.is_stuck) * lead.waited.saturating_add(1)
         };
         engine.post_ledger(*buffer, ledger, verdict, log);
-        if is_link {
-            let source = point.and_then(|it| it.source).filter(|_| is_good);
-            engine.sensor(*buffer).0.settle_link(source.map(|it| it.lag_ms));
-        }
 
         if let Some(reports) = self.reports.as_mut().filter(|_| lives[other] != Life::Silent) {
             let agree = sources.agree(&ledger);
@@ -371,9 +377,9 @@ impl Inputs {
     ) {
         if let Some(reports) = &mut self.reports {
             reports.show(port, (leads, now), &self.lines, |line| {
-                let point = line.safe.and(line.point)?;
-                let (Point { watch, taken, .. }, is_link) = (point, line.link_limit.is_some());
-                let bits = point.bits.filter(|_| !is_link && taken >= self.last_thaw);
+                let point = line.safe.and(line.point).filter(|_| line.link_limit.is_none())?;
+                let Point { watch, taken, .. } = point;
+                let bits = point.bits.filter(|_| taken >= self.last_thaw);
                 Some(Own {
                     watch,
                     taken: (line.blind == 0).then_some(taken),
@@ -388,26 +394,6 @@ impl Inputs {
             field.show(THAW, &self.scratch);
         }
         self.findings.show(self.shape, field, &mut self.scratch);
-    }
-}
-
-impl Lead {
-    /// Whether a link's value is no older than any that has been offered. The last leader's linker may have been
-    /// ahead of this one's, so the ledger keeps the place for the next leader.
-    fn keep_order(&mut self, point: Point, ledger: &mut Ledger, now: Duration) -> bool {
-        let Some(source) = point.source else { return false };
-        let (tick, saved_by) = *self.offered.get_or_insert((ledger.source_tick, now));
-        // A lower tick that was made later is of a run that has been put back.
-        if source.tick < tick && point.taken <= saved_by {
-            return false;
-        }
-        if source.tick != tick {
-            self.offered = Some((source.tick, now));
-        }
-        if !(source.since..=source.tick).contains(&ledger.source_tick) {
-            ledger.source_tick = source.since;
-        }
-        true
     }
 }
 

@@ -15,7 +15,7 @@ pub const MOST_OWED: u8 = 8;
 /// A source's watch at some moment, and the input's total at that moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
-    /// 0 stands for a boot that has yet to begin.
+    /// 0 stands for a boot that has yet to begin. It counts, and vouches for nothing.
     pub boot: u64,
     pub lapses: u64,
     pub count: u64,
@@ -25,17 +25,6 @@ pub struct Mark {
 impl Mark {
     pub fn new(Watch { boot, lapses, count, .. }: Watch, total: u64) -> Self {
         Self { boot, lapses, count, total }
-    }
-
-    /// For a source that begins after `total` trains. It counts, and vouches for nothing.
-    pub fn before_boot(total: u64) -> Self {
-        Self { total, ..Self::default() }
-    }
-
-    /// The same beside another source that keeps watch, and so counts any trains in its old scans. That holds
-    /// [until a break](Ledger::count_backlogs).
-    pub fn before_boot_beside_another(total: u64) -> Self {
-        Self { count: 1, ..Self::before_boot(total) }
     }
 
     /// One that still counts, but by which no watch vouches.
@@ -52,7 +41,6 @@ impl Mark {
     pub fn tally(self, watch: Watch) -> u64 {
         let before = match self.boot {
             boot if boot == watch.boot => self.count,
-            0 if self.count > 0 => watch.count - watch.count_since_boot(),
             boot if boot == 0 || watch.shares_site_with(boot) => 0,
             _ => watch.count,
         };
@@ -83,7 +71,7 @@ pub struct Ledger {
     pub is_spare: bool,
     /// Whether the input has had neither a tick nor a live source, so that nothing was to be watched.
     pub is_new: bool,
-    /// For a link: the tick of its output from which that had the last value to be offered.
+    /// For a link: the tick of its output up to which trains are counted, or 0. It had the last value to be offered.
     pub source_tick: u64,
 }
 
@@ -94,12 +82,7 @@ impl Ledger {
 
     /// For an input that has had no tick.
     pub fn new(safe: u64) -> Self {
-        Self { marks: [Some(Mark::before_boot(0)); SOURCES], is_new: true, ..Self::unwatched(safe) }
-    }
-
-    /// The same for a pair of drivers whose earlier readings have been latched, though not counted.
-    pub fn new_for_running_pair(safe: u64) -> Self {
-        Self { marks: [Some(Mark::before_boot_beside_another(0)); SOURCES], ..Self::new(safe) }
+        Self { marks: [Some(Mark::default()); SOURCES], is_new: true, ..Self::unwatched(safe) }
     }
 
     /// For an input of whose past trains nothing is known. It begins with a break.
@@ -107,9 +90,10 @@ impl Ledger {
         Self { safe: Some(safe), ..Self::default() }
     }
 
-    /// For a break: no source is known any longer to have counted the trains in another's old scans.
-    pub(super) fn count_backlogs(&mut self) {
-        self.marks.iter_mut().flatten().filter(|it| it.boot == 0).for_each(|it| it.count = 0);
+    /// For the next plan, each of whose sources is this one of the last plan's, or new. A new one has no mark, so it counts
+    /// only once it has been aligned with one that stays. If none stays, the plan begins with a break.
+    pub fn carry(self, kept: [Option<usize>; SOURCES]) -> Self {
+        Self { marks: kept.map(|source| self.marks[source?]), source_tick: 0, ..self }
     }
 
     pub fn tally(&self, source: usize, watch: Watch) -> Option<u64> {

@@ -19,7 +19,6 @@ mod linker;
 mod loans;
 #[cfg(test)]
 mod model_check;
-mod moves;
 mod outputs;
 mod pulse;
 mod reports;
@@ -40,7 +39,6 @@ pub use linker::{DATES_BYTES, REQUEST_BYTES_PER_SECOND, most_bytes_of_values};
 pub use linker::{
     LinkId, LinkLimit, LinkedInput, Linker, Producer, Relayed, SourceTick, Telling, Trunk,
 };
-pub use moves::{Move, Origin, Round, Sighting};
 pub(crate) use outputs::Outputs;
 pub use pulse::{Pulse, UNITS_TOLD_APART, Wiring};
 pub(crate) use reports::{CHALLENGE_BYTES, report_bytes};

@@ -1,4 +1,4 @@
-//! Runs the real [`Sources`], [`Ledger`] and [`Move`] of one input through every order of events, within bounds.
+//! Runs the real [`Sources`] and [`Ledger`] of one input through every order of events, within bounds.
 //!
 //! A leader may take any sources that have answered it for live, and may give up or latch nothing at any
 //! trigger. Entries that are never committed are triggers that never ran, or whose tick was not taken. The one
@@ -71,7 +71,8 @@ struct World {
     /// The trains that had reached each source by its last report that was heard, and by the delayed one.
     reached: [u8; SOURCES + 1],
     ledger: Ledger,
-    moving: Option<Move>,
+    /// For a change that is staged: whether each source stays. The others give way to any new driver of their number.
+    moving: Option<[bool; SOURCES]>,
     pulses: u8,
     /// Pulses that the promise allows beside the trains. One on which sensors disagree may show again.
     spare: u8,
@@ -108,7 +109,6 @@ enum Event {
     PowerCut,
     Restore,
     Trigger([Life; SOURCES], Patience, bool),
-    Listen,
     Switch,
     /// Both sources stay, whether or not their hosts hear of it.
     Change,
@@ -134,19 +134,12 @@ impl World {
                 driver.mode = Mode::Off;
             }
         }
-        world.moving = (new > 0).then(|| Move::new(world.round()));
+        world.moving = (new > 0).then(|| [0, 1].map(|it| it >= new && it < old));
         world
     }
 
     fn is_on(&self, source: usize) -> bool {
         self.drivers[source].mode == Mode::On
-    }
-
-    fn round(&self) -> Round {
-        let sight = |at| {
-            self.is_on(at).then(|| Sighting { watch: self.drivers[at].watch, age: Duration::ZERO })
-        };
-        Round { began: self.now, ended: self.now, old: [0, 1].map(sight), new: [2, 3].map(sight) }
     }
 
     fn report(&self, source: usize) -> Report {
@@ -193,7 +186,7 @@ impl World {
                 1 + marked.map(|it| trains(self.edges) - self.reached[it]).max().unwrap_or(0);
             self.has_broken = true;
         }
-        if self.sources.count_shown_train(&mut self.ledger, (lives, None), self.now) {
+        if self.sources.count_shown_train(&mut self.ledger, lives, self.now) {
             self.has_lied |= verdict.differs && !self.has_misread && !self.has_broken;
             verdict = self.sources.judge(&mut self.ledger, lives, self.own, patience);
             self.note_stir();
@@ -299,40 +292,26 @@ impl World {
                 self.apply(Takeover(0));
             }
             Trigger(lives, patience, takes_tick) => self.trigger(lives, patience, takes_tick),
-            Listen => {
-                let (round, before) = (self.round(), self.moving.map(|it| it.known));
-                self.moving.iter_mut().for_each(|it| it.hear(round));
-                if self.moving.map(|it| it.known) != before {
-                    self.edges_at_stir = self.edges;
-                }
-            }
             Switch => {
-                self.apply(Listen);
-                let moving = self.moving.take().expect("a move is under way");
-                let origins =
-                    [2, 3].map(|at| (self.drivers[at].mode != Mode::Absent).then_some(Origin::New));
-                self.ledger = moving.carry(self.ledger, origins);
-                let was_perfect = self.drivers[..SOURCES]
-                    .iter()
-                    .all(|it| it.is_perfect || it.mode == Mode::Absent);
-                self.drivers =
-                    [self.drivers[2], self.drivers[3], Driver::default(), Driver::default()];
-                for (at, driver) in self.drivers[..SOURCES].iter_mut().enumerate() {
-                    let is_first = (driver.mode, driver.watch.boot % 100, driver.watch.lapses)
-                        == (Mode::On, 1, 0);
-                    driver.is_perfect =
-                        was_perfect && is_first && moving.has_met(at) && !self.has_misread;
+                let stays = self.moving.take().expect("a move is under way");
+                self.ledger = self.ledger.carry([0, 1].map(|it| stays[it].then_some(it)));
+                self.ledger.is_spare = false;
+                for (at, stays) in stays.into_iter().enumerate() {
+                    let new = core::mem::take(&mut self.drivers[SOURCES + at]);
+                    if !stays {
+                        self.drivers[at] = new;
+                    }
                 }
                 self.delayed = None;
                 self.apply(Takeover(0));
             }
             Change | MissChanges(_) => {
-                let mut origins = [0, 1].map(|it| Some(Origin::Kept(it)));
+                let mut kept = [0, 1].map(Some);
                 if let MissChanges(at) = event {
-                    (origins[at], self.drivers[at].is_perfect) = (None, false);
+                    (kept[at], self.drivers[at].is_perfect) = (None, false);
                     self.is_unmarked[at] = true;
                 }
-                self.ledger = Move::default().carry(self.ledger, origins);
+                self.ledger = self.ledger.carry(kept);
                 (self.ledger.is_spare, self.delayed) = (false, None);
                 self.left.changes -= 1;
                 self.apply(Takeover(self.own));
@@ -362,11 +341,6 @@ impl World {
             (heard.since, heard.scanned) = (STIR, settled(heard.scanned));
         }
         (self.sources.stirred, self.now) = (STIR, settled(now).max(STIR + INSTANT));
-        for (_, since) in
-            self.moving.iter_mut().flat_map(|it| it.known.as_flattened_mut()).flatten()
-        {
-            *since = self.now * u32::from(now <= *since + SKEW);
-        }
     }
 
     /// For [`PassFirst`].
@@ -391,7 +365,7 @@ impl World {
         add(self.delayed.is_some(), HearDelayed);
         add(left.outages > 0, PowerCut);
         add(left.impatience > 0 && self.moving.is_none(), Restore);
-        [Listen, Switch].into_iter().for_each(|it| add(self.moving.is_some(), it));
+        add(self.moving.is_some(), Switch);
         add(left.changes > 0, Change);
         add(left.changes > 0, MissChanges(1 - self.own));
         for (at, driver) in self.drivers.iter().enumerate() {
@@ -595,7 +569,12 @@ fn a_faulty_sensor_loses_no_train_that_the_other_counts() {
 }
 
 #[test]
-fn a_move_changes_no_pulse() {
+fn a_move_that_keeps_a_source_changes_no_pulse() {
+    check([2, 1], [1, 0, 0, 0, 0]);
+}
+
+#[test]
+fn a_move_that_keeps_no_source_is_one_break() {
     check([1, 1], [2, 0, 0, 0, 0]);
     check([1, 1], [1, 1, 0, 0, 0]);
 }
@@ -639,7 +618,8 @@ within_wider_bounds! {
     two_misreadings: [2, 0], [2, 0, 2, 0, 0];
     one_source_with_two_outages_and_a_break: [1, 0], [2, 2, 0, 1, 0];
     one_source_with_an_outage_a_break_and_a_late_report: [1, 0], [2, 1, 0, 1, 1];
-    a_move_from_two_sources_to_one: [2, 1], [1, 0, 0, 0, 0];
+    a_move_of_one_source_with_two_trains: [2, 1], [2, 0, 0, 0, 0];
+    a_move_of_one_source_with_an_outage: [2, 1], [1, 1, 0, 0, 0];
     a_move_from_one_source_to_two: [1, 2], [1, 0, 0, 0, 0];
     a_move_of_two_sources: [2, 2], [1, 0, 0, 0, 0];
 }
@@ -651,7 +631,8 @@ fn the_promises_hold_on_long_random_histories_with_every_fault() {
         let [outages, misreadings, impatience, delays] =
             [0, 1, 2, 3].map(|it| (run / 3u32.pow(it) % 3) as u8);
         let left = Budget { trains: 4, outages, misreadings, impatience, delays, changes: 0 };
-        let (mut world, mut history) = (World::new(left, [2, 2 * (run as usize % 2)]), Vec::new());
+        let (mut world, mut history) =
+            (World::new(left, [2, [0, 1, 0, 2][run as usize % 4]]), Vec::new());
         world.times_ends = true;
         for _ in 0..150 {
             let events = world.events();
@@ -665,7 +646,6 @@ fn the_promises_hold_on_long_random_histories_with_every_fault() {
                     | Start(..)
                     | PassSkew
                     | PassFirst
-                    | Listen
                     | HearDelayed
                     | Trigger(_, Patience::Lasts, _)
             );

@@ -1,7 +1,9 @@
 //! A driver's scans of one controller's inputs. This is where trains and lapses are counted.
+//!
+//! A driver may be given scans that are older than its watch, as from a pipe. Their trains are another's to count.
 
 use super::cells::{INPUTS_PER_CELL, Point, READ_ATTEMPTS, Shape, THAW, take_time};
-use super::{LEASE, Relayed, SKEW, TICK, Watch, patience};
+use super::{LEASE, Relayed, TICK, Watch, patience};
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -25,6 +27,8 @@ pub struct Scanner {
     seat: usize,
     /// For the watches that it begins.
     boot: u64,
+    /// Those count no train in a scan from before this.
+    source_since: Duration,
     /// After so long with no scan, a running instance has stopped waiting for one.
     longest_wait: Duration,
     /// When the last scan was taken.
@@ -44,9 +48,9 @@ struct Line {
     passed: Option<(bool, Watch)>,
     /// The watch that this driver has kept in other cells, until its first scan in these.
     resumed: Option<Watch>,
-    /// Whether this driver has begun the watch, and has had only old scans since.
-    is_catching_up: bool,
-    /// For a link, whose linker has done the counting.
+    /// No train counts in a scan from before this.
+    counts_from: Duration,
+    /// For a link, which has no watch.
     relayed: Option<Relayed>,
 }
 
@@ -57,29 +61,36 @@ impl Line {
 }
 
 impl Scanner {
-    /// `safe` has each field input's safe value, in the order of the cells. `boot` is random.
+    /// `safe` has each field input's safe value, in the order of the cells. `boot` is random. Its host has been a
+    /// source of these inputs since `source_since`.
     pub fn new(
         shape: Shape,
         (seat, boot): (usize, u64),
-        is_paired: bool,
+        (is_paired, source_since): (bool, Duration),
         safe: impl Iterator<Item = Option<u64>>,
     ) -> Self {
         let lines = Vec::from_iter(safe.map(|safe| Line { safe, ..Line::default() }));
         assert!(seat < shape.seats() && lines.len() == shape.inputs);
         let wait = patience((LEASE.as_millis() / TICK.as_millis()) as u32, is_paired);
         let longest_wait = LEASE + TICK * (wait + 1);
-        Self { shape, seat, boot, longest_wait, taken: Duration::ZERO, lines, scratch: Vec::new() }
+        let (taken, scratch) = Default::default();
+        Self { shape, seat, boot, source_since, longest_wait, taken, lines, scratch }
     }
 
-    /// None unless the input is this driver's.
-    pub fn watch(&self, input: usize) -> Option<Watch> {
+    /// With the time from which it counts. None unless the input is this driver's.
+    pub fn watch(&self, input: usize) -> Option<(Watch, Duration)> {
         let line = &self.lines[input];
-        line.point.filter(|_| line.is_own()).map(|it| it.watch)
+        line.point.filter(|_| line.is_own()).map(|it| (it.watch, line.counts_from))
     }
 
     /// Goes on with the watch that this driver has kept in other cells.
-    pub fn resume(&mut self, input: usize, watch: Watch) {
-        self.lines[input].resumed = Some(watch);
+    pub fn resume(&mut self, input: usize, (watch, counts_from): (Watch, Duration)) {
+        (self.lines[input].resumed, self.lines[input].counts_from) = (Some(watch), counts_from);
+    }
+
+    /// No scan from before this may be [passed over](Self::pass_over), nor the first that names an input.
+    pub fn counts_from(&self) -> Duration {
+        self.lines.iter().map(|it| it.counts_from).max().unwrap_or_default()
     }
 
     /// Gives the next scan a reading.
@@ -128,9 +139,9 @@ impl Scanner {
             let Some(bits) = line.next.take().or(line.point.and_then(|it| it.bits)) else {
                 continue;
             };
-            if let Some(Relayed { watch, dated, .. }) = line.relayed {
+            if let Some(Relayed { dated, .. }) = line.relayed {
                 let (born, source) = dated.unzip();
-                let taken = born.unwrap_or_default();
+                let (watch, taken) = (Watch::default(), born.unwrap_or_default());
                 line.point =
                     Some(Point { bits: Some(bits), watch, taken, written: next.at, source });
                 continue;
@@ -141,21 +152,25 @@ impl Scanner {
             since.scan(reads_safe);
             let (mut watch, has_lapsed) = match (resumed, line.point) {
                 (Some(watch), _) => (watch, has_lapsed),
-                (_, Some(own)) if line.is_own() => (own.watch, has_lapsed),
+                (_, Some(own)) if line.is_own() => {
+                    (own.watch, has_lapsed || taken > own.taken + LONGEST_SILENCE)
+                }
+                (_, Some(inherited)) if taken < inherited.taken => {
+                    (line.next, line.counts_from) = (Some(bits), inherited.taken);
+                    continue;
+                }
                 (_, Some(inherited)) => (inherited.watch, next.at >= inherited.taken + LEASE),
                 (None, None) => {
-                    line.is_catching_up = true;
+                    line.counts_from = self.source_since;
                     (Watch::begin(self.boot, first), false)
                 }
             };
             watch.lapses += u64::from(has_lapsed && line.safe.is_some());
-            watch.scan(first);
-            (watch.count, watch.reads_safe) = (watch.count + since.count, reads_safe);
-            // A scan that is only shown again, in other cells, says nothing of those that wait.
-            line.is_catching_up &= last.at == next.at || taken + SKEW / 2 < next.at;
-            if line.is_catching_up && watch.count > 0 {
-                watch.backdate();
+            if taken >= line.counts_from {
+                watch.scan(first);
+                watch.count += since.count;
             }
+            watch.reads_safe = reads_safe;
             line.point = Some(Point {
                 bits: Some(bits),
                 watch,
@@ -212,42 +227,39 @@ mod tests {
         fn show(&mut self, _: usize, _: &[u8]) {}
     }
 
-    fn scanner() -> Scanner {
-        Scanner::new(
-            Shape { inputs: 1, streams: 0, links: 0 },
-            (0, 7),
-            false,
-            [Some(1)].into_iter(),
-        )
-    }
-
-    /// The times are in seconds.
-    fn scan(scanner: &mut Scanner, bits: u64, taken: u64, written: [u64; 2]) -> Watch {
-        let written = written.map(Duration::from_secs).map(|at| Written { at, running: at });
-        scanner.read(0, bits);
-        scanner.write(None::<&mut NoPort>, Duration::from_secs(taken), written);
-        scanner.watch(0).unwrap()
-    }
-
-    #[test]
-    fn a_watch_that_begins_with_the_scan_from_before_a_pause_is_backdated_by_its_backlog() {
-        for (taken, since_boot) in [(1, 0), (3, 1)] {
-            let mut scanner = scanner();
-            scan(&mut scanner, 0, 1, [1, 1]);
-            let watch = scan(&mut scanner, 1, taken, [1, 3]);
-            assert_eq!((watch.count, watch.count_since_boot()), (1, since_boot));
+    /// The trains that a driver counts in a backlog. It has a scan for each tenth of a second, with trains in those of
+    /// 0.2, 0.5 and 0.6, and 0.8 s. Its `predecessor` had this watch at this time.
+    fn counted(source_since_ms: u64, predecessor: Option<(Watch, u64)>) -> u64 {
+        let (shape, ms) = (Shape { inputs: 1, streams: 0, links: 0 }, Duration::from_millis);
+        let mut scanner =
+            Scanner::new(shape, (0, 7), (false, ms(source_since_ms)), [Some(1)].into_iter());
+        scanner.lines[0].point = predecessor.map(|(watch, at)| Point {
+            bits: None,
+            watch,
+            taken: ms(at),
+            written: ms(at),
+            source: None,
+        });
+        let written = Written { at: ms(1_000), running: ms(1_000) };
+        for (at, bits) in (0..).step_by(100).zip([0, 0, 1, 0, 0, 1, 1, 0, 1, 0]) {
+            scanner.read(0, bits);
+            scanner.write(None::<&mut NoPort>, ms(at), [written; 2]);
         }
+        scanner.watch(0).unwrap().0.count
     }
 
     #[test]
-    #[ignore = "expected to fail: journal/bugs/s-successor-repeats-its-backlog.md"]
-    fn a_driver_repeats_no_train_of_its_backlog_that_its_predecessor_has_counted() {
-        let mut scanner = scanner();
-        [0, 1, 0]
-            .into_iter()
-            .zip(1..)
-            .for_each(|(bits, at)| _ = scan(&mut scanner, bits, at, [at - 1, at]));
-        scanner.lines[0].point.as_mut().unwrap().bits = None;
-        assert_eq!(scan(&mut scanner, 1, 1, [0, 4]).count, 1);
+    fn a_new_source_counts_just_the_trains_that_begin_once_its_host_is_one() {
+        assert_eq!([0, 150, 250, 450, 550, 850].map(|it| counted(it, None)), [3, 3, 2, 2, 1, 0]);
+    }
+
+    #[test]
+    fn a_successor_neither_repeats_nor_loses_a_train_wherever_its_predecessor_has_ended() {
+        let ends =
+            [(150, 0, false), (250, 1, true), (450, 1, false), (510, 2, true), (750, 2, false)];
+        for (at, count, reads_safe) in ends {
+            let watch = Watch { count, ..Watch::begin(3, reads_safe) };
+            assert_eq!(counted(0, Some((watch, at))), 3, "{at} ms");
+        }
     }
 }

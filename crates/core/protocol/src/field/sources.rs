@@ -89,6 +89,22 @@ pub enum Next {
 }
 
 impl Verdict {
+    /// For a link, whose value `reads_safe` or not, unless it has none.
+    #[inline]
+    pub(super) fn of_link(reads_safe: Option<bool>, has_overflowed: bool) -> Self {
+        let (is_up, is_held) = (reads_safe.is_some(), reads_safe == Some(true));
+        Self {
+            own: reads_safe,
+            is_vouched: is_up,
+            has_passed: is_up,
+            is_held,
+            is_stuck: !is_up,
+            has_failed: !is_up,
+            differs: false,
+            has_overflowed,
+        }
+    }
+
     /// None if the input has to wait.
     #[inline]
     pub fn next(self, ledger: &Ledger) -> Option<Next> {
@@ -109,12 +125,6 @@ impl Verdict {
             Next::Substitute => is_clear.then_some(Next::Reading),
             read => Some(read),
         }
-    }
-
-    /// Keeps a train that has been latched, unless the leader's own value `is_after` it.
-    #[inline]
-    pub fn await_own(&mut self, is_after: bool) {
-        self.has_passed &= is_after;
     }
 
     /// Whether all is well, and some source reads the safe value. A substitute is then no sign of a fault.
@@ -224,8 +234,6 @@ impl Sources {
         if !live.clone().any(|(source, watch)| ledger.is_unbroken(source, watch)) {
             verdict.has_failed = patience != Patience::Lasts || !self.may_vouch(ledger, lives);
             if verdict.has_failed {
-                ledger.count_backlogs();
-                verdict.has_overflowed |= !self.count(ledger);
                 Self::break_watch(ledger, first());
             }
         } else if awake.clone().all(|it| it.1.scanned > self.stirred + SKEW) {
@@ -265,19 +273,16 @@ impl Sources {
 
     /// After [`Self::judge`]: a source that is past all trains that have been latched, and reads the safe value while none
     /// is owed, shows a new train, even if it has missed so much that its tally does not say so. Returns whether it has
-    /// marked one anew, which calls for another verdict.
-    ///
-    /// A sensor is past them once the skew has passed. A link's pulse ends only once its own `linker` is.
+    /// marked one anew, which calls for another verdict. A sensor is past them once the skew has passed.
     #[inline]
     pub fn count_shown_train(
         &mut self,
         ledger: &mut Ledger,
-        (lives, linker): ([Life; SOURCES], Option<usize>),
+        lives: [Life; SOURCES],
         now: Duration,
     ) -> bool {
         let shows = |&(source, it): &(usize, &Heard)| {
-            let is_past = linker == Some(source)
-                || ledger.is_unbroken(source, it.watch) && it.scanned > self.cleared + SKEW;
+            let is_past = ledger.is_unbroken(source, it.watch) && it.scanned > self.cleared + SKEW;
             it.watch.reads_safe && lives[source] != Life::Silent && is_past
         };
         let shown = self.each().filter(|_| !ledger.is_safe && ledger.owed == 0).find(shows);

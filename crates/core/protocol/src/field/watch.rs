@@ -2,10 +2,9 @@
 
 use alloc::vec::Vec;
 use port::bytes::{MAX_VARINT, Put, Take};
-use serde::{Deserialize, Serialize};
 
 /// It only grows, so a late or repeated copy tells nothing false, and none needs an acknowledgement.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Watch {
     /// [Drawn](Self::draw_boot) when the count begins at zero. Never 0.
     pub boot: u64,
@@ -18,8 +17,6 @@ pub struct Watch {
 
 /// A boot's low bits. The others name its site.
 const RANDOM_BITS: u32 = 40;
-/// The one of those bits that is not random.
-const BACKDATED: u64 = 1 << (RANDOM_BITS - 1);
 
 impl Watch {
     pub(super) const BYTES: usize = 3 * MAX_VARINT;
@@ -33,18 +30,8 @@ impl Watch {
         self.boot >> RANDOM_BITS == boot >> RANDOM_BITS
     }
 
-    /// Notes that it has counted trains in scans that may be far older than its boot, as in the pipe of a paused driver.
-    pub(super) fn backdate(&mut self) {
-        self.boot |= BACKDATED;
-    }
-
-    /// The trains that it is known to have counted since its boot began.
-    pub(super) fn count_since_boot(self) -> u64 {
-        if self.boot & BACKDATED == 0 { self.count } else { 0 }
-    }
-
     pub fn begin(random: u64, reads_safe: bool) -> Self {
-        Self { boot: (random & !BACKDATED).max(1), lapses: 0, count: 0, reads_safe }
+        Self { boot: random.max(1), lapses: 0, count: 0, reads_safe }
     }
 
     pub fn scan(&mut self, reads_safe: bool) {

@@ -67,7 +67,11 @@ impl Link {
             if SIDE.attempt(|| host.try_lock(byte(host.position(number), seat)))? {
                 let safe = port.inputs.iter().map(|&input| host.catalogue().inputs[input].safe);
                 let boot = Watch::draw_boot(host.site(), SIDE.value(rand::random).unwrap_or(0));
-                let scanner = Scanner::new(shape(port), (seat, boot), port.is_paired, safe);
+                // With no cells, nothing says how far a predecessor has counted.
+                let since =
+                    if self.port.is_some() { host.source_since(number) } else { SIDE.now() };
+                let scanner =
+                    Scanner::new(shape(port), (seat, boot), (port.is_paired, since), safe);
                 self.seat = Some((scanner, byte(host.position(number), seat)));
                 return Ok(true);
             }

@@ -8,7 +8,7 @@ mod signals;
 mod taped;
 mod ties;
 
-use super::protocol::field::{LONGEST_SILENCE, Shape, Watch, Written};
+use super::protocol::field::{LONGEST_SILENCE, Shape, Written};
 use super::{SIDE, port, protocol};
 use crate::catalogue::{Catalogue, Port, Signal};
 use crate::clock::time_running;
@@ -20,7 +20,7 @@ use lamps::{Followed, Listener};
 use link::Link;
 use relay::Relay;
 use signals::{Entry, Signals};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// The wait before a catalogue that could not be read is tried again.
@@ -40,8 +40,8 @@ pub struct Channel {
     seated: Vec<usize>,
     /// With the last reading of each that this driver owns.
     inputs: Signals<u64>,
-    /// The watches of inputs that were taken back with a staged plan, in case that plan is staged again.
-    shelved: HashMap<usize, (u64, Watch)>,
+    /// Each scan from before this is shown by itself, since it may be another's to count.
+    counts_from: Duration,
     /// The inputs that no scan has set since one was lost. A program that sends only changes does not send a lost
     /// change again.
     doubted: BTreeSet<usize>,
@@ -69,7 +69,7 @@ impl Channel {
             links: Vec::new(),
             seated: Vec::new(),
             inputs: Signals::new("field input"),
-            shelved: HashMap::new(),
+            counts_from: Duration::ZERO,
             doubted: BTreeSet::new(),
             taken: Duration::ZERO,
             watched: Written::default(),
@@ -104,7 +104,7 @@ impl Channel {
         std::mem::take(&mut self.notices)
     }
 
-    pub fn count_scan(&mut self, scan: &Readings, follows: bool) -> Result<(), Error> {
+    pub fn count_scan(&mut self, scan: &Readings, follows: bool) -> Result<bool, Error> {
         // Other cells go on only from what has been shown.
         if !follows {
             self.review()?;
@@ -118,7 +118,9 @@ impl Channel {
             new.extend(entry.state.is_none().then_some(number));
         }
         self.claim(new.iter().copied())?;
-        new.into_iter().for_each(|number| self.unshelve(number));
+        if !new.is_empty() {
+            self.counts_from = Duration::MAX;
+        }
         for &(Input(number), bits) in &scan.values {
             for &(port, place) in self.inputs.entries[number].places.iter().filter(|_| follows) {
                 self.links[port].scanner().pass_over(place);
@@ -126,7 +128,7 @@ impl Channel {
             self.read(number, bits);
             self.doubted.remove(&number);
         }
-        Ok(())
+        Ok(scan.taken >= self.counts_from)
     }
 
     pub fn show_scan(&mut self, taken: Duration) {
@@ -137,13 +139,6 @@ impl Channel {
             (self.taken, self.watched) = (taken, self.written);
         }
         self.show(last);
-    }
-
-    /// For a driver whose scans wait in a queue, and that has counted all from before `emptied`. Once its program has
-    /// long been silent, no change waits for it. Only channel A has locks.
-    pub fn note_queue(&mut self, emptied: Duration) -> Result<(), Error> {
-        let is_scanning = emptied <= self.watched.at + LONGEST_SILENCE;
-        self.owner.as_mut().map_or(Ok(()), |it| it.set_queue(is_scanning))
     }
 
     pub fn lose_scan(&mut self) -> bool {
@@ -170,15 +165,9 @@ impl Channel {
         self.seated
             .iter()
             .for_each(|&port| self.links[port].show(self.taken, [last, self.written]));
-    }
-
-    /// The input has not been read meanwhile, which is a lapse.
-    fn unshelve(&mut self, number: usize) {
-        let Catalogue { run, staged, .. } = *self.host.catalogue();
-        let found = self.shelved.remove(&number).filter(|it| it.0 == staged.unwrap_or(run));
-        let Some((_, watch)) = found else { return };
-        for &(port, place) in &self.inputs.entries[number].places {
-            self.links[port].scanner().resume(place, Watch { lapses: watch.lapses + 1, ..watch });
+        if self.taken < self.counts_from {
+            let each = self.seated.iter().map(|&port| self.links[port].scanner().counts_from());
+            self.counts_from = each.max().unwrap_or_default();
         }
     }
 
@@ -276,10 +265,10 @@ impl Channel {
             let Some((reading, last)) = state.zip(last) else { continue };
             let mut watches = [None; 2];
             for &(port, place) in places.iter().filter(|_| counts_on) {
-                let watch = self.links[port].scanner().watch(place);
-                match last_staged.filter(|&it| last.is_ahead(port) && it != staged.unwrap_or(run)) {
-                    Some(plan) => self.shelved.extend(watch.map(|it| (number, (plan, it)))),
-                    None => watches[last.port(port).instance as usize] = watch,
+                // A count for a staged plan is of no use to another.
+                if !last.is_ahead(port) || last_staged == staged.or(Some(run)) {
+                    watches[last.port(port).instance as usize] =
+                        self.links[port].scanner().watch(place);
                 }
             }
             owned.push((number, reading, signal.safe, watches));
@@ -330,6 +319,7 @@ impl Channel {
                 watch.inspect(|&watch| self.links[port].scanner().resume(place, watch));
             }
         }
+        self.counts_from = Duration::MAX;
         self.show(self.written);
         Ok(())
     }

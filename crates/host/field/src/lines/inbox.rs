@@ -1,23 +1,23 @@
-//! Lines from a pipe, each with a time before which it cannot have been written.
-//!
-//! That is the last time at which the pipe was seen empty. So scans that piled up while this process
-//! was paused count as being as old as the pause, and those from before it began as expired.
+//! Lines from a pipe, of which each channel has its own copy.
 
-use super::is_ready;
-use super::pipe::{Batch, Pipe};
-use crate::{LEASE, since_boot};
-use rustix::event::PollFlags;
+use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::time::Duration;
 
 const MAX_LINE: usize = 16 << 20;
-/// After a pause, how long a writer that the full pipe held up gets to finish its old line.
-const SETTLING: Duration = Duration::from_millis(20);
+/// What a pipe holds by default. It is parsed in a few milliseconds, after which the outputs have their turn.
+const READ_BYTES: usize = 64 << 10;
+/// A pipe is widened to hold so many lines, so that a pause of this process holds up no scan. More would only grow old,
+/// if a program writes as fast as it can.
+const LINES_HELD: usize = 32;
+/// The most that Linux grants by default.
+const WIDEST: usize = 1 << 20;
 
 pub struct Inbox<'a> {
-    pipe: Pipe<'a>,
-    /// One for each channel.
+    fd: BorrowedFd<'a>,
+    chunk: Vec<u8>,
+    /// What it has made sure that the pipe holds.
+    room: usize,
     copies: [Lines; 2],
 }
 
@@ -27,50 +27,40 @@ pub struct Line {
     pub number: u64,
     /// It is cut at one byte over the limit.
     bytes: Vec<u8>,
-    pub since: Duration,
-    /// Whether it has the very bytes of the line before.
-    pub is_repeat: bool,
 }
 
 #[derive(Default)]
 struct Lines {
-    /// The last batch, and how much of it has been split off.
+    /// The last read, and how much of it has been split off.
     batch: Vec<u8>,
     split: usize,
-    /// Nothing in that batch was written before this.
-    since: Duration,
-    whole: Line,
-    open: Line,
-    /// Nothing that is still to be read was written before this.
-    drained: Duration,
-    /// When a pause ended in which the pipe filled up, until `drained` has moved past it.
-    resumed: Option<Duration>,
+    line: Line,
+    /// Whether that still lacks its end.
+    is_open: bool,
 }
 
 impl<'a> Inbox<'a> {
     pub fn new(fd: BorrowedFd<'a>) -> Self {
-        let (pipe, now) = (Pipe::new(fd), since_boot());
-        let is_empty = is_ready(fd, PollFlags::IN).is_ok_and(|is_ready| !is_ready);
-        let drained = if is_empty { now } else { Duration::ZERO };
-        Self { pipe, copies: [drained; 2].map(Lines::new) }
+        Self { fd, chunk: vec![0; READ_BYTES], room: READ_BYTES, copies: Default::default() }
     }
 
-    /// Takes in what has come, unless it has a backlog. It never waits, and returns false at the end of the input,
-    /// when at most one line is left.
+    /// Reads once, and waits if nothing has come. All lines must have been taken. It returns false at the end of the
+    /// input, when at most one line is left.
     pub fn receive(&mut self) -> io::Result<bool> {
-        if self.has_backlog() {
-            return Ok(true);
+        let room = (LINES_HELD * self.copies[0].line.bytes.len()).min(WIDEST);
+        if room > self.room {
+            self.room = room;
+            if fcntl_getpipe_size(self.fd).is_ok_and(|size| size < room) {
+                _ = fcntl_setpipe_size(self.fd, room);
+            }
         }
-        let now = since_boot();
-        let batch = self.pipe.read(now)?;
-        let end = Batch { bytes: b"\n", is_all: true, full_until: None };
-        self.copies.iter_mut().for_each(|it| it.take(batch.unwrap_or(end), now));
-        Ok(batch.is_some())
-    }
-
-    /// Whether some of what it has taken in is still to be given out.
-    pub fn has_backlog(&self) -> bool {
-        self.copies.iter().any(|it| it.split < it.batch.len())
+        let length = rustix::io::retry_on_intr(|| rustix::io::read(self.fd, &mut self.chunk[..]))?;
+        let bytes = if length == 0 { b"\n" } else { &self.chunk[..length] };
+        for copy in &mut self.copies {
+            bytes.clone_into(&mut copy.batch);
+            copy.split = 0;
+        }
+        Ok(length > 0)
     }
 
     /// Each channel's copy of the next line, if it has one.
@@ -89,41 +79,18 @@ impl Line {
 }
 
 impl Lines {
-    fn new(drained: Duration) -> Self {
-        Self { drained, ..Self::default() }
-    }
-
-    /// For a look at the pipe that began at `now`.
-    fn take(&mut self, Batch { bytes, is_all, full_until }: Batch, now: Duration) {
-        bytes.clone_into(&mut self.batch);
-        (self.split, self.since) = (0, self.drained);
-        self.resumed = self.resumed.or(full_until.filter(|&it| it > self.drained + LEASE));
-        if is_all && self.resumed.is_none_or(|resumed| now >= resumed + SETTLING) {
-            (self.drained, self.resumed) = (now, None);
-        }
-    }
-
     fn next(&mut self) -> Option<&Line> {
-        let Self { open, whole, .. } = self;
+        let line = &mut self.line;
         for piece in self.batch[self.split..].split_inclusive(|&byte| byte == b'\n') {
             self.split += piece.len();
-            if open.bytes.is_empty() {
-                (open.number, open.since) = (open.number + 1, self.since);
+            if !std::mem::replace(&mut self.is_open, !piece.ends_with(b"\n")) {
+                line.bytes.clear();
+                line.number += 1;
             }
-            let room = MAX_LINE + 1 - open.bytes.len();
-            open.bytes.extend_from_slice(&piece[..piece.len().min(room)]);
-            if !piece.ends_with(b"\n") {
-                break;
-            }
-            let is_blank = open.text().is_ok_and(<[u8]>::is_empty);
-            if !is_blank {
-                open.is_repeat = open.bytes == whole.bytes;
-                std::mem::swap(open, whole);
-                open.number = whole.number;
-            }
-            open.bytes.clear();
-            if !is_blank {
-                return Some(whole);
+            let room = MAX_LINE + 1 - line.bytes.len();
+            line.bytes.extend_from_slice(&piece[..piece.len().min(room)]);
+            if !self.is_open && !line.text().is_ok_and(<[u8]>::is_empty) {
+                return Some(line);
             }
         }
         None
@@ -137,68 +104,22 @@ mod tests {
     use std::os::fd::AsFd;
 
     #[test]
-    fn a_line_is_never_taken_for_younger_than_it_is() {
+    fn lines_come_whole_and_numbered_however_they_are_written() {
         let (reader, mut writer) = io::pipe().unwrap();
-        let mut inbox = Inbox::new(reader.as_fd());
-        let mut times = Vec::new();
-        let mut receive = |inbox: &mut Inbox| {
+        let (mut inbox, mut lines) = (Inbox::new(reader.as_fd()), Vec::new());
+        let mut receive = || {
             let is_open = inbox.receive().unwrap();
             while let [Some(line), _] = inbox.next_line() {
-                times.push((line.text().unwrap().to_vec(), line.since));
+                lines.push(format!("{} {}", line.number, line.text().unwrap().escape_ascii()));
             }
             is_open
         };
-        writer.write_all(b"a\r\n\nb").unwrap();
-        let written = since_boot();
-        std::thread::sleep(2 * LEASE);
-        receive(&mut inbox);
-        std::thread::sleep(2 * SETTLING);
-        let settled = since_boot();
-        receive(&mut inbox);
-        writer.write_all(b"c\nd").unwrap();
+        for piece in ["a\r\n\nb", "c\nd"] {
+            writer.write_all(piece.as_bytes()).unwrap();
+            assert!(receive());
+        }
         drop(writer);
-        assert!(receive(&mut inbox) && !receive(&mut inbox));
-        let [(a, at_a), (bc, at_bc), (d, at_d)] = &times[..] else { panic!("{times:?}") };
-        assert_eq!([&a[..], bc, d], [&b"a"[..], b"bc", b"d"]);
-        assert!(*at_a <= written && *at_bc <= written && *at_d >= settled);
-    }
-
-    /// Whether a line that is written just after the first look that follows a pause is dated from after that pause.
-    fn is_fresh_after_pause(backlog: usize) -> bool {
-        let (reader, mut writer) = io::pipe().unwrap();
-        let mut inbox = Inbox::new(reader.as_fd());
-        let most = rustix::pipe::fcntl_getpipe_size(&reader).unwrap();
-        writer.write_all(&b"a\n".repeat(backlog.min(most / 2))).unwrap();
-        std::thread::sleep(LEASE + SETTLING);
-        let resumed = since_boot();
-        inbox.receive().unwrap();
-        while inbox.next_line()[0].inspect(|it| assert!(it.since + LEASE < resumed)).is_some() {}
-        writer.write_all(b"b\n").unwrap();
-        inbox.receive().unwrap();
-        inbox.next_line()[0].unwrap().since >= resumed
-    }
-
-    #[test]
-    fn a_line_from_after_a_pause_is_fresh_unless_a_full_pipe_may_have_held_it_up() {
-        assert!(is_fresh_after_pause(25));
-        assert!(!is_fresh_after_pause(usize::MAX));
-    }
-
-    #[test]
-    fn a_pause_inside_a_look_hides_no_full_pipe() {
-        let (mut lines, second) = (Lines::new(Duration::ZERO), Duration::from_secs(1));
-        let batch = |full_until| Batch { bytes: b"a\n", is_all: true, full_until };
-        lines.take(batch(Some(second)), Duration::ZERO);
-        (0..2).for_each(|_| lines.take(batch(None), second));
-        assert_eq!(lines.next().unwrap().since, Duration::ZERO);
-    }
-
-    #[test]
-    fn a_line_that_was_waiting_before_this_process_began_has_expired() {
-        let (reader, mut writer) = io::pipe().unwrap();
-        writer.write_all(b"a\n").unwrap();
-        let (written, mut inbox) = (since_boot(), Inbox::new(reader.as_fd()));
-        inbox.receive().unwrap();
-        assert!(inbox.next_line().iter().all(|it| it.as_ref().unwrap().since + LEASE <= written));
+        assert!(!receive());
+        assert_eq!(lines, ["1 a", "3 bc", "4 d"]);
     }
 }

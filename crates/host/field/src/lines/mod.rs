@@ -5,31 +5,27 @@
 
 mod inbox;
 mod outbox;
-mod pipe;
 mod readback;
-mod room;
 mod scan;
+mod scans;
 mod sink;
 
+pub use scan::TAKEN;
 pub use sink::can_confirm;
 
 use crate::{Driver, Stream};
-use inbox::Inbox;
 use outbox::Outbox;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use scan::Parser;
+use scans::Scans;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
 /// How long an output may wait to be noticed. A scan is noticed at once.
 const POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 /// The same with no stream to follow, or on a [small machine](crate::is_small_machine), where each look takes time from
-/// the controllers. A scan may count as older by this much.
+/// the controllers.
 const SLOW_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 4_000_000 };
-/// How long a backlog of scans is worked on, before the outputs have their turn.
-const TURN: Duration = Duration::from_millis(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -69,14 +65,12 @@ fn exchange(
     outbox: &mut Outbox,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
-    let mut inbox = program.scans.map(Inbox::new);
-    let mut parsers = Default::default();
+    let (mut scans, mut has_scans) = (program.scans.map(Scans::new), false);
     let period = if is_deaf || crate::is_small_machine() { SLOW_POLL } else { POLL };
     while !stop.load(Ordering::Relaxed) {
-        if let Some(inbox) = &mut inbox {
-            let (looked, is_open) = (crate::since_boot(), inbox.receive()?);
-            write_scans(driver, inbox, &mut parsers, program)?;
-            driver.a.note_queue(looked)?;
+        if let Some(scans) = scans.as_mut().filter(|_| has_scans) {
+            let is_open = scans.receive()?;
+            scans.write(driver, program)?;
             if !is_open {
                 break;
             }
@@ -101,67 +95,16 @@ fn exchange(
         let outputs = (!is_deaf).then(|| PollFd::from_borrowed_fd(program.outputs, room));
         let scans = program.scans.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         let mut ready = Vec::from_iter(outputs.into_iter().chain(scans));
-        let has_backlog = inbox.as_ref().is_some_and(Inbox::has_backlog);
-        match poll(&mut ready, Some(&if has_backlog { Timespec::default() } else { period })) {
+        match poll(&mut ready, Some(&period)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(errno) => return Err(Error::Io(errno.into())),
         }
+        has_scans =
+            program.scans.is_some() && ready.last().is_some_and(|it| !it.revents().is_empty());
         // Beside a standby it writes nothing, and so would never meet a broken pipe.
         if !is_deaf && ready[0].revents().intersects(PollFlags::ERR | PollFlags::HUP) {
             return Err(outbox::unread().into());
         }
-    }
-    Ok(())
-}
-
-/// Takes the lines that have come, for one turn or up to one that is refused. Each channel parses its own copy. Every
-/// line's trains are counted, and the controllers are shown the last.
-fn write_scans(
-    driver: &mut Driver,
-    inbox: &mut Inbox,
-    [parser_a, parser_b]: &mut [Parser; 2],
-    program: &mut Program,
-) -> Result<(), crate::Error> {
-    let (began, mut taken, mut refusal) = (Instant::now(), None, None);
-    loop {
-        let [a, b] = inbox.next_line();
-        driver.note_agreement(a.is_some() == b.is_some());
-        let Some((a, b)) = a.zip(b) else { break };
-        if taken.is_some() && a.is_repeat && b.is_repeat {
-            taken = Some([a.since, b.since]);
-            // Such a line takes less time than a look at the clock.
-            if a.number % 256 != 0 {
-                continue;
-            }
-        } else {
-            let [names_a, names_b] = driver.names();
-            let scans = [
-                parser_a.parse::<0>(names_a, a.text(), a.since),
-                parser_b.parse::<1>(names_b, b.text(), b.since),
-            ];
-            driver.note_agreement(scans[0].is_ok() == scans[1].is_ok());
-            let outcome = match scans {
-                [Ok(a), Ok(b)] => {
-                    driver.count_scan([a, b], taken.is_some()).map_err(|it| it.to_string())
-                }
-                [Err(cause), _] | [_, Err(cause)] => Err(cause),
-            };
-            match outcome {
-                Ok(()) => taken = Some([a.since, b.since]),
-                Err(cause) => refusal = Some((a.number, cause)),
-            }
-        }
-        if refusal.is_some() || began.elapsed() >= TURN {
-            break;
-        }
-    }
-    driver.soundness()?;
-    taken.map_or(Ok(()), |taken| driver.show_scan(taken))?;
-    if let Some((number, mut cause)) = refusal {
-        if driver.lose_scan() {
-            cause += "; later lines renew nothing until each input has been named again";
-        }
-        (program.refused)(number, &cause);
     }
     Ok(())
 }

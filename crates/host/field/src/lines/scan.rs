@@ -1,7 +1,8 @@
-//! One line as a scan: `{"track_17": true, "train_3.speed": 12, "train_4": {"speed": 9}}`.
+//! One line as a scan: `{"@taken_ms": 9120378, "track_17": true, "train_3.speed": 12, "train_4": {"speed": 9}}`.
 
 use super::readback::{has_parts, is_parsed, is_string};
 use crate::Input;
+use crate::clock::Moment;
 use crate::driver::{Names, Readings};
 use crate::tape::keep_apart;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
@@ -10,6 +11,10 @@ use std::borrow::Cow;
 use std::fmt;
 use std::time::Duration;
 
+/// The key of a line's time. No input can have such a name.
+pub const TAKEN: &str = "@taken_ms";
+const REMEDY: &str =
+    "read CLOCK_BOOTTIME before the sensors, and give its milliseconds, rounded down";
 /// Deeper than any type, and shallow enough that parsing each level again stays cheap.
 const MAX_DEPTH: usize = 32;
 
@@ -17,23 +22,30 @@ const MAX_DEPTH: usize = 32;
 pub struct Parser {
     scan: Readings,
     named: Vec<Input>,
+    /// The latest time that a line has had.
+    latest: Duration,
 }
 
 impl Parser {
-    /// Gives the whole scan, or the first thing that is wrong with it.
+    /// Gives the whole scan, or the first thing that is wrong with it. The line was read before that `moment`.
     pub fn parse<const CHANNEL: u8>(
         &mut self,
         names: &dyn Names,
         line: Result<&[u8], String>,
-        taken: Duration,
+        moment: Moment,
     ) -> Result<&Readings, String> {
         keep_apart::<CHANNEL>();
-        self.scan.taken = taken;
         self.scan.values.clear();
         self.named.clear();
-        members::<CHANNEL>(line?)?
-            .iter()
-            .try_for_each(|(Name(name), it)| self.add::<CHANNEL>(names, name, it.get(), 0))?;
+        let mut time = None;
+        for (Name(name), it) in &members::<CHANNEL>(line?)? {
+            if name != TAKEN {
+                self.add::<CHANNEL>(names, name, it.get(), 0)?;
+            } else if time.replace(it.get()).is_some() {
+                return Err(format!("`{TAKEN}` is named twice"));
+            }
+        }
+        self.scan.taken = self.date::<CHANNEL>(time, moment)?;
         self.named.sort_unstable();
         match self.named.windows(2).find(|pair| pair[0] == pair[1]) {
             Some(pair) => {
@@ -41,6 +53,29 @@ impl Parser {
             }
             None => Ok(&self.scan),
         }
+    }
+
+    fn date<const CHANNEL: u8>(
+        &mut self,
+        json: Option<&str>,
+        moment: Moment,
+    ) -> Result<Duration, String> {
+        keep_apart::<CHANNEL>();
+        let json = json.ok_or_else(|| format!("it has no `{TAKEN}`: {REMEDY}"))?;
+        let fault =
+            |what: String| format!("`{TAKEN}` is {}, {what}: {REMEDY}", trace::excerpt(json));
+        let time = milliseconds(json).ok_or_else(|| fault("which is no plain number".into()))?;
+        let Some(taken) = moment.of_past(time) else {
+            return Err(fault(format!("and the clock is only at {}", moment.boottime.as_millis())));
+        };
+        if time < self.latest {
+            return Err(fault(format!(
+                "and an earlier line had {}",
+                self.latest.as_micros() as f64 / 1e3
+            )));
+        }
+        self.latest = time;
+        Ok(taken)
     }
 
     fn add<const CHANNEL: u8>(
@@ -86,6 +121,17 @@ impl Parser {
         self.scan.values.push((input, bits));
         Ok(())
     }
+}
+
+/// Of digits, perhaps with a fraction. It uses no library, so each channel has its own code for it.
+#[inline(always)]
+fn milliseconds(json: &str) -> Option<Duration> {
+    let (whole, fraction) = json.split_once('.').unwrap_or((json, ""));
+    json.bytes().all(|it| it.is_ascii_digit() || it == b'.').then_some(())?;
+    let mut digits = whole.bytes().chain(fraction.bytes().chain([b'0'; 3]).take(3));
+    let micros =
+        digits.try_fold(0u64, |all, it| all.checked_mul(10)?.checked_add((it - b'0').into()));
+    Some(Duration::from_micros(micros.unwrap_or(u64::MAX)))
 }
 
 fn members<const CHANNEL: u8>(json: &[u8]) -> Result<Vec<(Name<'_>, &RawValue)>, String> {

@@ -119,10 +119,10 @@ fn in_a_run_a_link_falls_while_its_output_stalls_and_nothing_else_waits() {
     site.signal("west", Signal::CONT);
     await_value(&site, "run", "aspect_e", "Green");
 
-    let runs = heard(&site, "run").len();
     signal(linker_of(&run), Signal::KILL);
-    let heard = eventually("a new linker has broken the watch", || {
-        Some(heard(&site, "run")).filter(|it| it.len() > runs)
+    let tick = site.count("run") + 25;
+    let heard = eventually("a new linker carries it on", || {
+        Some(heard(&site, "run")).filter(|it| it.concat().last() > Some(&tick))
     });
     assert!(heard.concat().is_sorted());
     site.ok("stop --dir run");

@@ -59,7 +59,7 @@ struct Sensors<'a> {
 
 impl Sensors<'_> {
     fn scan(&mut self) -> Vec<u8> {
-        let mut fields = Vec::new();
+        let mut fields = vec![format!("\"@taken_ms\": {}", now() / 1_000)];
         for (Column { name, kind }, bits) in self.columns.iter().zip(&mut self.values) {
             let (next, count) = step(kind, *bits);
             if self.rng.random_ratio(1, if count < 50 { SCANS_A_FLIP } else { SCANS_A_STEP }) {

@@ -11,7 +11,6 @@
 
 pub mod crosscheck;
 mod host;
-pub mod sources;
 
 pub use host::{Files, install_client, write_client};
 pub use node::hold::{Limit, Ramp};

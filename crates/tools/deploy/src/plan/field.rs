@@ -415,8 +415,7 @@ impl HostBundle {
 
     /// Gives it to them again, if it has been deleted, damaged or put back.
     pub fn mend_field(&self, json: &[u8]) -> Result<(), Error> {
-        let text = catalogue::text(&self.data, json).at(&self.data)?;
-        if catalogue::is_lost(&self.data, &text) { self.open_field(json) } else { Ok(()) }
+        if catalogue::is_lost(&self.data, json) { self.open_field(json) } else { Ok(()) }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use super::closing::{Remains, connect};
 use super::crosscheck::{Crosscheck, Digests, Order};
-use super::hosts::Hosts;
-use super::sources::Sources;
+use super::hosts::{Hosts, hosts_of};
+use super::ledgers::Ledgers;
 use super::standstill::await_movement;
 use super::{Change, Course, PATIENCE, is_gone};
 use crate::ends::Ends;
@@ -31,7 +31,7 @@ struct Attempts<'a, 'b> {
     planned: &'b Planned,
     next: &'b NextPlan,
     crosscheck: Crosscheck<'b>,
-    sources: Sources,
+    ledgers: Ledgers,
     /// The files of all hosts, and those of a client.
     parcels: [Volume; 2],
     /// Where the old plan is to end, and once it has closed, the first tick that any stream lacks.
@@ -65,7 +65,7 @@ impl Closed {
 
 /// Whether it may come of a slow moment, of a log that has moved after all, or of the era that opens then.
 fn may_pass(error: &Error) -> bool {
-    use Error::{Client, LateTrain, NotEnded, Overrun, Reopened, Unfounded, Unwatched};
+    use Error::{Client, NotEnded, Overrun, Reopened, Unfounded};
     matches!(
         error,
         Overrun(_)
@@ -73,9 +73,6 @@ fn may_pass(error: &Error) -> bool {
             | Reopened(_)
             | NotEnded { .. }
             | Unfounded { .. }
-            | Unwatched { .. }
-            | LateTrain(_)
-            | Error::Uncounted { .. }
             | Client(client::Error::Unavailable { .. })
     ) || is_gone(error)
 }
@@ -88,16 +85,13 @@ pub fn make(
     tell: Tell,
 ) -> Result<u64, Error> {
     let cluster = change.timeline.cluster;
-    let carried = match &change.course {
-        Course::Even(carry) => carry.inputs().collect(),
-        Course::Uneven { .. } => vec![None; planned.graph.inputs.len()],
-    };
+    let ledgers = change.ledgers(planned, &next.field, |it| hosts_of(&next.manifest, it).collect());
     let mut attempts = Attempts {
         change,
         planned,
         next,
         crosscheck: Crosscheck::new(cluster, next, order),
-        sources: Sources::new(cluster, next, &carried),
+        ledgers,
         parcels: [pack(&next.hosts, Vec::new()), pack(&next.client, Vec::new())],
         tick: 0,
         ticks: Vec::new(),
@@ -172,16 +166,13 @@ impl Attempts<'_, '_> {
     fn work(&mut self, hosts: &Hosts, task: Task) -> Result<Event, Error> {
         let outcome = match task {
             Task::Prepare => self.prepare(hosts).map(Event::Prepared),
-            Task::Count => {
-                self.sources.begin(hosts);
-                Ok(Event::Counted(
-                    self.next.hosts.clone(),
-                    hosts.faulty(self.change.timeline.cluster)?,
-                ))
-            }
+            Task::Count => Ok(Event::Counted(
+                self.next.hosts.clone(),
+                hosts.faulty(self.change.timeline.cluster)?,
+            )),
             Task::CatchUp => self.catch_up(hosts).map(Event::CaughtUp),
             Task::Close => self.close(hosts),
-            Task::Confirm => return self.confirm(hosts).map(|()| Event::Confirmed),
+            Task::Confirm => return self.confirm().map(|()| Event::Confirmed),
         };
         // A still later start opens another era, in which the recorders refuse the ending.
         let must_look = outcome.as_ref().map_or_else(may_pass, |_| task == Task::Close);
@@ -210,8 +201,7 @@ impl Attempts<'_, '_> {
     }
 
     fn catch_up(&mut self, hosts: &Hosts) -> Result<Limit, Error> {
-        let Self { change, planned, crosscheck, sources, tell, .. } = self;
-        sources.meet(hosts)?;
+        let Self { change, planned, crosscheck, tell, .. } = self;
         change.keep_up(*tell)?;
         let (tick, needed, limit) = if let Course::Even(_) = change.course {
             let (groups, pace) = change.bring_together(planned, hosts, *tell)?;
@@ -220,8 +210,6 @@ impl Attempts<'_, '_> {
                 let Change { judge, timeline, old, .. } = change;
                 judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
             })?;
-            // That may have taken long, and a new driver may have begun meanwhile.
-            sources.hear(hosts)?;
             // A silent recorder may delay this by seconds, so no stream is held for it.
             change.timeline.archive.seal(0.., &Seal::Plain)?;
             change.catch_up()?;
@@ -249,23 +237,21 @@ impl Attempts<'_, '_> {
     fn close(&mut self, hosts: &Hosts) -> Result<Event, Error> {
         let (planned, next, tick, ahead) = (self.planned, self.next, self.tick, self.ahead.take());
         let [files, client] = self.parcels.each_ref().map(Volume::name);
-        let Self { change, crosscheck, sources, ticks, .. } = self;
+        let Self { change, crosscheck, ledgers, ticks, .. } = self;
         let is_even = matches!(change.course, Course::Even(_));
         hosts.connect_ahead();
         let end = || {
-            let (mut beside, inputs) = (connect(change.timeline.cluster)?, sources.positions());
+            let (mut beside, inputs) = (connect(change.timeline.cluster)?, ledgers.positions());
             let remains = |timeline: &mut Timeline, ends: &Ends| {
                 Remains::read((timeline, &mut beside), ends, &inputs)
             };
-            let (Remains { rests, ledgers }, mut handover) =
-                sources.hear_during(hosts.listener(), || match is_even {
-                    true => change.end_evenly(planned, ticks, remains),
-                    false => change.end_unevenly(planned, ahead, remains),
-                })?;
-            sources.hear(hosts)?;
-            sources.carry(&ledgers, planned, &mut handover.opening);
-            let (past, opening) = (&handover.past, handover.opening_for(next.manifest.zones.len()));
+            let (Remains { rests, ledgers: last }, mut handover) = match is_even {
+                true => change.end_evenly(planned, ticks, remains),
+                false => change.end_unevenly(planned, ahead, remains),
+            }?;
             let down = &hosts.down;
+            ledgers.carry(&last, |it| down.contains_key(&it), planned, &mut handover.opening);
+            let (past, opening) = (&handover.past, handover.opening_for(next.manifest.zones.len()));
             let openings = next.shares.par_iter().map(|it| {
                 let was_absent = down.contains_key(&it.host);
                 (it.host, deploy::Opening { was_absent, ..opening.for_share(it) })
@@ -307,11 +293,10 @@ impl Attempts<'_, '_> {
         Ok(Event::Closed(volumes, Ending { succession, eras, tally, arrivals }.into()))
     }
 
-    fn confirm(&mut self, hosts: &Hosts) -> Result<(), Error> {
+    fn confirm(&mut self) -> Result<(), Error> {
         let Closed { own, second, .. } = self.closed.as_mut().expect("the old plan has closed");
         let own = own.take().and_then(|it| it.join().expect("a read does not panic"));
-        self.crosscheck.compare(own, second)?;
-        self.sources.confirm(hosts)
+        self.crosscheck.compare(own, second)
     }
 
     fn tell_of_groups(&self) {

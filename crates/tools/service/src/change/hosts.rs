@@ -1,7 +1,6 @@
 //! Runs a [`Coordinator`] on the real network. It takes its steps in the background, so that it renews the leases while
 //! the caller does its tasks.
 
-use super::sources::Listener;
 use crate::{Error, Tell};
 use control::Coordinator;
 use control::coordinator::{
@@ -263,12 +262,6 @@ impl<'a> Hosts<'a> {
     }
 
     /// For the hosts that are up now.
-    pub fn listener(&self) -> Listener<'a> {
-        let (client, runtime) = (self.network.client.clone(), self.runtime.handle().clone());
-        let up = self.next.sites.keys().copied().filter(|host| !self.down.contains_key(host));
-        Listener { next: self.next, up: up.collect(), client, runtime }
-    }
-
     /// Sends a request for a cross-check. Planning may take minutes, so the host must show meanwhile that it lives.
     pub fn crosscheck(&self, host: u32, request: &crosscheck::Request) -> Reply {
         let (network, body, cause) =

@@ -10,11 +10,11 @@ mod crosschecker;
 mod endings;
 mod groups;
 mod hosts;
+mod ledgers;
 mod pacing;
 pub(crate) mod partition;
 pub(crate) mod present;
 mod properties;
-mod sources;
 mod standstill;
 mod used_ticks;
 

@@ -9,16 +9,18 @@
 
 mod cells;
 mod history;
+mod latch;
 mod limit;
-mod passage;
+#[cfg(test)]
+mod model_check;
 mod peer;
 mod trunk;
 
 pub use cells::{DATES_BYTES, REQUEST_BYTES_PER_SECOND, most_bytes_of_values};
+pub(super) use latch::{LastTrains, Latch};
 pub use limit::LinkLimit;
-pub(super) use passage::Passage;
 
-use super::{Saved, Watch};
+use super::Saved;
 use crate::age::{Dial, Echo, Stamp};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -40,8 +42,8 @@ const UNANSWERED: Duration = Duration::from_millis(80);
 const OUTDATED: Duration = Duration::from_secs(60);
 
 /// Stands for all on which the two ends of a link must agree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LinkId(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub(super) u64);
 
 impl LinkId {
     pub fn of(description: &[u8]) -> Self {
@@ -54,7 +56,7 @@ impl LinkId {
 pub struct Producer(u64);
 
 /// Tells a controller's links apart by their producers. Two that are alike by chance only wait for each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Trunk(pub(super) u16);
 
 impl Trunk {
@@ -103,17 +105,20 @@ impl LinkedInput {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Relayed {
     pub bits: u64,
-    pub watch: Watch,
     /// With the value's birth. None if the value must not be latched.
     pub dated: Option<(Duration, SourceTick)>,
 }
 
 /// Where a value stands in its output's stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SourceTick {
+    pub link: LinkId,
     pub tick: u64,
     /// The output had the value at every tick from here on.
     pub since: u64,
+    /// The `trains` have every one that began after this tick.
+    pub whole_from: u64,
+    pub trains: LastTrains,
     /// As [`Saved::lag_ms`].
     pub lag_ms: u16,
     pub trunk: Trunk,
@@ -122,8 +127,6 @@ pub struct SourceTick {
 /// Both ends of all links of one host. The caller numbers the hosts, this one included, from 0.
 #[derive(Clone, Debug)]
 pub struct Linker {
-    /// For the next watch that it begins.
-    boot: u64,
     dial: Dial,
     limit: LinkLimit,
     outputs: BTreeMap<LinkId, History>,
@@ -140,7 +143,6 @@ impl Linker {
     /// `nonce` is random.
     pub fn new(nonce: u64) -> Self {
         Self {
-            boot: nonce,
             dial: Dial::new(nonce),
             limit: LinkLimit::default(),
             outputs: BTreeMap::new(),
@@ -163,10 +165,9 @@ impl Linker {
     ) {
         let known = self.trunks.drain(..).flat_map(|it| it.0).map(|it| (it.input.number, it));
         let known = BTreeMap::from_iter(known);
-        self.boot = self.boot.wrapping_add(1);
         let counter = |input: LinkedInput| {
             let kept = known.get(&input.number).filter(|it| it.input == input);
-            kept.copied().unwrap_or(Counter::new(input, self.boot))
+            kept.copied().unwrap_or(Counter::new(input))
         };
         self.trunks.extend(inputs.map(|inputs| Trunks(inputs.into_iter().map(counter).collect())));
         self.trunks.iter_mut().for_each(Trunks::sort);

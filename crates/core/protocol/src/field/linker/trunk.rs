@@ -3,8 +3,7 @@
 //! Only the values say which links those are, since their outputs may move without the reader's plan.
 
 use super::history::{Entry, History};
-use super::{LinkId, LinkedInput, Producer, Relayed, SourceTick};
-use crate::field::Watch;
+use super::{LastTrains, LinkId, LinkedInput, Producer, Relayed, SourceTick};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -18,13 +17,14 @@ const RESERVE: Duration = Duration::from_millis(60);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Trunks(pub Vec<Counter>);
 
-/// Goes through every tick of a link, and counts its trains.
+/// Goes through every tick of a link, and notes where its trains begin.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Counter {
     pub input: LinkedInput,
     /// The last tick that it has counted, and the restores before that.
     counted: Option<(Entry, u64)>,
-    watch: Watch,
+    whole_from: u64,
+    trains: LastTrains,
     /// Whether that is the trunk's tick.
     is_in_step: bool,
     /// None until a tick has been heard.
@@ -56,7 +56,7 @@ impl Trunks {
         let shown =
             trunks.filter(move |it| has_begun(if it[0].producer.is_some() { it } else { &self.0 }));
         shown.flatten().map(|it| {
-            let unheard = Relayed { bits: it.input.safe, watch: it.watch, dated: None };
+            let unheard = Relayed { bits: it.input.safe, dated: None };
             (it.input.number, it.reading().unwrap_or(unheard))
         })
     }
@@ -92,11 +92,12 @@ fn advance(
 }
 
 impl Counter {
-    pub fn new(input: LinkedInput, boot: u64) -> Self {
+    pub fn new(input: LinkedInput) -> Self {
         Self {
             input,
             counted: None,
-            watch: Watch::begin(boot, false),
+            whole_from: 0,
+            trains: LastTrains::default(),
             is_in_step: false,
             producer: None,
         }
@@ -106,22 +107,35 @@ impl Counter {
         self.counted.filter(|it| it.1 == history.restores).map(|it| it.0.saved.tick)
     }
 
-    fn count_to(&mut self, tick: u64, history: &History) {
+    pub fn count_to(&mut self, tick: u64, history: &History) {
         let (entries, last) = (&history.entries, self.last_tick(history));
         let end = entries.binary_search_by_key(&tick, |it| it.saved.tick).ok();
         let Some(end) = end.filter(|_| last <= Some(tick)) else {
             self.is_in_step = false;
             return;
         };
-        let first = last.map_or(end, |last| entries.partition_point(|it| it.saved.tick < last));
+        let first = last.map_or(0, |last| entries.partition_point(|it| it.saved.tick < last));
         for &entry in entries.range(first..=end) {
-            let reads_safe = self.input.is_safe(entry.saved.bits);
-            let has_gap = self.last_tick(history).is_none_or(|last| last + 1 < entry.since);
-            self.watch.lapses += u64::from(has_gap);
-            if self.counted.is_some() {
-                self.watch.scan(reads_safe);
+            let last = self.counted.replace((entry, history.restores));
+            let Some((Entry { saved: last, .. }, _)) = last.filter(|it| it.1 == history.restores)
+            else {
+                (self.whole_from, self.trains) = (entry.since, LastTrains::default());
+                continue;
+            };
+            let (tick, is_safe) = (entry.saved.tick, |bits| self.input.is_safe(bits));
+            let has_gap = last.tick + 1 < entry.since;
+            let has_train = !has_gap && is_safe(entry.saved.bits) && !is_safe(last.bits);
+            // Such a train began just after the last tick, even if ticks are missing since.
+            let steps = [(1, has_train), (tick.saturating_sub(last.tick + 1), false)];
+            let mut at = last.tick;
+            for (ticks, has_train) in steps.into_iter().filter(|_| tick > last.tick) {
+                at += ticks;
+                let forgotten = self.trains.advance(ticks, has_train).map(|ago| at - ago);
+                self.whole_from = self.whole_from.max(forgotten.unwrap_or(0));
             }
-            (self.watch.reads_safe, self.counted) = (reads_safe, Some((entry, history.restores)));
+            if has_gap {
+                self.whole_from = entry.since;
+            }
         }
         self.is_in_step = true;
     }
@@ -129,14 +143,16 @@ impl Counter {
     pub fn reading(&self) -> Option<Relayed> {
         let (Entry { saved, since, producer }, _) = self.counted?;
         let source = SourceTick {
+            link: self.input.link,
             tick: saved.tick,
             since,
+            whole_from: self.whole_from,
+            trains: self.trains,
             lag_ms: saved.lag_ms,
             trunk: self.producer.unwrap_or(producer).trunk(),
         };
         Some(Relayed {
-            bits: saved.bits,
-            watch: self.watch,
+            bits: if self.input.is_safe(saved.bits) { self.input.safe } else { saved.bits },
             dated: saved.born.filter(|_| self.is_in_step).map(|born| (born, source)),
         })
     }
@@ -151,7 +167,7 @@ mod tests {
     fn a_new_linker_that_shows_one_link_of_a_trunk_withdraws_those_that_it_has_not_heard() {
         let input =
             |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
-        let mut trunk = Trunks([0, 1].map(|it| Counter::new(input(it), 1)).into());
+        let mut trunk = Trunks([0, 1].map(|it| Counter::new(input(it))).into());
         let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
         trunk.advance(&histories, |_, _| true);
         assert_eq!(trunk.readings().count(), 0);
@@ -170,7 +186,7 @@ mod tests {
     fn a_link_that_returns_behind_the_others_of_its_trunk_rejoins_them() {
         let links = [LinkId(0), LinkId(1)];
         let counter = |link: LinkId| {
-            Counter::new(LinkedInput { number: link.0 as usize, link, safe: 0, is_real: false }, 1)
+            Counter::new(LinkedInput { number: link.0 as usize, link, safe: 0, is_real: false })
         };
         let (mut trunk, mut shown) = (Trunks(links.map(counter).into()), Vec::new());
         let mut histories = BTreeMap::from(links.map(|it| (it, History::default())));
@@ -204,7 +220,7 @@ mod tests {
         let input =
             |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
         for lead_ms in [0, 30, 200] {
-            let mut trunk = Trunks([0, 1].map(|it| Counter::new(input(it), 1)).into());
+            let mut trunk = Trunks([0, 1].map(|it| Counter::new(input(it))).into());
             let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
             for tick in 50..150 {
                 // The link that ends has readings that are younger by `lead_ms`.
@@ -234,7 +250,7 @@ mod tests {
     fn links_show_one_tick_for_just_as_long_as_their_outputs_share_a_controller() {
         let input =
             |number| LinkedInput { number, link: LinkId(number as u64), safe: 0, is_real: false };
-        let mut trunks = Trunks([0, 1].map(|it| Counter::new(input(it), 1)).into());
+        let mut trunks = Trunks([0, 1].map(|it| Counter::new(input(it))).into());
         let mut histories = BTreeMap::from([0, 1].map(|it| (LinkId(it), History::default())));
         // The second output is three ticks ahead, and moves to the first one's controller and away again.
         for (ticks, moved_to, shown) in

@@ -58,6 +58,17 @@ fn a_link_rides_through_a_takeover_at_either_end() {
 }
 
 #[test]
+fn a_link_rides_through_a_takeover_by_an_instance_whose_linker_has_only_just_started() {
+    for seed in 0..8 {
+        assert_rides_through(seed, |it| {
+            it.restart_linker(2 * READER + 1);
+            it.run(40);
+            it.areas[READER].kill(HOME);
+        });
+    }
+}
+
+#[test]
 fn a_link_rides_through_the_death_of_a_leader_whose_last_ticks_are_in_a_snapshot_and_were_never_sent()
  {
     for seed in 0..24 {
@@ -242,6 +253,32 @@ fn a_busy_link_latches_each_train_once_again_after_its_leaders_linker_has_missed
         let rows = boundary.rows(boundary.now_ms() - 6_000);
         let passed = (rows.last().unwrap().count.unwrap() - rows[0].count.unwrap()) / headway;
         assert!(trains(&rows).abs_diff(passed) <= 1, "seed {seed}: {} for {passed}", trains(&rows));
+    }
+}
+
+#[test]
+fn a_busy_link_whose_linkers_lag_each_other_by_several_trains_latches_each_once() {
+    for seed in 0..6 {
+        let mut boundary = Boundary::with_a_train_every(4 + seed, seed);
+        for ms in (10..=200).step_by(5) {
+            boundary.hosts[2 * READER].delay_ms = ms..ms + 1;
+            boundary.run(60);
+        }
+        let from_ms = boundary.now_ms();
+        boundary.run(2_000 + 12 * seed);
+        boundary.areas[READER].kill(HOME);
+        boundary.run(4_000);
+        let rows = boundary.rows(from_ms);
+        // Whatever is owed at either end is shown by then.
+        let rests =
+            || rows.windows(3).filter(|it| it.iter().all(|it| !it.has_train)).map(|it| it[2]);
+        let [first, last] = [rests().next().unwrap(), rests().next_back().unwrap()];
+        let rows = Vec::from_iter(
+            rows.iter().copied().filter(|it| (first.at_ms..=last.at_ms).contains(&it.at_ms)),
+        );
+        let [from, to] = [first, last].map(|it| it.count.unwrap() / (4 + seed));
+        assert!(to > from + 10 && rows.iter().all(|it| it.count.is_some()), "seed {seed}");
+        assert_eq!(trains(&rows), to - from, "seed {seed}");
     }
 }
 

@@ -79,17 +79,19 @@ fn a_silence_is_a_break_also_while_no_instance_runs() {
 }
 
 #[test]
-fn a_train_in_a_scan_of_unknown_age_is_latched() {
-    let mut track = Track::new(1, false, 0.0);
-    track.train(50);
-    track.run(1_000);
-    let mut driver = track.cluster.driver(HOME, 0);
-    for bits in [OCCUPIED, 0] {
-        let reading = |input| Some(if input == 0 { bits } else { 0 });
-        driver.scan_late(Duration::ZERO, track.cluster.now_ns(), reading);
+fn a_successors_train_is_latched_unless_its_scan_is_from_before_its_predecessors_last() {
+    for (age_ms, trains) in [(0, 2), (1_000, 1)] {
+        let mut track = Track::new(1, false, 0.0);
+        track.train(50);
+        track.run(1_000);
+        let (mut driver, now_ns) = (track.cluster.driver(HOME, 0), track.cluster.now_ns());
+        for bits in [OCCUPIED, 0] {
+            let reading = |input| Some(if input == 0 { bits } else { 0 });
+            driver.scan_late(driver.clock(now_ns - age_ms * MILLISECOND), now_ns, reading);
+        }
+        track.drivers[0] = Some(driver);
+        assert_eq!(track.trains(), [trains, 0]);
     }
-    track.drivers[0] = Some(driver);
-    assert_eq!(track.trains(), [2, 0]);
 }
 
 #[test]

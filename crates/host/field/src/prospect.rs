@@ -1,61 +1,13 @@
-//! A host's part in a change that moves an input.
+//! A host's part in a change that gives it an input.
 //!
-//! The host that gains the input opens a port for it ahead, so that both hosts' drivers watch it for a
-//! while. `change` then [compares](protocol::field::Move) what they have counted.
+//! It opens a port for that input ahead, so that its driver has a reading, and its linker has the link, when the plan begins.
 
 use crate::catalogue::{self, Catalogue, Port, Prospect};
-use crate::opened::{Opened, Scope};
-use crate::{Error, Instance, since_boot};
-use cells::DriverSide;
-use protocol::field::{Sighting, latest_points};
-use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-
-/// One source of one input.
-#[derive(Serialize, Deserialize)]
-pub struct Found {
-    pub input: String,
-    pub instance: Instance,
-    /// Whether it is of the staged plan only.
-    pub is_ahead: bool,
-    pub sighting: Sighting,
-    /// Whether later scans may be waiting for its driver, as in the pipe of one that is paused.
-    pub has_queue: bool,
-}
-
-/// What the drivers in `dir` have counted of these inputs, and of any that share their ports.
-pub fn look(dir: &Path, staged: u64, inputs: Vec<String>) -> Result<Vec<Found>, Error> {
-    let (mut scope, mut found) = (Scope::new(dir, None), Vec::new());
-    scope.names = Some(inputs.into());
-    let host = match Opened::read(scope) {
-        Err(Error::NotStarted(_)) => return Ok(found),
-        opened => opened?,
-    };
-    let (catalogue, has_queue) = (host.catalogue(), crate::owners::queues(dir));
-    for (number, port) in host.ports().enumerate() {
-        let is_ahead = host.is_ahead(number);
-        if !port.path.exists() || is_ahead && catalogue.staged != Some(staged) {
-            continue;
-        }
-        let mut cells = DriverSide::open(&port.path, &port.shape().layout(), catalogue.run)?;
-        // A driver gives its queue up only after it has shown all that was in it.
-        let queues = port.inputs.iter().map(|&at| has_queue(port.instance, catalogue.numbers[at]));
-        let queues = queues.collect::<Result<Vec<_>, _>>()?;
-        let (points, now) = (latest_points(port.shape(), &mut cells), since_boot());
-        let inputs = port.inputs.iter().zip(points).zip(queues);
-        found.extend(inputs.filter_map(|((&at, point), has_queue)| {
-            let sighting =
-                point.map(|it| Sighting { watch: it.watch, age: now.saturating_sub(it.taken) })?;
-            let input = catalogue.inputs[at].column.name.clone();
-            Some(Found { input, instance: port.instance, is_ahead, sighting, has_queue })
-        }));
-    }
-    Ok(found)
-}
 
 fn read_catalogue(dir: &Path) -> io::Result<(Catalogue, u64)> {
     let file = File::open(dir.join(catalogue::FILE))?;
