@@ -215,7 +215,7 @@ impl Membership {
         self.opener.take_if(|opener| opener.has_closed_nobody());
     }
 
-    /// Promises an era, and gives up opening any other. The first reason stands, unless a doubt comes.
+    /// Promises an era, and gives up opening any lower one. The first reason stands, unless a doubt comes.
     pub fn promise(&mut self, era: Epoch, reason: Reason, tuning: &Tuning, now: Duration) {
         if era > self.promised {
             self.close(tuning, now);
@@ -223,7 +223,7 @@ impl Membership {
             self.reason =
                 self.reason.filter(|it| it.is_doubt() || !reason.is_doubt()).or(Some(reason));
         }
-        self.opener.take_if(|opener| opener.era() != era);
+        self.opener.take_if(|opener| opener.era() < era);
     }
 
     /// Takes note of a request, and returns the latest time that its sender had told before.

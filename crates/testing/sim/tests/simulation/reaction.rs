@@ -32,7 +32,8 @@ fn an_output_is_saved_with_its_controllers_input_and_a_neighbours_output_after_i
     let [x, y] = &cluster.saved().inputs[..] else { panic!("there are two inputs") };
     let [total, shared, far] = &cluster.saved().outputs[..] else { panic!("and three streams") };
     assert_eq!(total.times_ns[..100], x.times_ns[..100]);
-    assert_eq!(shared.times_ns[..100], y.times_ns[..100]);
+    // The first row that leaves a controller waits until its reader has started too.
+    assert_eq!(shared.times_ns[1..101], y.times_ns[1..101]);
     assert!(far.times_ns.iter().zip(&y.times_ns).all(|(output, input)| output > input));
 }
 
