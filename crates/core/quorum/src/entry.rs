@@ -44,6 +44,11 @@ impl<'a> Entry<&'a [u8]> {
         before.and(self.replay_from, self.payload) == self.digest
     }
 
+    /// About the bytes that it takes in a message.
+    pub(crate) fn cost(&self) -> usize {
+        32 + self.payload.len()
+    }
+
     pub fn owned(&self) -> Entry {
         let Self { replay_from, digest, payload } = *self;
         Entry { replay_from, digest, payload: Bytes::from_slice(payload) }

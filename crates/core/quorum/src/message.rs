@@ -54,7 +54,7 @@ impl Request {
         matches!(self.question, Question::Fetch(_) | Question::Examine { .. })
     }
 
-    /// Whether it may be as long as a controller's program, and take long to make.
+    /// Whether it may be as long as its reply, and both may take long.
     pub fn is_examination(&self) -> bool {
         matches!(self.question, Question::Examine { .. })
     }
@@ -205,6 +205,8 @@ pub(crate) struct EraStatus {
     pub is_content: bool,
     /// Whether it serves with a peer other than the asker.
     pub is_served: bool,
+    /// Whether it is at work on a replay.
+    pub is_replaying: bool,
     /// Whose turn it is, of those from which it has lately heard that an era is being opened.
     pub first_opener: Option<Address>,
     /// The latest time that the asker's start had told it before.

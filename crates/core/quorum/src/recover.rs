@@ -154,16 +154,19 @@ fn is_at_rest<S: Store>(nodes: &mut [(Recorder, &mut S)]) -> Result<bool, S::Err
     let reason = Reason { by: Address { zone: 0, seat: 0 }, cause: Cause::Stopped };
     let id = Epoch { counter: u64::MAX, nonce: 0 };
     let motion = Motion { id, unix_ms: 0, by: &by, reason, is_doubted };
+    let mut memo = Memo::default();
     loop {
         let zones = Vec::from_iter(disks.chunks(SEATS).map(Vec::from_iter));
-        let inquiries = match audit(&zones, &motion, &mut Memo::default()) {
+        let inquiries = match audit(&zones, &motion, &mut memo) {
             Err(Objection::Asks(inquiries)) => inquiries,
             outcome => return Ok(outcome.is_ok()),
         };
         for ((zone, seat), inquiry) in inquiries {
             let member = SEATS * zone + usize::from(seat);
             let (recorder, store) = &mut nodes[member];
-            disks[member].add(recorder.examine(*store, &inquiry)?);
+            if !recorder.examine(*store, &inquiry)?.is_some_and(|it| disks[member].add(it)) {
+                return Ok(false);
+            }
         }
     }
 }

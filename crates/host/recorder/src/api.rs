@@ -193,6 +193,9 @@ pub struct Status {
     pub phase: Phase,
     /// In which it serves. What it has said of one era stays true for all of that.
     pub era: Option<Epoch>,
+    /// Why that was opened, as a clause for the operator, if the reason arose in this zone.
+    #[serde(default)]
+    pub why: Option<String>,
     /// The last volume of its chain.
     pub head: Option<Name>,
     /// The base of that chain's floor.

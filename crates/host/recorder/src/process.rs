@@ -53,7 +53,8 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut core = core
         .on(config.machine())
         .auditing(config.image.audit(), crate::unix_ms())
-        .expecting(&config.committed);
+        .expecting(&config.committed)
+        .with_helper();
     if store.follow_footprint(&config.port)? {
         core = core.continuing();
     }
@@ -62,6 +63,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
 
     let runtime = net::runtime().map_err(Error::Thread)?;
     let peers = Peers::new(&config, runtime.handle().clone())?;
+    let helper = peers.helper()?;
     let mender = mender::spawn(&config, reader.clone(), runtime.handle().clone())?;
     let hosts = config.zones.values().flatten().map(|seat| seat.host).collect();
     let (standing, shown) = tokio::sync::watch::channel(core.standing());
@@ -92,7 +94,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let (mut timer, mut uptime) = (Timer::new(config.clock), Uptime::new());
     let logs = vec![Reach::default(); config.image.logs.len()];
     let mut readiness =
-        Readiness { phase: Phase::Starting { why: String::new() }, era: None, logs };
+        Readiness { phase: Phase::Starting { why: String::new() }, era: None, why: None, logs };
     let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
     let mut rank = None;
     let mut rank_as = |new| (rank.replace(new) != Some(new)).then(|| priority::raise(new));
@@ -110,6 +112,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 Message::Paused(peer) => core.note_life(peer),
                 Message::Arriving(peer) => core.note_arrival(peer),
                 Message::Request(request, asker) => questions.push((request, asker)),
+                Message::Done(done) => core.finish(done),
                 Message::Notice => alert_until = began + ALERT,
                 Message::Proposal(ending, eras, asker) => {
                     core.propose(ending.clone(), eras);
@@ -137,10 +140,12 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             store::say(format!("zone {zone} has written off its silent recorder in seat {seat}"));
         }
         requests.into_iter().for_each(|request| peers.send(request, core.era().is_some()));
-        if let Some((era, reason)) = core.era().zip(core.reason())
-            && readiness.era != Some(era)
-        {
-            store::say(format!("era {} has opened: {}", era.counter, config.describe(reason)));
+        if readiness.era != core.era() {
+            let why = core.reason().map(|it| (it.by.zone, config.describe(it)));
+            if let Some((era, (_, why))) = core.era().zip(why.as_ref()) {
+                store::say(format!("era {} has opened: {why}", era.counter));
+            }
+            readiness.why = why.filter(|it| it.0 == config.image.zone).map(|it| it.1);
         }
         if update(&mut readiness, &core, &config) {
             store.announce(readiness.clone());
@@ -159,6 +164,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             if let Some(reply) = core.answer(&mut store, &request)? {
                 let _ = asker.send(reply);
             }
+        }
+        while let Some(job) = core.next_job() {
+            helper.send(job).expect("a panic ends the process");
         }
         let serves = core.era().is_some();
         for (logs, asker) in wishes.try_iter().filter(|_| serves) {

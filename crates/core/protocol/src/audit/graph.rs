@@ -14,10 +14,36 @@ pub(super) struct Graph<'a> {
     buffers: Vec<(usize, &'a Buffer)>,
     /// By log.
     spans: Vec<Range<usize>>,
-    /// For each, the stages that read it, with their delays, and the mirrors that it fills.
-    takers: Vec<Vec<(usize, Tick)>>,
-    /// For each mirror, the copies of a stage that race to fill it.
-    fillers: Vec<Vec<usize>>,
+    /// For each, the stages that read it, and the mirrors that it fills.
+    takers: Edges,
+    /// The other way round. Those of a mirror are the copies of a stage that race to fill it.
+    givers: Edges,
+}
+
+/// For each buffer, some others with their delays.
+struct Edges {
+    ends: Vec<usize>,
+    all: Vec<(u32, u32)>,
+}
+
+impl Edges {
+    /// A country has hundreds of thousands of buffers, so they are sorted by counting.
+    fn new(buffers: usize, edges: impl Iterator<Item = (usize, usize, u32)> + Clone) -> Self {
+        let (mut ends, mut total) = (vec![0; buffers + 1], 0);
+        edges.clone().for_each(|(from, ..)| ends[from + 1] += 1);
+        ends.iter_mut().for_each(|it| (*it, total) = (total, total + *it));
+        let mut all = vec![(0, 0); total];
+        for (from, to, delay) in edges {
+            all[ends[from + 1]] = (to as u32, delay);
+            ends[from + 1] += 1;
+        }
+        Self { ends, all }
+    }
+
+    fn of(&self, buffer: usize) -> impl Iterator<Item = (usize, Tick)> {
+        let edges = self.all[self.ends[buffer]..self.ends[buffer + 1]].iter();
+        edges.map(|&(to, delay)| (to as usize, delay.into()))
+    }
 }
 
 impl<'a> Graph<'a> {
@@ -29,34 +55,39 @@ impl<'a> Graph<'a> {
             buffers.extend(summary.buffers.iter().map(|buffer| (zone, buffer)));
         }
         let number = |log: usize, buffer: u32| spans[log].clone().nth(buffer as usize);
-        let mut takers = vec![Vec::new(); buffers.len()];
-        let mut fillers = vec![Vec::new(); buffers.len()];
+        let mut edges = Vec::new();
         for (log, at) in (0..).zip(&spans).flat_map(|(log, it)| it.clone().map(move |at| (log, at)))
         {
             let Buffer { origin, exports, .. } = buffers[at].1;
             if let Origin::Stage(reads) = origin {
                 for &(read, delay) in reads {
-                    number(log, read)
-                        .into_iter()
-                        .for_each(|from| takers[from].push((at, delay.into())));
+                    edges.extend(number(log, read).map(|from| (from, at, delay)));
                 }
             }
             for mirror in
                 exports.iter().filter_map(|to| number(*places.get(&to.controller)?, to.buffer))
             {
-                takers[at].push((mirror, 0));
-                fillers[mirror].push(at);
+                edges.push((at, mirror, 0));
             }
         }
-        Self { buffers, spans, takers, fillers }
+        let takers = Edges::new(buffers.len(), edges.iter().copied());
+        let givers =
+            Edges::new(buffers.len(), edges.iter().map(|&(from, to, delay)| (to, from, delay)));
+        Self { buffers, spans, takers, givers }
+    }
+
+    /// The buffers that fill this one, if it is a mirror.
+    fn fillers(&self, at: usize) -> impl Iterator<Item = usize> {
+        let is_mirror = matches!(self.buffers[at].1.origin, Origin::Mirror);
+        self.givers.of(at).take_while(move |_| is_mirror).map(|(filler, _)| filler)
     }
 
     /// The zones that lack an input which some log rests on, or a snapshot that is recent enough.
     pub fn old_zones(&self) -> Vec<usize> {
         let mut old = self.zones_short_of(|_| true, |logged, _| logged);
         // A producer forgets a row only once its consumer has committed a snapshot that is past it.
-        for ((zone, mirror), fillers) in self.buffers.iter().zip(&self.fillers) {
-            let kept = fillers.iter().map(|&filler| self.buffers[filler].1.first).min();
+        for (at, (zone, mirror)) in self.buffers.iter().enumerate() {
+            let kept = self.fillers(at).map(|filler| self.buffers[filler].1.first).min();
             old.extend(kept.filter(|&kept| kept > mirror.first).map(|_| *zone));
         }
         old.into_iter().collect()
@@ -78,7 +109,8 @@ impl<'a> Graph<'a> {
         count: impl Fn(Tick, &[u64]) -> Tick,
     ) -> BTreeSet<usize> {
         let mut short = BTreeSet::new();
-        let mut awaited = Vec::from_iter(self.fillers.iter().map(|it| it.len().max(1)));
+        let mut awaited =
+            Vec::from_iter((0..self.buffers.len()).map(|at| self.fillers(at).count().max(1)));
         let sensors = self.buffers.iter().enumerate().filter_map(|(at, (zone, buffer))| {
             let Origin::Sensor { logged, unproven } = &buffer.origin else { return None };
             Some(Reverse((count(*logged, unproven), at, *zone)))
@@ -92,9 +124,9 @@ impl<'a> Graph<'a> {
             awaited[at] = 0;
             let buffer = self.buffers[at].1;
             short.extend((buffer.made > reach && matters(buffer)).then_some(sensors_zone));
-            let takers = self.takers[at].iter().filter(|(taker, _)| awaited[*taker] > 0);
+            let takers = self.takers.of(at).filter(|(taker, _)| awaited[*taker] > 0);
             queue.extend(
-                takers.map(|&(to, delay)| Reverse((reach.saturating_add(delay), to, sensors_zone))),
+                takers.map(|(to, delay)| Reverse((reach.saturating_add(delay), to, sensors_zone))),
             );
         }
         short
@@ -102,19 +134,23 @@ impl<'a> Graph<'a> {
 
     /// By log and buffer, how far a replay must go to make all that any log rests on.
     pub fn goals(&self) -> Vec<Vec<Tick>> {
-        let mut givers = vec![Vec::new(); self.buffers.len()];
-        for (at, takers) in self.takers.iter().enumerate() {
-            takers.iter().for_each(|&(taker, delay)| givers[taker].push((at, delay)));
-        }
-        let mut goals = vec![None; self.buffers.len()];
-        let mut queue = BinaryHeap::from_iter(self.buffers.iter().map(|(_, it)| it.made).zip(0..));
+        let mut goals = Vec::from_iter(self.buffers.iter().map(|(_, it)| it.made));
+        let mut queue = BinaryHeap::new();
+        let pass_on = |at: usize, goals: &mut [Tick], queue: &mut BinaryHeap<_>| {
+            for (giver, delay) in self.givers.of(at) {
+                if goals[at] - delay > goals[giver] {
+                    goals[giver] = goals[at] - delay;
+                    queue.push((goals[giver], giver));
+                }
+            }
+        };
+        (0..goals.len()).for_each(|at| pass_on(at, &mut goals, &mut queue));
         while let Some((goal, at)) = queue.pop() {
-            if goals[at].is_none() {
-                goals[at] = Some(goal);
-                queue.extend(givers[at].iter().map(|&(giver, delay)| (goal - delay, giver)));
+            if goal == goals[at] {
+                pass_on(at, &mut goals, &mut queue);
             }
         }
-        let of_log = |span: &Range<usize>| goals[span.clone()].iter().flatten().copied().collect();
+        let of_log = |span: &Range<usize>| goals[span.clone()].to_vec();
         self.spans.iter().map(of_log).collect()
     }
 }

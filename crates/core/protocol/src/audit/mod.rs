@@ -15,12 +15,13 @@ use crate::Start;
 use crate::engine::Engine;
 use crate::field::Ledger;
 use crate::image::{Logged, RecorderImage};
+use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use graph::Graph;
 use machine::program::Source;
-use quorum::{Audit, Auditor, Entry, Findings, LogEnd};
-use replay::Replayed;
+use quorum::{Audit, Auditor, Entry, Findings, LogEnd, Replay};
+use replay::{Brief, Zone};
 use summary::Summary;
 
 /// The programs that write one zone's logs.
@@ -66,7 +67,7 @@ impl Auditor for Logs {
         postcard::from_bytes::<Summary>(summary).map_or(u64::MAX, |it| it.tally)
     }
 
-    fn count(&self, zones: &[Vec<LogEnd>]) -> Findings {
+    fn count(&self, zones: &[Vec<LogEnd>], is_due: bool) -> Findings {
         let read = |(zone, log): (usize, &LogEnd)| {
             Some((
                 zone,
@@ -75,20 +76,15 @@ impl Auditor for Logs {
         };
         let logs = Vec::from_iter(with_places(zones).filter_map(read));
         let graph = Graph::of(logs.iter().map(|(zone, summary)| (*zone, summary)));
-        Findings { old: graph.old_zones(), doubted: graph.doubted_zones() }
+        let (old, doubted) = (graph.old_zones(), graph.doubted_zones());
+        let replays = old.is_empty() && (is_due || !doubted.is_empty());
+        let briefs = replays.then(|| Brief::of_each(zones.len(), &logs, graph.goals()));
+        Findings { old, doubted, briefs: briefs.iter().flatten().map(encode).collect() }
     }
 
-    fn exhibit(&self, log: usize, replay: &[Entry]) -> Vec<u8> {
-        encode(&(self.0[log].filled(), replay))
-    }
-
-    fn replay(&self, zones: &[Vec<&[u8]>]) -> Vec<usize> {
-        let read = |(zone, exhibit): (usize, &&[u8])| {
-            let (logged, replay): (Logged, Vec<Entry>) = postcard::from_bytes(exhibit).ok()?;
-            let (summary, engine) = Summary::of(&logged, &replay, &[])?;
-            Some(Replayed { zone, logged, engine, summary })
-        };
-        replay::differing_zones(with_places(zones).filter_map(read).collect())
+    fn replay(&self, brief: &[u8], logs: &[Vec<Entry>]) -> Box<dyn Replay> {
+        let logs = self.0.iter().zip(logs).map(|(logged, replay)| (logged.filled(), &replay[..]));
+        Box::new(Zone::new(logs, postcard::from_bytes(brief).ok()))
     }
 }
 

@@ -1,114 +1,353 @@
-//! Replays all logs together from their snapshots, with the controllers' own engines.
+//! Replays one zone's logs from their snapshots, with the controllers' own engines.
 //!
 //! It confirms what counts cannot: each mirror has had the rows that its producer makes, and each
 //! logged output and row is what its stage makes of them. By induction along the links, all that the
-//! logs hold then follows from the inputs in them.
+//! logs hold follows from the inputs in them, once every zone is confirmed.
+//!
+//! A logged row is passed on before it has been made again. So zones with standbys need each other's rows only once,
+//! and not once for each turn of a cycle across their border.
 
-use super::graph::Graph;
 use super::summary::Summary;
 use crate::engine::{Ack, Engine, RowDigest};
 use crate::image::Logged;
 use crate::ring::Tick;
+use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec;
 use alloc::vec::Vec;
-use machine::program::Source;
+use machine::Value;
+use machine::program::{BufferRef, Source};
+use quorum::{Entry, Finding, Replay, Step};
+use serde::{Deserialize, Serialize};
+
+/// A run ends with the row that brings it to so many values, and a parcel with the run that brings it to so many bytes.
+const RUN_VALUES: usize = 16 << 10;
+const PARCEL_BYTES: usize = 64 << 10;
+
+/// What a zone's replay must know of the other zones.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Brief {
+    /// Its place.
+    zone: usize,
+    /// By controller.
+    logs: BTreeMap<u32, Part>,
+    /// The place of the zone of each controller elsewhere that it gives rows to.
+    readers: BTreeMap<u32, usize>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Part {
+    /// By buffer, how far beyond what its own log rests on the replay must go.
+    further: Vec<Tick>,
+    /// The other zones that give it rows.
+    feeders: BTreeSet<usize>,
+}
+
+/// Consecutive rows for a mirror.
+#[derive(Clone, Debug, PartialEq)]
+struct Run {
+    to: BufferRef,
+    first: Tick,
+    /// Of all the rows before.
+    sum: u64,
+    count: Tick,
+    values: Vec<Value>,
+}
+
+#[derive(Clone)]
+pub(super) struct Zone {
+    /// By controller.
+    logs: BTreeMap<u32, Replayed>,
+    /// None if that could not be read.
+    brief: Option<Brief>,
+    /// The controllers that may be able to go on.
+    due: BTreeSet<u32>,
+    /// The first whose log is contradicted.
+    differing: Option<u32>,
+}
 
 /// A controller, as its log leaves it.
-pub(super) struct Replayed {
-    pub zone: usize,
-    pub logged: Logged,
-    pub engine: Engine,
-    pub summary: Summary,
+#[derive(Clone)]
+struct Replayed {
+    engine: Engine,
+    /// By buffer: what its log rests on, and what any log does.
+    made: Vec<Tick>,
+    goals: Vec<Tick>,
+    feeders: BTreeSet<usize>,
+    exports: Vec<Export>,
+    /// The runs that its mirrors have yet to take.
+    runs: Vec<Run>,
+    /// By mirror, what it has had, until a producer has borne that out.
+    unconfirmed: BTreeMap<usize, RowDigest>,
 }
 
-/// One export, with its two controllers by their places.
-struct Link {
-    from: usize,
+#[derive(Clone)]
+struct Export {
     buffer: usize,
-    export: usize,
+    number: usize,
     choice: usize,
-    to: usize,
-    mirror: usize,
+    to: BufferRef,
+    /// Of the rows that have been passed on. None before the first run.
+    passed: Option<RowDigest>,
 }
 
-/// Returns the zones that feed the first controller whose log is not confirmed.
-pub(super) fn differing_zones(mut logs: Vec<Replayed>) -> Vec<usize> {
-    let links = links(&logs);
-    let Err(at) = confirm(&mut logs, &links) else { return Vec::new() };
-    let feeders = links.iter().filter(|link| link.to == at).map(|link| logs[link.from].zone);
-    let others = BTreeSet::from_iter(feeders.filter(|&zone| zone != logs[at].zone));
-    if others.is_empty() { [logs[at].zone].into() } else { others.into_iter().collect() }
+impl Brief {
+    /// For so many `zones`, given every log with its zone, and the goals of each.
+    pub fn of_each(zones: usize, logs: &[(usize, Summary)], goals: Vec<Vec<Tick>>) -> Vec<Self> {
+        let mut briefs = Vec::from_iter((0..zones).map(|zone| Self { zone, ..Self::default() }));
+        for ((zone, summary), goals) in logs.iter().zip(goals) {
+            let further =
+                goals.iter().zip(summary.made()).map(|(goal, made)| goal - made).collect();
+            briefs[*zone].logs.insert(summary.controller, Part { further, feeders: [].into() });
+        }
+        let places = BTreeMap::from_iter(logs.iter().map(|(zone, it)| (it.controller, *zone)));
+        for (zone, summary) in logs {
+            let exports = summary.buffers.iter().flat_map(|it| &it.exports);
+            for to in BTreeSet::from_iter(exports.map(|it| it.controller)) {
+                let Some(&theirs) = places.get(&to).filter(|&it| it != zone) else { continue };
+                briefs[*zone].readers.insert(to, theirs);
+                briefs[theirs].logs.entry(to).and_modify(|it| _ = it.feeders.insert(*zone));
+            }
+        }
+        briefs
+    }
 }
 
-fn links(logs: &[Replayed]) -> Vec<Link> {
-    let places = BTreeMap::from_iter(logs.iter().map(|log| log.logged.controller).zip(0..));
-    let mut links = Vec::new();
-    for (from, Replayed { logged, engine, .. }) in logs.iter().enumerate() {
-        for (buffer, source) in logged.program.buffers.iter().enumerate() {
-            links.extend(source.exports.iter().enumerate().filter_map(|(export, it)| {
-                let (to, mirror) = (*places.get(&it.mirror.controller)?, it.mirror.buffer as usize);
+impl Run {
+    /// Few values differ from the row before, so a parcel has only those, each with the count since the last.
+    fn put(&self, parcel: Vec<u8>) -> Vec<u8> {
+        let Self { to, first, sum, count, values } = self;
+        let (width, mut last) = (self.width(), 0);
+        let before = |at: usize| at.checked_sub(width).map_or(Value::default(), |it| values[it]);
+        let changes = (0..values.len()).filter(|&at| values[at] != before(at));
+        let changes =
+            Vec::from_iter(changes.map(|at| (at - core::mem::replace(&mut last, at), values[at])));
+        postcard::to_extend(&(to, first, sum, count, width, changes), parcel)
+            .expect("a vector has room")
+    }
+
+    fn take(parcel: &mut &[u8]) -> Option<Self> {
+        let (packed, rest) = postcard::take_from_bytes(parcel).ok()?;
+        let (to, first, sum, count, width, changes): (_, _, _, Tick, usize, Vec<(usize, Value)>) =
+            packed;
+        *parcel = rest;
+        let (mut changes, mut last) = (changes.into_iter().peekable(), 0);
+        let mut values = Vec::with_capacity(width * count as usize);
+        for at in 0..width * count as usize {
+            let change = changes.next_if(|it| last + it.0 == at).inspect(|_| last = at);
+            let before = || at.checked_sub(width).map_or(Value::default(), |it| values[it]);
+            values.push(change.map_or_else(before, |it| it.1));
+        }
+        Some(Self { to, first, sum, count, values })
+    }
+
+    fn width(&self) -> usize {
+        self.values.len() / self.count.max(1) as usize
+    }
+
+    fn row(&self, tick: Tick) -> Option<&[Value]> {
+        let width = self.width();
+        let at = usize::try_from(tick - self.first).ok().filter(|&it| it < self.count as usize)?;
+        Some(&self.values[at * width..][..width])
+    }
+
+    /// The sum of the rows below `end`, if it reaches there.
+    fn sum_below(&self, end: Tick) -> Option<u64> {
+        let mut digest = RowDigest { end: self.first, sum: self.sum };
+        for tick in self.first..end {
+            digest.add(tick, self.row(tick)?);
+        }
+        (digest.end == end).then_some(digest.sum)
+    }
+}
+
+impl Replayed {
+    fn new(logged: &Logged, replay: &[Entry], Part { further, feeders }: Part) -> Option<Self> {
+        let (summary, mut engine) = Summary::of(logged, replay, &[])?;
+        let (mut exports, mut unconfirmed) = (Vec::new(), BTreeMap::new());
+        for (buffer, it) in logged.program.buffers.iter().enumerate() {
+            if matches!(it.source, Source::Mirror(_)) && it.width > 0 {
+                unconfirmed.insert(buffer, engine.had(buffer));
+            }
+            exports.extend(it.exports.iter().enumerate().map(|(number, it)| {
                 let choice = engine.choices().position(buffer, &it.columns);
-                Some(Link { from, buffer, export, choice, to, mirror })
+                Export { buffer, number, choice, to: it.mirror, passed: None }
             }));
         }
+        let made = Vec::from_iter(summary.made());
+        let further = further.into_iter().chain(core::iter::repeat(0));
+        let goals = made.iter().zip(further).map(|(made, further)| made + further).collect();
+        Some(Self { engine, made, goals, feeders, exports, runs: Vec::new(), unconfirmed })
     }
-    links
-}
 
-/// Fails with the place of a log that it cannot confirm.
-fn confirm(logs: &mut [Replayed], links: &[Link]) -> Result<(), usize> {
-    let goals = Graph::of(logs.iter().map(|log| (log.zone, &log.summary))).goals();
-    let mut unconfirmed = BTreeMap::new();
-    for (at, Replayed { logged, engine, .. }) in logs.iter_mut().enumerate() {
-        for (mirror, buffer) in logged.program.buffers.iter().enumerate() {
-            if matches!(buffer.source, Source::Mirror(_)) && buffer.width > 0 {
-                unconfirmed.insert((at, mirror), engine.had(mirror));
+    /// Returns false if the run contradicts what its mirror has had.
+    fn take(&mut self, run: Run) -> bool {
+        let mirror = run.to.buffer as usize;
+        if let Some(&RowDigest { end, sum }) = self.unconfirmed.get(&mirror)
+            && let Some(made) = run.sum_below(end)
+        {
+            if made != sum {
+                return false;
             }
+            self.unconfirmed.remove(&mirror);
         }
+        self.runs.push(run);
+        true
     }
-    let mut moved = true;
-    while core::mem::take(&mut moved) {
-        let mut links = links.iter().peekable();
-        for at in 0..logs.len() {
-            moved |= logs[at].engine.retrace(&goals[at]).map_err(|_| at)?;
-            while let Some(link) = links.next_if(|link| link.from == at) {
-                let [from, to] = logs.get_disjoint_mut([at, link.to]).expect("a link has two ends");
-                let ring = &from.engine.rings()[link.buffer];
-                if let Some(&RowDigest { end, sum }) = unconfirmed.get(&(link.to, link.mirror))
-                    && (ring.tail()..=ring.head()).contains(&end)
-                {
-                    if from.engine.exported_sum(link.choice, end) != sum {
-                        return Err(link.to);
-                    }
-                    unconfirmed.remove(&(link.to, link.mirror));
+
+    /// Adds a run for each export that has new rows, which its buffer may then forget.
+    fn pass_on(&mut self, runs: &mut Vec<Run>) {
+        let engine = &mut self.engine;
+        for Export { buffer, number, choice, to, passed } in &mut self.exports {
+            let ring = &engine.rings()[*buffer];
+            let (tail, head, end) = (ring.tail(), ring.head(), ring.head() + ring.recalled());
+            while passed.is_none_or(|it| it.end < end) {
+                let digest = passed.get_or_insert_with(|| RowDigest {
+                    end: tail,
+                    sum: engine.exported_sum(*choice, tail),
+                });
+                let mut run = Run {
+                    to: *to,
+                    first: digest.end,
+                    sum: digest.sum,
+                    count: 0,
+                    values: Vec::new(),
+                };
+                while digest.end < end && run.values.len() < RUN_VALUES {
+                    let (row, at) = (engine.rings().row(*buffer, digest.end), run.values.len());
+                    let columns = engine.choices().columns(*choice);
+                    run.values.extend(columns.iter().map(|&column| row[column as usize]));
+                    digest.add(digest.end, &run.values[at..]);
+                    run.count += 1;
                 }
-                moved |= carry(link, &mut from.engine, &mut to.engine);
+                runs.push(run);
+            }
+            let ack = Ack { got: head, limit: head, due: head, released: head, ..Ack::default() };
+            engine.acknowledged(*buffer, *number, ack);
+        }
+    }
+
+    /// Fills the mirrors as far as they have room. Returns whether any took a row.
+    fn fill(&mut self) -> bool {
+        let (engine, mut moved) = (&mut self.engine, false);
+        self.runs.retain(|run| {
+            let mirror = run.to.buffer as usize;
+            loop {
+                let tick = engine.rings()[mirror].head();
+                let Some(made) = run.row(tick) else { return tick < run.first };
+                let Some(row) = engine.room_for(mirror, tick) else { return true };
+                row.copy_from_slice(made);
+                moved = true;
+            }
+        });
+        moved
+    }
+
+    /// Goes as far as it can. Returns false if it makes other values than its log has.
+    fn go_on(&mut self, runs: &mut Vec<Run>) -> bool {
+        loop {
+            let Ok(has_fired) = self.engine.retrace(&self.goals) else { return false };
+            let has_filled = self.fill();
+            self.pass_on(runs);
+            if !has_fired && !has_filled {
+                return true;
             }
         }
     }
-    let is_short = |log: &Replayed| {
-        log.engine.rings().iter().zip(log.summary.made()).any(|(ring, made)| ring.head() < made)
-    };
-    let short = logs.iter().position(is_short).or(unconfirmed.keys().next().map(|&(at, _)| at));
-    short.map_or(Ok(()), Err)
+
+    fn is_confirmed(&self) -> bool {
+        let mut rings = self.engine.rings().iter().zip(&self.made);
+        self.unconfirmed.is_empty() && rings.all(|(ring, &made)| ring.head() >= made)
+    }
 }
 
-/// Fills a mirror as far as it has room. Returns whether that changes anything at either end.
-fn carry(link: &Link, from: &mut Engine, to: &mut Engine) -> bool {
-    let (ring, first) = (&from.rings()[link.buffer], to.rings()[link.mirror].head());
-    let kept = ring.tail()..ring.head();
-    for tick in (first..kept.end).take_while(|tick| kept.contains(tick)) {
-        let Some(row) = to.room_for(link.mirror, tick) else { break };
-        let made = from.rings().row(link.buffer, tick);
-        let columns = from.choices().columns(link.choice);
-        row.iter_mut().zip(columns).for_each(|(value, &column)| *value = made[column as usize]);
+impl Zone {
+    pub fn new<'a>(
+        logs: impl Iterator<Item = (Logged, &'a [Entry])>,
+        mut brief: Option<Brief>,
+    ) -> Self {
+        let logs = BTreeMap::from_iter(logs.filter_map(|(logged, replay)| {
+            let part = brief.as_mut()?.logs.remove(&logged.controller)?;
+            Some((logged.controller, Replayed::new(&logged, replay, part)?))
+        }));
+        Self { due: logs.keys().copied().collect(), logs, brief, differing: None }
     }
-    let got: Tick = to.rings()[link.mirror].head();
-    let is_news = got > from.wanted(link.buffer, link.export);
-    from.acknowledged(
-        link.buffer,
-        link.export,
-        Ack { got, limit: got, due: got, released: got, ..Ack::default() },
-    );
-    is_news
+
+    /// Gives each run to its controller, or puts it into a parcel for that one's zone.
+    fn deliver(&mut self, runs: &mut Vec<Run>, parcels: &mut BTreeMap<usize, Vec<Vec<u8>>>) {
+        for run in runs.drain(..) {
+            let controller = run.to.controller;
+            if let Some(log) = self.logs.get_mut(&controller) {
+                self.due.insert(controller);
+                self.differing = self.differing.or((!log.take(run)).then_some(controller));
+            } else if let Some(&zone) =
+                self.brief.as_ref().and_then(|it| it.readers.get(&controller))
+            {
+                let parcels = parcels.entry(zone).or_insert_with(|| vec![Vec::new()]);
+                let open = parcels.pop_if(|it| it.len() < PARCEL_BYTES).unwrap_or_default();
+                parcels.push(run.put(open));
+            }
+        }
+    }
+}
+
+impl Replay for Zone {
+    fn go_on(&mut self, inbox: &[Vec<u8>]) -> Step {
+        let (mut runs, mut parcels) = (Vec::new(), BTreeMap::new());
+        for mut parcel in inbox.iter().map(Vec::as_slice) {
+            runs.extend(core::iter::from_fn(|| Run::take(&mut parcel)));
+        }
+        self.logs.values_mut().for_each(|log| log.pass_on(&mut runs));
+        self.deliver(&mut runs, &mut parcels);
+        // In sweeps, so that each takes all that its neighbours have made meanwhile.
+        let mut last = 0;
+        while let Some(&next) = self.due.range(last..).next().or(self.due.first())
+            && self.differing.is_none()
+        {
+            self.due.remove(&next);
+            let log = self.logs.get_mut(&next).expect("only its own logs are due");
+            self.differing = (!log.go_on(&mut runs)).then_some(next);
+            self.deliver(&mut runs, &mut parcels);
+            last = next + 1;
+        }
+        let Some(Brief { zone, .. }) = self.brief else {
+            return Step { parcels: Vec::new(), finding: Finding::Short(Vec::new()) };
+        };
+        // The zones that feed a log are named, or else its own.
+        let blamed = |Replayed { feeders, .. }: &Replayed| {
+            feeders.iter().copied().chain(feeders.is_empty().then_some(zone)).collect()
+        };
+        let finding = match (self.differing, self.logs.values().find(|it| !it.is_confirmed())) {
+            (Some(controller), _) => Finding::Differs(blamed(&self.logs[&controller])),
+            (None, Some(short)) => Finding::Short(blamed(short)),
+            (None, None) => Finding::Confirmed,
+        };
+        let parcels =
+            parcels.into_iter().flat_map(|(zone, it)| it.into_iter().map(move |it| (zone, it)));
+        Step { parcels: parcels.collect(), finding }
+    }
+
+    fn copy(&self) -> Box<dyn Replay> {
+        Box::new(self.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_come_out_of_a_parcel_as_they_went_in() {
+        let run = |count, bits: &[u64]| Run {
+            to: BufferRef { controller: 7, buffer: 1 },
+            first: -1,
+            sum: 9,
+            count,
+            values: bits.iter().map(|&bits| Value { bits, fault: u32::from(bits == 3) }).collect(),
+        };
+        let runs = [run(0, &[]), run(5, &[]), run(3, &[1, 0, 1, 2, 0, 3]), run(2, &[0, 0, 0, 4])];
+        let parcel = runs.iter().fold(Vec::new(), |parcel, run| run.put(parcel));
+        let mut rest = &parcel[..];
+        assert_eq!(Vec::from_iter(core::iter::from_fn(|| Run::take(&mut rest))), runs);
+    }
 }

@@ -12,7 +12,6 @@ use crate::chain::Prefix;
 use crate::epoch::Epoch;
 use crate::lineage::{Era, Lineage};
 use alloc::collections::BTreeMap;
-use alloc::vec;
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 use serde::{Deserialize, Serialize};
@@ -53,14 +52,17 @@ pub(crate) enum Objection {
     Old(Vec<usize>),
 }
 
-/// What the auditor has found so far, by the logs that it was given. An audit is tried again and again
-/// while it fails, and an opener that is busy with a long one may be overtaken by another.
+/// What the auditor has found so far, by the logs that it was given. An audit is tried again whenever
+/// evidence has come, and under each attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Memo {
-    /// Each log is its end, and how many of its entries are settled and proven.
-    counts: BTreeMap<Vec<(Prefix, u64, u64)>, Findings>,
+    /// With whether a replay was due.
+    counts: BTreeMap<(Vec<Counted>, bool), Findings>,
     replays: BTreeMap<Vec<Prefix>, Vec<usize>>,
 }
+
+/// A log's end, and how many of its entries are settled and proven.
+type Counted = (Prefix, u64, u64);
 
 /// The era that is to open.
 pub(crate) struct Motion<'a> {
@@ -89,7 +91,7 @@ pub(crate) fn audit(
     let disks = zones.iter().enumerate().flat_map(|(at, it)| it.iter().map(move |disk| (at, disk)));
     let inquiries = disks.filter_map(|(zone, disk)| {
         let prefixes = Some(open_comparisons(disk, &zones[zone])).filter(|it| !it.is_empty())?;
-        Some(((zone, disk.report.seat), Inquiry { prefixes, exhibits: Vec::new() }))
+        Some(((zone, disk.report.seat), Inquiry { prefixes, ..Inquiry::default() }))
     });
     none_asked(inquiries.collect())?;
 
@@ -183,11 +185,12 @@ fn judge(
     }
     let mut is_replayed = is_doubted;
     if let Some(auditor) = motion.by.0.as_ref().filter(|_| !without!(Inputs)) {
-        let Findings { old, doubted } = count(sides, &**auditor, memo);
+        is_replayed |= are_of_several_eras(sides);
+        let Findings { old, doubted, briefs } = count(sides, &**auditor, is_replayed, memo);
         none_old(old)?;
-        is_replayed |= (!doubted.is_empty() && !without!(Unproven)) || are_of_several_eras(sides);
+        is_replayed |= !doubted.is_empty() && !without!(Unproven);
         if is_replayed {
-            let differing = replay(sides, &**auditor, memo)?;
+            let differing = replay(sides, &briefs, memo)?;
             none_old(if differing.is_empty() || doubted.is_empty() { differing } else { doubted })?;
         }
     }
@@ -209,7 +212,7 @@ fn judge(
     Ok(sides.iter().map(opening).collect())
 }
 
-fn count(sides: &[&Side], auditor: &dyn Auditor, memo: &mut Memo) -> Findings {
+fn count(sides: &[&Side], auditor: &dyn Auditor, is_due: bool, memo: &mut Memo) -> Findings {
     let logs = sides.iter().flat_map(|side| {
         side.bases().map(|(log, it)| (it.end(), it.meta.settled, side.proven(log, it)))
     });
@@ -220,8 +223,8 @@ fn count(sides: &[&Side], auditor: &dyn Auditor, memo: &mut Memo) -> Findings {
         }))
     });
     memo.counts
-        .entry(logs.collect())
-        .or_insert_with(|| auditor.count(&Vec::from_iter(ends)))
+        .entry((logs.collect(), is_due))
+        .or_insert_with(|| auditor.count(&Vec::from_iter(ends), is_due))
         .clone()
 }
 
@@ -233,25 +236,11 @@ fn are_of_several_eras(sides: &[&Side]) -> bool {
     eras.any(|era| Some(era) != first) && !without!(SeveralEras)
 }
 
-fn replay(
-    sides: &[&Side],
-    auditor: &dyn Auditor,
-    memo: &mut Memo,
-) -> Result<Vec<usize>, Objection> {
+fn replay(sides: &[&Side], briefs: &[Vec<u8>], memo: &mut Memo) -> Result<Vec<usize>, Objection> {
     let logs = Vec::from_iter(sides.iter().flat_map(|side| side.bases()).map(|(_, it)| it.end()));
     if let Some(found) = memo.replays.get(&logs) {
         return Ok(found.clone());
     }
-    let mut inquiries = BTreeMap::<_, Inquiry>::new();
-    let mut exhibits = vec![Vec::new(); sides.len()];
-    for (zone, side) in sides.iter().enumerate() {
-        for (log, holder) in side.holders.iter().enumerate() {
-            match holder.exhibit(log) {
-                Some(exhibit) => exhibits[zone].push(exhibit),
-                None => inquiries.entry((zone, holder.report.seat)).or_default().exhibits.push(log),
-            }
-        }
-    }
-    none_asked(inquiries)?;
-    Ok(memo.replays.entry(logs).or_insert(auditor.replay(&exhibits)).clone())
+    let found = super::replay::replay(sides, briefs).map_err(Objection::Asks)?;
+    Ok(memo.replays.entry(logs).or_insert(found).clone())
 }

@@ -9,5 +9,6 @@ pub(crate) mod auditor;
 mod branches;
 pub(crate) mod ending;
 pub(crate) mod reason;
+pub(crate) mod replay;
 pub(crate) mod report;
 mod side;

@@ -1,6 +1,7 @@
 //! What a recorder tells an opener once it has promised an era. Its logs then stand still.
 
 use super::reason::Reason;
+use super::replay::{Piece, Progress, Task};
 use crate::chain::{Digest, Prefix};
 use crate::claim::Claims;
 use crate::epoch::{Epoch, Vote};
@@ -52,8 +53,9 @@ impl LogReport {
 pub(crate) struct Inquiry {
     /// Does each of these logs begin so?
     pub prefixes: Vec<(usize, Prefix)>,
-    /// The logs whose exhibits it wants. A reply has as many as fit.
-    pub exhibits: Vec<usize>,
+    /// What does a replay of each of these logs read from this index on? A reply has as much as fits.
+    pub pieces: Vec<(usize, u64)>,
+    pub replay: Option<Task>,
 }
 
 /// The answers to inquiries.
@@ -61,14 +63,24 @@ pub(crate) struct Inquiry {
 pub(crate) struct Evidence {
     /// Whether the log is seen not to begin so.
     pub lacks: BTreeMap<(usize, Prefix), bool>,
-    pub exhibits: BTreeMap<usize, Vec<u8>>,
+    pub pieces: BTreeMap<(usize, u64), Piece>,
+    /// By name.
+    pub replays: BTreeMap<u64, Progress>,
 }
 
 /// A report, and the evidence that has followed it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Testimony {
     pub report: Report,
     evidence: Evidence,
+}
+
+/// Without its logs. A recorder sums its state at every step (rule 27), and an opener's are megabytes.
+impl core::hash::Hash for Testimony {
+    fn hash<H: core::hash::Hasher>(&self, state: &mut H) {
+        let Report { era, attempt, seat, standing, is_intact, lineage, .. } = &self.report;
+        (era, attempt, seat, standing, is_intact, lineage).hash(state);
+    }
 }
 
 impl Testimony {
@@ -77,12 +89,16 @@ impl Testimony {
     }
 
     /// Returns whether any of it is new.
-    pub fn add(&mut self, Evidence { lacks, exhibits }: Evidence) -> bool {
-        let size = |it: &Evidence| it.lacks.len() + it.exhibits.len();
+    pub fn add(&mut self, Evidence { lacks, pieces, replays }: Evidence) -> bool {
+        let size = |it: &Evidence| it.lacks.len() + it.pieces.len();
         let before = size(&self.evidence);
         self.evidence.lacks.extend(lacks);
-        self.evidence.exhibits.extend(exhibits);
-        size(&self.evidence) > before
+        self.evidence.pieces.extend(pieces);
+        let mut is_new = size(&self.evidence) > before;
+        for (name, progress) in replays {
+            is_new |= self.evidence.replays.entry(name).or_default().add(progress);
+        }
+        is_new
     }
 
     /// Whether a log begins with `prefix`, as far as can be seen. None until it has been asked.
@@ -99,7 +115,11 @@ impl Testimony {
         }
     }
 
-    pub fn exhibit(&self, log: usize) -> Option<&[u8]> {
-        self.evidence.exhibits.get(&log).map(Vec::as_slice)
+    pub fn piece(&self, log: usize, from: u64) -> Option<&Piece> {
+        self.evidence.pieces.get(&(log, from))
+    }
+
+    pub fn progress(&self, name: u64) -> Option<&Progress> {
+        self.evidence.replays.get(&name)
     }
 }

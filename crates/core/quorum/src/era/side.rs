@@ -207,6 +207,24 @@ impl<'a> Side<'a> {
         })
     }
 
+    /// How many entries of a log's base a disk is seen to have.
+    pub fn held_by(&self, disk: &Testimony, log: usize) -> u64 {
+        let (own, holder) = (&disk.report.logs[log], self.holders[log]);
+        let is_held = |it: &Prefix| {
+            holder.holds(log, *it) == Some(true)
+                && it.length <= holder.report.logs[log].end().length
+        };
+        [own.end(), own.settled()].into_iter().find(is_held).map_or(0, |it| it.length)
+    }
+
+    /// The disk that lacks least of the bases.
+    pub fn replayer(&self) -> &'a Testimony {
+        let held = |disk: &&&Testimony| {
+            self.bases().map(|(log, _)| u128::from(self.held_by(disk, log))).sum::<u128>()
+        };
+        self.disks.iter().max_by_key(held).expect("a side has a disk")
+    }
+
     /// Whether it has no rival, and its logs are seen to begin with every log on every disk. Then nothing is given up for it.
     pub fn has_everything(&self, zone: &[&Testimony]) -> bool {
         let has_log =

@@ -87,7 +87,11 @@ impl Recorder {
                 Question::Examine { attempt, era, ref inquiry }
                     if this.stands_by_report(attempt, era) =>
                 {
-                    Some(Answer::Evidence { attempt, era, evidence: this.examine(store, inquiry)? })
+                    this.examine(store, inquiry)?.map(|evidence| Answer::Evidence {
+                        attempt,
+                        era,
+                        evidence,
+                    })
                 }
                 Question::Mark { attempt, ref opening } if this.is_meant(attempt) => {
                     this.mark(store, route.from, opening).map(|()| None)?

@@ -16,9 +16,6 @@ use alloc::vec::Vec;
 use core::ops::ControlFlow;
 use core::time::Duration;
 
-/// What an entry is taken to cost a reply, beyond its payload.
-const ENTRY_OVERHEAD: usize = 32;
-
 /// About a second of them.
 const MOST_IDLE_REVIEWS: u8 = 25;
 
@@ -295,7 +292,7 @@ pub(super) fn supply<S: Store>(
             // No piece may leave the asker with a log whose replay begins in the archive.
             let least = if before == archive { archive.length } else { 0 };
             store.read(want.log, before.length..meta.length, |entry| {
-                budget = budget.saturating_sub(ENTRY_OVERHEAD + entry.payload.len());
+                budget = budget.saturating_sub(entry.cost());
                 entries.push(entry.owned());
                 let is_full = budget == 0 && entry.replay_from >= least;
                 if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

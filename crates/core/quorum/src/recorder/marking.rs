@@ -76,6 +76,7 @@ impl Recorder {
             missed: self.heard.missed(&self.ledger, &self.tuning, self.now),
             is_content: is_served || self.membership.is_led(self.now),
             is_served,
+            is_replaying: self.replays.is_busy(),
             first_opener: self.membership.first_opener(self.now),
             your_clock,
         }
@@ -154,7 +155,11 @@ impl Recorder {
         Ok((end, Self::replay_to(store, log, end)?))
     }
 
-    fn replay_to<S: Store>(store: &mut S, log: usize, end: u64) -> Result<Vec<Entry>, S::Error> {
+    pub(super) fn replay_to<S: Store>(
+        store: &mut S,
+        log: usize,
+        end: u64,
+    ) -> Result<Vec<Entry>, S::Error> {
         let first = look_up(store, log, end)?.map_or(end, |(first, _)| first);
         read_all(store, log, first..end)
     }
@@ -165,27 +170,31 @@ impl Recorder {
         attempt == self.attempt && membership.stage == Stage::Closed && membership.promised == era
     }
 
+    /// None while the replay that it is asked for is under way.
     pub(crate) fn examine<S: Store>(
-        &self,
+        &mut self,
         store: &mut S,
         inquiry: &Inquiry,
-    ) -> Result<Evidence, S::Error> {
+    ) -> Result<Option<Evidence>, S::Error> {
         let (mut evidence, logs) = (Evidence::default(), self.ledger.replicas.len());
+        let mut budget = self.tuning.reply_bytes;
+        if let Some(task) = &inquiry.replay {
+            self.take_task(store, task)?;
+            self.work_unless_helped();
+            let Some(progress) = self.replays.progress(task, budget) else { return Ok(None) };
+            evidence.replays.insert(task.name, progress);
+        }
         for &(log, prefix) in inquiry.prefixes.iter().filter(|(log, _)| *log < logs) {
             evidence
                 .lacks
                 .insert((log, prefix), self.ledger.replicas[log].lacks(store, log, prefix)?);
         }
-        let (Some(auditor), mut bytes) = (&self.audit.0, 0) else { return Ok(evidence) };
-        for &log in inquiry.exhibits.iter().filter(|&&log| log < logs) {
-            let exhibit = auditor.exhibit(log, &self.replay(store, log)?);
-            bytes += exhibit.len();
-            evidence.exhibits.insert(log, exhibit);
-            if bytes >= self.tuning.reply_bytes {
-                break;
+        for &(log, from) in inquiry.pieces.iter().filter(|(log, _)| *log < logs) {
+            if budget > 0 {
+                evidence.pieces.insert((log, from), self.piece(store, log, from, &mut budget)?);
             }
         }
-        Ok(evidence)
+        Ok(Some(evidence))
     }
 
     /// For as long as the reply to an [examination](crate::Request::is_examination) keeps arriving, several times a second.
@@ -203,7 +212,7 @@ impl Recorder {
         &mut self,
         store: &mut S,
         opener: Address,
-        Opening { lineage, reason, bases, is_replayed, keeps_write_off, is_covered }: &Opening,
+        Opening { lineage, reason, bases, is_replayed, keeps_write_off, is_covered: covered }: &Opening,
     ) -> Result<(), S::Error> {
         let (logs, id) = (self.ledger.replicas.len(), lineage.last());
         let is_promised =
@@ -215,7 +224,7 @@ impl Recorder {
         // Any other difference shows when a base is fetched.
         let mut settled = self.ledger.settled().into_iter().zip(bases);
         let differs = settled.any(|(own, base)| own.length >= base.log.length && own != base.log);
-        let is_covered = is_covered[self.ledger.seat]
+        let is_covered = covered[self.ledger.seat]
             && ![without!(CoveredDisk), without!(AuditDigest), without!(MarkedOnce)]
                 .contains(&true);
         if !(is_due && is_new && is_answered) {
@@ -239,7 +248,9 @@ impl Recorder {
             self.bases.push(base.log.length);
         }
         self.membership.stage = Stage::Marking { era: id, missing: u64::MAX };
-        (0..2).for_each(|peer| self.fetch_bases(peer));
+        // A peer that the audit has not seen may be silent. It is asked once it answers a poll.
+        let peers = (0..2).filter(|&peer| covered[self.ledger.peers[peer]]);
+        Vec::from_iter(peers).into_iter().for_each(|peer| self.fetch_bases(peer));
         self.count_missing(store)
     }
 

@@ -5,7 +5,7 @@
 
 use super::alarmist::{Alarmist, LaterStarts};
 use super::ledger::Ledger;
-use super::opener::{Need, Opener, Outcome, Scope};
+use super::opener::{Audited, Need, Opener, Outcome, Scope};
 use super::phase::RecorderPhase;
 use super::tuning::Tuning;
 use super::turns::Place;
@@ -377,7 +377,6 @@ impl Membership {
         audit: &Audit,
         tuning: &Tuning,
         now: Duration,
-        unix_ms: u64,
     ) -> Verdict {
         if self.is_open() {
             self.opener.take_if(|opener| opener.has_closed_nobody() && !opener.has_proposal());
@@ -386,7 +385,7 @@ impl Membership {
         }
         let need = self.need(ledger);
         let Some(opener) = &mut self.opener else { return Verdict::Stay };
-        let outcome = opener.advance(need, (audit, &mut self.memo), tuning, now, unix_ms);
+        let outcome = opener.advance(need, audit, tuning, now);
         self.setback = opener.setback.unwrap_or(self.setback);
         match outcome {
             Outcome::Going if opener.is_ending() => self.proposed = opener.era(),
@@ -396,6 +395,28 @@ impl Membership {
             Outcome::Ended(ending) => return Verdict::End(ending),
         }
         Verdict::Stay
+    }
+
+    pub fn next_job(
+        &mut self,
+        by: &Audit,
+        unix_ms: u64,
+    ) -> Option<impl FnOnce() -> Audited + Send + use<>> {
+        self.opener.as_mut()?.next_job(by, &self.memo, unix_ms)
+    }
+
+    pub fn finish(
+        &mut self,
+        Audited { era, memo, verdict }: Audited,
+        tuning: &Tuning,
+        now: Duration,
+    ) {
+        if !self.is_open() {
+            self.memo = memo;
+        }
+        if let Some(opener) = &mut self.opener {
+            opener.take_verdict(era, verdict, tuning, now);
+        }
     }
 
     /// For one that is closed: becomes an opener, or ceases to be one, by what its peers say. Returns whether it is to

@@ -12,6 +12,7 @@ mod detector;
 mod election;
 mod guarded;
 mod hosts;
+mod jobs;
 mod ledger;
 mod log_cells;
 mod marking;
@@ -20,6 +21,7 @@ mod opener;
 mod phase;
 #[cfg(test)]
 mod probes;
+mod replays;
 mod replica;
 mod replies;
 mod start;
@@ -28,6 +30,7 @@ mod turns;
 mod write_off;
 
 pub use detector::longest_time_out;
+pub use jobs::{Done, Job};
 pub use phase::RecorderPhase;
 pub use tuning::Tuning;
 
@@ -50,6 +53,7 @@ use marking::Summaries;
 use membership::Membership;
 use opener::Scope;
 use port::Port;
+use replays::Replays;
 use start::Start;
 use write_off::Heard;
 
@@ -85,6 +89,9 @@ pub struct Recorder {
     catch_up: CatchUp,
     caretaker: Caretaker,
     summaries: Summaries,
+    replays: Replays,
+    /// Whether its caller does its [jobs](jobs).
+    has_helper: bool,
     /// While it is marked, the length with which each log begins the era.
     bases: Vec<u64>,
     /// While it is marked, whether the audit has found that those have all that it has settled.
@@ -129,6 +136,8 @@ impl Recorder {
             catch_up: CatchUp::new(logs),
             caretaker: Caretaker::default(),
             summaries: Summaries::new(),
+            replays: Replays::default(),
+            has_helper: false,
             bases: Vec::new(),
             is_covered: false,
             disowned: None,
@@ -392,6 +401,7 @@ impl Recorder {
 
     fn open(&mut self) {
         (self.start, self.has_read_cells, self.caretaker, self.summaries) = Default::default();
+        self.replays = Replays::default();
         self.ledger.note_serving();
         self.heard.listen(self.now);
         self.is_intact = true;

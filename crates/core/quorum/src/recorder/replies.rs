@@ -31,10 +31,9 @@ impl Recorder {
         self.count_missing(store)?;
         let Self { ledger, membership, tuning, now, .. } = self;
         let Some(start) = &mut self.start else {
-            let unix_ms = self.unix_ms + now.as_millis() as u64;
-            let verdict =
-                membership.advance(self.attempt, ledger, &self.audit, tuning, *now, unix_ms);
+            let verdict = membership.advance(self.attempt, ledger, &self.audit, tuning, *now);
             self.obey(verdict);
+            self.work_unless_helped();
             return Ok(());
         };
         let is_complete = ledger.is_complete(store)?;

@@ -45,6 +45,7 @@ pub enum Message {
     Paused(Address),
     /// The reply to an examination of that peer is still arriving.
     Arriving(Address),
+    Done(quorum::Done),
     /// A change is about to ask for what the logs have, and to propose their ending.
     Notice,
     Proposal(Ending, Vec<Epoch>, oneshot::Sender<Result<(), Setback>>),
@@ -146,6 +147,15 @@ impl Peers {
     pub fn notice(&self) -> impl Fn() + Clone + use<> {
         let inbox = self.post.clone();
         move || _ = inbox.try_send(Message::Notice)
+    }
+
+    /// Starts the thread that does an audit's jobs. Each outcome goes to the inbox.
+    pub fn helper(&self) -> Result<mpsc::Sender<quorum::Job>> {
+        let ((jobs, queue), inbox) = (mpsc::channel::<quorum::Job>(), self.post.clone());
+        let work =
+            move || queue.into_iter().try_for_each(|job| inbox.send(Message::Done(job.run())).ok());
+        std::thread::Builder::new().name("audit".into()).spawn(work).map_err(Error::Thread)?;
+        Ok(jobs)
     }
 
     pub fn routes(&self) -> Router {

@@ -29,6 +29,8 @@ pub enum Update {
 pub struct Readiness {
     pub phase: Phase,
     pub era: Option<Epoch>,
+    /// As in a [status](crate::api::Status::why).
+    pub why: Option<String>,
     pub logs: Vec<Reach>,
 }
 
@@ -47,6 +49,7 @@ impl Readiness {
         Self {
             phase: Phase::Serving,
             era: None,
+            why: None,
             logs: vec![Reach { settled: 0, vouches: true }; logs],
         }
     }
@@ -103,7 +106,8 @@ impl Mirror {
     pub fn new(sealed: Arc<Sealed>, state: State, seat: u8, updates: Receiver<Update>) -> Self {
         let views = Vec::from_iter((0..state.logs.len()).map(|log| View::at(&sealed, log, seat)));
         let phase = Phase::Starting { why: "opening its store".into() };
-        let readiness = Readiness { phase, era: None, logs: vec![Reach::default(); views.len()] };
+        let readiness =
+            Readiness { phase, era: None, why: None, logs: vec![Reach::default(); views.len()] };
         Self { updates, state, readiness, views, sealed, revisions: 0, seat }
     }
 

@@ -363,6 +363,7 @@ impl api::History for Reader {
             }));
         }
         let (phase, era) = (mirror.readiness.phase.clone(), mirror.readiness.era);
+        let why = mirror.readiness.why.clone();
         let head = mirror.sealed.head.as_ref().map(|head| head.name);
         let base = mirror.sealed.base();
         let epochs = mirror.state.logs.iter().map(|log| log.meta.epoch).collect();
@@ -378,6 +379,7 @@ impl api::History for Reader {
             seat,
             phase,
             era,
+            why,
             head,
             base,
             pruned: self.pruned(),

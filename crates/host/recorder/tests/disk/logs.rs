@@ -80,7 +80,7 @@ fn a_starting_recorder_serves_nothing_and_one_that_cannot_vouch_gives_no_count()
     assert!(store.reader().status().unwrap().columns.iter().all(|column| column.next.is_none()));
 
     let logs = [true, false, true].map(|vouches| Reach { settled: 0, vouches }).into();
-    store.announce(Readiness { phase: Phase::Serving, era: None, logs });
+    store.announce(Readiness { phase: Phase::Serving, era: None, why: None, logs });
     for series in store.reader().read(&everything()).unwrap().series {
         let (Column::Input(number) | Column::Output(number)) = series.column;
         assert_eq!(series.next.is_some(), number >= 20);
@@ -95,7 +95,7 @@ fn a_mark_is_served_though_no_later_commit_brings_it_to_the_journal() {
     assert!(traffic.logs[2].0.settled < traffic.logs[2].0.length);
     traffic.settle();
     let logs = traffic.logs.iter().map(|(meta, _)| Reach { settled: meta.settled, vouches: true });
-    store.announce(Readiness { phase: Phase::Serving, era: None, logs: logs.collect() });
+    store.announce(Readiness { phase: Phase::Serving, era: None, why: None, logs: logs.collect() });
     traffic.check_served(&**store.reader(), 0);
     store.checkpoint().unwrap();
     traffic.check_served(&**store.reader(), 0);

@@ -67,16 +67,22 @@ impl Auditor for Lengths {
         u64::from_le_bytes(*summary.first_chunk().unwrap())
     }
 
-    fn count(&self, _: &[Vec<LogEnd>]) -> Findings {
-        Findings::default()
+    fn count(&self, zones: &[Vec<LogEnd>], _: bool) -> Findings {
+        Findings { briefs: vec![Vec::new(); zones.len()].into(), ..Findings::default() }
     }
 
-    fn exhibit(&self, _: usize, _: &[Entry]) -> Vec<u8> {
-        Vec::new()
+    fn replay(&self, _: &[u8], _: &[Vec<Entry>]) -> Box<dyn crate::Replay> {
+        Box::new(Self)
+    }
+}
+
+impl crate::Replay for Lengths {
+    fn go_on(&mut self, _: &[Vec<u8>]) -> crate::Step {
+        crate::Step { parcels: Vec::new(), finding: crate::Finding::Confirmed }
     }
 
-    fn replay(&self, _: &[Vec<&[u8]>]) -> Vec<usize> {
-        Vec::new()
+    fn copy(&self) -> Box<dyn crate::Replay> {
+        Box::new(Self)
     }
 }
 

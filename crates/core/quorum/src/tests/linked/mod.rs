@@ -4,6 +4,7 @@
 mod absences;
 mod contents;
 mod cuts;
+mod jobs;
 mod openings;
 mod outages;
 mod recalls;

@@ -278,14 +278,17 @@ fn of_three_peers_that_ask_for_promises_at_once_the_highest_goes_on() -> Outcome
     let mut world = World::with_quick_copies()?;
     world.cut_power(0);
     world.boot_the_stopped();
-    let (is_promise, mut held) = (|it: &Question| matches!(it, Question::Promise { .. }), Vec::new());
+    let (is_promise, mut held) =
+        (|it: &Question| matches!(it, Question::Promise { .. }), Vec::new());
     let mut askers = std::collections::BTreeSet::new();
     while askers.len() < 3 {
         held.extend(world.messages.extract_if(.., |it| asks(it, is_promise)));
         askers.extend(held.iter().map(|it| it.seats()[0]));
         // Each takes the turn to be its own.
         world.messages.iter_mut().for_each(|message| match message {
-            Message::Request(it) if matches!(it.question, Question::Canvass { .. }) => it.question = Question::Poll,
+            Message::Request(it) if matches!(it.question, Question::Canvass { .. }) => {
+                it.question = Question::Poll
+            }
             _ => {}
         });
         world.run(1)?;

@@ -88,6 +88,10 @@ pub struct Storm {
 
 impl Storm {
     pub fn run(seed: u64, faults: Faults) -> Result<usize, Harm> {
+        Self::run_in(World::new(), seed, faults)
+    }
+
+    pub fn run_in(world: World, seed: u64, faults: Faults) -> Result<usize, Harm> {
         use Action::*;
         let mut rng = SmallRng::seed_from_u64(seed);
         let loss = *[0.0, 0.1, 0.3].choose(&mut rng).unwrap();
@@ -123,18 +127,8 @@ impl Storm {
         rare.into_iter()
             .for_each(|it| bag.extend(vec![it; rng.random_range(0..2) * rng.random_range(1..3)]));
         let (lost, isolated, held, frozen, backups, images) = Default::default();
-        let mut storm = Self {
-            world: World::new(),
-            rng,
-            faults,
-            backups,
-            lost,
-            isolated,
-            held,
-            frozen,
-            images,
-            loss,
-        };
+        let mut storm =
+            Self { world, rng, faults, backups, lost, isolated, held, frozen, images, loss };
         let has_outages = matches!(
             faults,
             Faults::Outages | Faults::OutagesAndStrangers | Faults::Sleepers | Faults::Replacements

@@ -11,13 +11,15 @@ use crate::tests::even_fork::is_even_fork;
 use crate::tests::wires::{End, Wires};
 use crate::tests::zone::Message;
 use crate::{
-    Audit, Auditor, Claim, Entry, Epoch, EraTag, Event, Findings, Limits, LogEnd, Machine,
-    MemoryStore, Recorder, RecorderPhase, SEATS, Store, Tuning, Writer, WriterPhase,
+    Audit, Auditor, Claim, Done, Entry, Epoch, EraTag, Event, Finding, Findings, Limits, LogEnd,
+    Machine, MemoryStore, Recorder, RecorderPhase, Replay, SEATS, Step, Store, Tuning, Writer,
+    WriterPhase,
 };
 use port::Port;
 use rustc_hash::FxHashMap;
 use std::cell::{Cell, RefCell};
 use std::iter::successors;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 pub const ZONES: usize = 3;
@@ -54,25 +56,51 @@ impl Auditor for Values {
         u64::from_le_bytes(*summary.first_chunk().unwrap())
     }
 
-    fn count(&self, zones: &[Vec<LogEnd>]) -> Findings {
+    fn count(&self, zones: &[Vec<LogEnd>], is_due: bool) -> Findings {
         AUDITOR_CALLS.set(AUDITOR_CALLS.get() + 1);
         let length = |log: &LogEnd| u64::from_le_bytes(*log.summary.first_chunk().unwrap());
         let used = zones.iter().flatten().skip(1).map(length).max().unwrap();
         let sensor = |length: u64| Vec::from_iter((length < used).then_some(0));
         let logged = length(&zones[0][0]);
-        Findings { old: sensor(logged), doubted: sensor(logged - zones[0][0].unproven) }
+        let (old, doubted) = (sensor(logged), sensor(logged - zones[0][0].unproven));
+        REPLAYS.set(REPLAYS.get() + usize::from(old.is_empty() && (is_due || !doubted.is_empty())));
+        // The first zone has the sensor, and is told how many there are.
+        let briefs = (0..zones.len()).map(|zone| vec![zones.len() as u8; usize::from(zone == 0)]);
+        Findings { old, doubted, briefs: briefs.collect() }
     }
 
-    fn exhibit(&self, _: usize, replay: &[Entry]) -> Vec<u8> {
-        replay.last().map_or(0, value).to_le_bytes().into()
+    fn replay(&self, brief: &[u8], logs: &[Vec<Entry>]) -> Box<dyn Replay> {
+        let last = Vec::from_iter(logs.iter().map(|it| it.last().map_or(0, value)));
+        let untold = 1..brief.first().map_or(0, |&it| it.into());
+        Box::new(Replayed { sensor: brief.first().map(|_| last[0]), last, untold })
+    }
+}
+
+/// The last value of each log of a zone, and of the sensor's.
+#[derive(Clone)]
+struct Replayed {
+    last: Vec<u64>,
+    sensor: Option<u64>,
+    untold: std::ops::Range<usize>,
+}
+
+impl Replay for Replayed {
+    fn go_on(&mut self, parcels: &[Vec<u8>]) -> Step {
+        let told = parcels.first().map(|it| u64::from_le_bytes(*it.first_chunk().unwrap()));
+        self.sensor = self.sensor.or(told);
+        let finding = match self.sensor.map(history_of) {
+            None => Finding::Short(vec![0]),
+            Some(it) if self.last.iter().all(|&last| it.starts_with(&history_of(last))) => {
+                Finding::Confirmed
+            }
+            Some(_) => Finding::Differs(vec![0]),
+        };
+        let parcels = self.untold.by_ref().map(|zone| (zone, self.last[0].to_le_bytes().into()));
+        Step { parcels: parcels.collect(), finding }
     }
 
-    fn replay(&self, zones: &[Vec<&[u8]>]) -> Vec<usize> {
-        REPLAYS.set(REPLAYS.get() + 1);
-        let last = |exhibit: &&[u8]| u64::from_le_bytes(*exhibit.first_chunk().unwrap());
-        let sensor = history_of(last(&zones[0][0]));
-        let differs = zones.iter().flatten().any(|log| !sensor.starts_with(&history_of(last(log))));
-        Vec::from_iter(differs.then_some(0))
+    fn copy(&self) -> Box<dyn Replay> {
+        Box::new(self.clone())
     }
 }
 
@@ -145,6 +173,8 @@ pub struct Rows {
     values: Vec<u64>,
 }
 
+type Shared<T> = Arc<Mutex<Option<T>>>;
+
 pub struct Image {
     at: Duration,
     zones: [Zone; ZONES],
@@ -176,6 +206,10 @@ pub struct World {
     pub saved: Vec<u64>,
     pub committed: [usize; CONTROLLERS.len()],
     fresh: u64,
+    /// For the recorders that boot from now on: each of their jobs takes one of these numbers of rounds.
+    pub job_rounds: &'static [u32],
+    /// When each job ends, and the boot that it is for.
+    jobs: Vec<(Duration, u64, Shared<Done>)>,
 }
 
 fn value(entry: &Entry) -> u64 {
@@ -253,6 +287,8 @@ impl World {
             saved: Vec::new(),
             committed: Default::default(),
             fresh: 0,
+            job_rounds: &[],
+            jobs: Vec::new(),
         }
     }
 
@@ -274,9 +310,10 @@ impl World {
         let tuning = self.tuning;
         let recorder =
             Recorder::new(&zone.wires.recorders[seat], tuning, nonce, &mut zone.disks[seat]);
-        zone.recorders[seat] = Some(
-            recorder.unwrap().on(zone.machines[seat]).auditing(Audit::by(Values), self.calendar_ms),
-        );
+        let recorder =
+            recorder.unwrap().on(zone.machines[seat]).auditing(Audit::by(Values), self.calendar_ms);
+        zone.recorders[seat] =
+            Some(if self.job_rounds.is_empty() { recorder } else { recorder.with_helper() });
     }
 
     /// Restarts a recorder whose host remembers the disk that it leaves.
@@ -426,8 +463,15 @@ impl World {
     pub fn step(&mut self, number: usize, seat: usize) -> Result<(), Harm> {
         let Zone { recorders, disks, visible, slept, .. } = &mut self.zones[number];
         let (Some(recorder), mut shown) = (&mut recorders[seat], Vec::new()) else { return Ok(()) };
-        let mut port = Cells { visible, shown: &mut shown };
+        let (mut port, boot) = (Cells { visible, shown: &mut shown }, recorder.attempt().nonce);
+        for (.., done) in self.jobs.extract_if(.., |it| it.0 <= self.now && it.1 == boot) {
+            recorder.finish(done.lock().unwrap().take().expect("no world with jobs is copied"));
+        }
         let requests = recorder.step(&mut port, &mut disks[seat], self.now - slept[seat]).unwrap();
+        while let Some(job) = recorder.next_job() {
+            let rounds = self.job_rounds[self.samples.len() % self.job_rounds.len()];
+            self.jobs.push((self.now + ROUND * rounds, boot, Arc::new(Some(job.run()).into())));
+        }
         self.messages.extend(requests.into_iter().map(Message::Request));
         if self.is_sound && matches!(recorder.phase(), RecorderPhase::Outdated { .. }) {
             return Err(Harm::Refused);

@@ -9,20 +9,29 @@
 //!
 //! For an [ending](super::ending), the era spans all zones, and "accept" takes the place of the rest.
 
+mod auditing;
+mod member;
+mod questions;
+
+pub(super) use auditing::Audited;
+
 use super::tuning::Tuning;
 use crate::SEATS;
 use crate::epoch::Epoch;
-use crate::era::audit::{Memo, Motion, Objection, Opening, audit};
+use crate::era::audit::Opening;
 use crate::era::auditor::Audit;
 use crate::era::ending::{Proposal, Setback, pending};
 use crate::era::reason::{Cause, Reason};
-use crate::era::report::{Inquiry, Report, Testimony};
+use crate::era::report::Testimony;
 use crate::lineage::Ending;
-use crate::message::{Address, Answer, EraStatus, Hindrance, Question, Stage};
-use crate::standing::{Standing, is_quorum, pairs};
+use crate::message::{Address, Answer, Hindrance, Stage};
+use crate::standing::pairs;
+use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
+use auditing::Auditing;
 use core::time::Duration;
+use member::{Member, has_reported, standings};
 
 /// An era's counter exceeds the highest promise by this much, as writers may start meanwhile.
 pub(crate) const HEADROOM: u64 = 16;
@@ -40,6 +49,7 @@ pub(crate) struct Opener {
     zones: Vec<u32>,
     members: Vec<Member>,
     round: Round,
+    auditing: Auditing,
     need: Need,
     /// The highest promise that it has heard of, and its own nonce.
     highest: Epoch,
@@ -88,18 +98,6 @@ pub(crate) enum Outcome {
     Ended(Ending),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Member {
-    /// Its last word, and when that came.
-    era_status: Option<(EraStatus, Duration)>,
-    testimony: Option<Testimony>,
-    /// What the audit still needs of it.
-    inquiry: Option<Inquiry>,
-    ask_at: Duration,
-    /// Until then, its evidence is taken to be on its way.
-    arrives_until: Duration,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Round {
     Canvass,
@@ -108,44 +106,6 @@ enum Round {
     Mark(Vec<Opening>),
     Go(Vec<Opening>),
     Accept(Ending),
-}
-
-impl Member {
-    fn report(&self) -> Option<&Report> {
-        self.testimony.as_ref().map(|it| &it.report)
-    }
-
-    /// How many entries it lacks of the era's bases, once the start that reported has been marked.
-    fn missing(&self, of: Epoch) -> Option<u64> {
-        let ((era_status, _), report) = (self.era_status.as_ref()?, self.report()?);
-        match era_status.stage {
-            _ if era_status.attempt != report.attempt && !without!(EraStart) => None,
-            Stage::Marking { era, missing } if era == of => Some(missing),
-            Stage::Open { era } if era == of => Some(0),
-            _ if era_status.accepted == Some(of) => Some(0),
-            _ => None,
-        }
-    }
-
-    fn is_recalled(&self) -> bool {
-        self.report().is_some_and(|it| it.standing.disk.is_recalled)
-    }
-
-    fn is_open(&self, era: Epoch) -> bool {
-        self.era_status.as_ref().is_some_and(|(it, _)| it.stage == Stage::Open { era })
-    }
-}
-
-/// By seat, the standing that `of` gives for each of a zone's members.
-fn standings(
-    zone: &[Member],
-    of: impl Fn(&Member) -> Option<Standing>,
-) -> [Option<Standing>; SEATS] {
-    core::array::from_fn(|seat| of(&zone[seat]))
-}
-
-fn has_reported(zone: &[Member]) -> bool {
-    is_quorum(standings(zone, |it| Some(it.report()?.standing)))
 }
 
 impl Opener {
@@ -157,6 +117,7 @@ impl Opener {
             zones: zones.clone(),
             members: vec![Member::default(); SEATS * zones.len()],
             round: Round::Canvass,
+            auditing: Auditing::No,
             need,
             highest: Epoch { counter: 0, nonce },
             era: Epoch::default(),
@@ -255,9 +216,10 @@ impl Opener {
                 let before = member.missing(era);
                 member.era_status = Some((era_status.clone(), now));
                 self.highest.counter = self.highest.counter.max(era_status.promised.counter);
+                let is_replaying = era_status.is_replaying && member.inquiry.is_some();
                 let is_awaited = match (&self.round, era_status.stage) {
                     (Round::Canvass, stage) => stage == Stage::Starting,
-                    (Round::Promise(_), _) => member.testimony.is_none(),
+                    (Round::Promise(_), _) => member.testimony.is_none() || is_replaying,
                     (Round::Mark(_) | Round::Accept(_), _) => member.missing(era) != Some(0),
                     (Round::Go(_), _) => !member.is_open(era),
                 };
@@ -266,7 +228,7 @@ impl Opener {
                     let pause = if is_starting { tuning.start_retry / 4 } else { pause };
                     member.ask_at = member.ask_at.min(now + pause);
                 }
-                if self.round != Round::Canvass && member.missing(era) != before {
+                if self.round != Round::Canvass && (is_replaying || member.missing(era) != before) {
                     self.moved_at = now;
                 }
             }
@@ -279,7 +241,7 @@ impl Opener {
                     Round::Canvass | Round::Go(_) => return,
                 }
                 (member.testimony, member.inquiry) =
-                    (Some(Testimony::of((**report).clone())), None);
+                    (Some(Arc::new(Testimony::of((**report).clone()))), None);
                 (member.ask_at, self.moved_at) = (now, now);
                 if self.need.unless_served.take().is_some() {
                     self.members.iter_mut().for_each(|member| member.ask_at = now);
@@ -290,7 +252,7 @@ impl Opener {
                 let testimony =
                     member.testimony.as_mut().filter(|it| it.report.attempt == *attempt);
                 if let Round::Promise(has_news) = &mut self.round
-                    && testimony.is_some_and(|it| it.add(evidence.clone()))
+                    && testimony.is_some_and(|it| Arc::make_mut(it).add(evidence.clone()))
                 {
                     (*has_news, member.inquiry, self.moved_at) = (true, None, now);
                 }
@@ -299,7 +261,7 @@ impl Opener {
         }
     }
 
-    /// Evidence has whole programs, and on a slow link it takes longer than any patience.
+    /// On a slow link, evidence may take longer than any patience.
     pub fn note_arrival(&mut self, from: Address, tuning: &Tuning, now: Duration) {
         let Ok(place) = self.zones.binary_search(&from.zone) else { return };
         let member = &mut self.members[SEATS * place + usize::from(from.seat)];
@@ -308,14 +270,11 @@ impl Opener {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        need: Need,
-        by: (&Audit, &mut Memo),
-        tuning: &Tuning,
-        now: Duration,
-        unix_ms: u64,
-    ) -> Outcome {
+    pub fn advance(&mut self, need: Need, by: &Audit, tuning: &Tuning, now: Duration) -> Outcome {
+        if self.auditing != Auditing::No {
+            self.moved_at = now;
+            return Outcome::Going;
+        }
         if self.is_canvassing() && self.proposal.is_none() && self.marked >= self.accepted {
             self.span_linked();
         }
@@ -351,8 +310,8 @@ impl Opener {
             Round::Canvass => {}
             Round::Promise(has_news @ true) if zones().all(has_reported) && !is_asking => {
                 *has_news = false;
-                if !self.end(by.0, now) {
-                    self.audit(by, tuning, now, unix_ms);
+                if !self.end(by, now) {
+                    self.auditing = Auditing::Due;
                 }
             }
             Round::Accept(ending)
@@ -402,60 +361,6 @@ impl Opener {
         true
     }
 
-    fn audit(
-        &mut self,
-        (by, memo): (&Audit, &mut Memo),
-        tuning: &Tuning,
-        now: Duration,
-        unix_ms: u64,
-    ) {
-        let zones = self.members.chunks(SEATS);
-        let zones = zones.map(|zone| zone.iter().filter_map(|it| it.testimony.as_ref()).collect());
-        let reason = self.reason();
-        let is_doubted = self.is_doubted || reason.is_doubt() && !without!(DoubtTravels);
-        let motion = Motion { id: self.era, unix_ms, by, reason, is_doubted };
-        let numbers = |places: Vec<usize>| places.into_iter().map(|it| self.zones[it]).collect();
-        let none = Hindrance::default();
-        self.objected = match audit(&Vec::from_iter(zones), &motion, memo) {
-            Ok(openings) => {
-                invariant!(openings.len() == self.zones.len(), "an era spans every linked zone");
-                let is_last = |opening: &Opening| opening.lineage.last() == self.era;
-                invariant!(openings.iter().all(is_last), "every zone begins the same era");
-                self.objected = none;
-                return self.enter(Round::Mark(openings), now);
-            }
-            Err(Objection::Asks(inquiries)) => {
-                for ((zone, seat), inquiry) in inquiries {
-                    let member = &mut self.members[SEATS * zone + usize::from(seat)];
-                    (member.inquiry, member.ask_at) = (Some(inquiry), now);
-                }
-                return;
-            }
-            Err(Objection::Awaits(zones)) => Hindrance { silent: numbers(zones), ..none },
-            Err(Objection::Undecided(zones)) => Hindrance { undecided: numbers(zones), ..none },
-            Err(Objection::Old(zones)) => Hindrance { old: numbers(zones), ..none },
-        };
-        // A third disk that has yet to report may have what the others lack.
-        if self.members.iter().all(|it| it.testimony.is_some() || it.era_status.is_none()) {
-            self.canvass_again(now, now + tuning.fetch_retry);
-        }
-    }
-
-    /// The weightiest that it has heard of. An earlier opener's doubt has come with its promise, so this one replays too.
-    /// A recorder that has missed an era may still have the reason for that one.
-    fn reason(&self) -> Reason {
-        let reports = self.members.iter().filter_map(Member::report);
-        let weighed = reports.filter_map(|it| {
-            let reason = it.reason?;
-            let is_earlier = reason != self.need.reason;
-            Some((
-                (it.standing.disk.doubts, it.lineage.opened, reason.is_doubt(), is_earlier),
-                reason,
-            ))
-        });
-        weighed.max_by_key(|it| it.0).map_or(self.need.reason, |it| it.1)
-    }
-
     fn enter(&mut self, round: Round, now: Duration) {
         (self.round, self.moved_at) = (round, now);
         self.members.iter_mut().for_each(|member| member.ask_at = now);
@@ -466,124 +371,5 @@ impl Opener {
         self.members.fill(Member::default());
         self.enter(Round::Canvass, now);
         self.moved_at = until;
-    }
-
-    /// Whether this member may go. A zone that needs a recalled recorder waits until two recorders of another
-    /// have stored that the era is open, and so does that recorder unless all three are marked (rule 22).
-    fn may_go(&self, index: usize, openings: &[Opening]) -> bool {
-        let (place, era) = (index / SEATS, self.era);
-        let has_pair = |zone: &[Member], counts: &dyn Fn(&Member) -> bool| {
-            let standing = |it: &Member| Some(it.report()?.standing).filter(|_| counts(it));
-            pairs(standings(zone, standing)).next().is_some()
-        };
-        let zone = &self.members[SEATS * place..][..SEATS];
-        let is_needless = || {
-            !self.members[index].is_recalled()
-                && has_pair(zone, &|it| it.missing(era) == Some(0) && !it.is_recalled())
-        };
-        let is_witnessed = || {
-            zone.iter().all(|it| it.missing(era).is_some())
-                || self
-                    .members
-                    .chunks(SEATS)
-                    .enumerate()
-                    .any(|(at, it)| at != place && has_pair(it, &|it| it.is_open(era)))
-        };
-        !zone.iter().any(Member::is_recalled)
-            || is_needless()
-            || is_witnessed() && !openings[place].keeps_write_off
-            || without!(RecallIsWitnessed)
-    }
-
-    /// The zones in which too few recorders have lately been ready to report.
-    fn silent(&self, tuning: &Tuning, now: Duration) -> Vec<u32> {
-        let ready = |number: u32, zone: &[Member]| {
-            let is_ready = |status: &EraStatus| match &self.proposal {
-                None => status.stage != Stage::Starting,
-                Some(_) if without!(EndingEra) => status.standing.is_current,
-                Some(it) => status.stage == Stage::Open { era: it.eras[number as usize] },
-            };
-            standings(zone, |member| {
-                let (status, at) = member.era_status.as_ref()?;
-                (is_ready(status) && now < *at + tuning.patience).then_some(status.standing)
-            })
-        };
-        let zones = self.zones.iter().zip(self.members.chunks(SEATS));
-        let zones =
-            Vec::from_iter(zones.map(|(&number, members)| (number, ready(number, members))));
-        let needs_witness = |zone: &[Option<Standing>; SEATS]| {
-            zone.contains(&None) && zone.iter().flatten().any(|it| it.disk.is_recalled)
-        };
-        let has_witness = !zones.iter().all(|(_, zone)| needs_witness(zone));
-        let silent = zones.into_iter().filter(|&(_, zone)| !(has_witness && is_quorum(zone)));
-        silent.map(|(number, _)| number).collect()
-    }
-
-    /// What to ask each member whose turn it is.
-    pub fn questions(
-        &mut self,
-        rested: Option<Duration>,
-        tuning: &Tuning,
-        now: Duration,
-    ) -> Vec<(Address, Question)> {
-        let is_ending = self.proposal.is_some() || self.accepted > self.marked;
-        let asks_all = self.is_first || is_ending || !self.is_canvassing();
-        let asked = if asks_all { self.members.len() } else { SEATS };
-        if self.members[..asked].iter().all(|member| now < member.ask_at) {
-            return Vec::new();
-        }
-        let (era, mut hindrance) = (self.era, self.objected.clone());
-        if self.is_canvassing() {
-            let named =
-                if self.hearsay.is_empty() { &self.zones[..asked / SEATS] } else { &self.hearsay };
-            let silent = self.silent(tuning, now).into_iter();
-            hindrance.silent.extend(silent.filter(|zone| named.contains(zone)));
-            hindrance.silent.sort_unstable();
-            hindrance.silent.dedup();
-        }
-        let canvass = || Question::Canvass { hindrance: hindrance.clone(), rested };
-        let must_wait = |index| matches!(&self.round, Round::Go(it) if !self.may_go(index, it));
-        let waits = Vec::from_iter((0..asked).map(must_wait));
-        let Need { reason, unless_served } = self.need;
-        let mut questions = Vec::new();
-        let members = self.members[..asked].iter_mut().enumerate();
-        for (index, member) in members.filter(|(_, it)| now >= it.ask_at) {
-            member.ask_at = now + tuning.poll;
-            let attempt = member.report().map(|report| report.attempt);
-            let to = Address { zone: self.zones[index / SEATS], seat: (index % SEATS) as u8 };
-            let is_peer = to.zone == self.address.zone && to != self.address;
-            let question = match (&self.round, attempt, member.missing(era)) {
-                (Round::Promise(_), ..) if unless_served.is_some() && !is_peer => canvass(),
-                (Round::Promise(_) | Round::Mark(_) | Round::Accept(_), None, _) => {
-                    Question::Promise { era, reason, unless_served }
-                }
-                (Round::Accept(ending), Some(attempt), None) => {
-                    Question::Accept { attempt, era, ending: ending.clone() }
-                }
-                // It must go on hearing of this opener, or it would become one itself.
-                (Round::Promise(_), ..) if now < member.arrives_until => canvass(),
-                (Round::Promise(_), Some(attempt), _) if member.inquiry.is_some() => {
-                    Question::Examine {
-                        attempt,
-                        era,
-                        inquiry: member.inquiry.clone().unwrap_or_default(),
-                    }
-                }
-                (Round::Go(_), None, _) if without!(ReportBeforeGo) => {
-                    Question::Promise { era, reason, unless_served }
-                }
-                (Round::Mark(openings) | Round::Go(openings), Some(attempt), None) => {
-                    Question::Mark { attempt, opening: openings[index / SEATS].clone() }
-                }
-                (Round::Go(_), _, Some(0)) if waits[index] => canvass(),
-                (Round::Go(_), Some(attempt), Some(0)) if !member.is_open(era) => {
-                    Question::Go { attempt, era }
-                }
-                (Round::Go(_), None, _) | (Round::Go(_), _, Some(0)) => continue,
-                _ => canvass(),
-            };
-            questions.push((to, question));
-        }
-        questions
     }
 }
