@@ -29,3 +29,17 @@ so they are now joined only by a common cause or start. The test of the page was
 
 `a_note_gives_only_the_cause_where_the_times_are_known` wanted no line for a noted wait for the recorders that has no lull. [That was the bug](../bugs/r-unsaved-values-shorten-an-outage.md).
 It now wants that of the same notes with any other cause.
+
+## When the recorders' hosts became the only witnesses of stalls
+
+| Old | New | What differs |
+|---|---|---|
+| `events/tests/saved.rs`, and those of `outages.rs` on vacancies, depositions and gaps with no leader | `supervisor`'s `flow.rs`, and `a_stall_lasts_from_the_first_start_to_the_first_end_that_its_witnesses_give` | They tested rules that are gone. A witness goes by saved counts, so it needs no rule for who leads. |
+| The other stall tests of `tests.rs` and `outages.rs` | Those of `outages.rs` | They give the new facts. Two keep the facts of earlier releases. |
+| `stalls_with_different_origins_stay_apart_although_they_overlap` | `a_stall_that_lasts_hides_no_later_one_and_no_other_fault` | **Weaker on purpose:** faults 0.3 s apart whose stalls both go on share a line, which must name both. |
+| `two_hosts_that_witness_each_others_stalls_count_no_stream_twice`, `streams_that_two_boots_of_a_host_saw_stand_still_count_once` | `witnesses_that_are_cut_off_from_each_other_bear_each_other_out` | Streams have numbers now. |
+| `a_stall_that_goes_on_after_its_host_is_back_has_one_line` (expected to fail) | The restart in `a_stall_lasts_from_the_first_start...` | The leader's host no longer has an account of its own. |
+| Three tests of takeovers that the reader inferred | `a_lead_that_follows_the_other_instances_is_a_takeover_even_if_it_was_not_taken` | The new leader's host notes it. |
+| `lookout.rs` on spells and leads | `each_wait_is_told_once_and_dated_from_its_start`, `a_time_in_which_nothing_ran_is_told_although_no_look_has_seen_it` | It notes waits, with no end. |
+| `an_outage_that_no_host_has_noted_has_its_saved_length_after_a_change_and_a_prune` | `an_outage_that_no_supervisor_has_seen_has_its_length_after_a_change_and_a_prune` | It pauses the supervisor, where it blanked the notes. It wants the controller, where it wanted the cause, which nobody saw. |
+| `a_fall_that_is_told_twice_counts_once_and_one_with_no_name_counts_too` | The same name | Falls with no name have their own line, since they may have no safe value. |

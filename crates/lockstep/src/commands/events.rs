@@ -30,6 +30,9 @@ pub struct Args {
     /// Give each node, host and signal a line of its own, even where events coincide.
     #[arg(long)]
     ungrouped: bool,
+    /// List every event of a long burst, of which the text otherwise has the first three and a summary.
+    #[arg(long)]
+    all: bool,
     /// Print each as a line of JSON.
     #[arg(long)]
     json: bool,
@@ -58,6 +61,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (areas, mut unread) = (crate::areas::map(&args.run.dir, |_, dir| read(dir))?, Vec::new());
     let (events, Lacks { hosts: silent, commands }) =
         if areas.is_empty() { read(&args.run.dir)? } else { merge(areas, &mut unread) };
+    let is_whole = args.all || args.ungrouped || args.json;
+    let Events(events) = if is_whole { Events(events) } else { Events(events).fold_bursts() };
     let mut stdout = BufWriter::new(io::stdout().lock());
     for event in &events {
         let line = if args.json { serde_json::to_string(&event)? } else { event.to_string() };

@@ -4,7 +4,7 @@
 use crate::fixture::{MODEL, RUN, await_standstill, sandbox};
 use crate::support::{Background, Sandbox, eventually, signal};
 use deploy::api::Action;
-use deploy::events::{Fact, Logbook, Observation, unix_ms};
+use deploy::events::unix_ms;
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
@@ -106,41 +106,46 @@ fn all_that_happens_on_one_machine_outlives_a_crash_a_stop_a_backup_and_a_restor
 }
 
 #[test]
-fn an_outage_that_no_host_has_noted_has_its_saved_length_after_a_change_and_a_prune() {
+fn an_outage_that_no_supervisor_has_seen_has_its_length_after_a_change_and_a_prune() {
     let (site, model) = (sandbox(), "model.lus --placement placement.csv --random-inputs");
     let run = site.start(model);
-    site.await_more("run", 10);
-    site.order("run", Action::Pause, "c2");
+    site.await_more("run", 100);
+    let pid = site.pid("run", "c2").unwrap();
+    [run.pid(), pid].into_iter().for_each(|it| signal(it, Signal::STOP));
     let middle = unix_ms() + 1_000;
     sleep(Duration::from_secs(2));
-    site.order("run", Action::Resume, "c2");
+    signal(pid, Signal::CONT);
+    sleep(Duration::from_secs(1));
+    signal(run.pid(), Signal::CONT);
     site.await_more("run", 25);
     let tick = site.ok("change --dir run model.lus --placement placement.csv --yes");
     site.await_more("run", 25);
     site.ok("stop --dir run");
     run.expect(0, "");
     site.ok(&format!("prune --dir run --before {}", tick.trim()));
-    let logbook = Logbook::within(&site.path("run"));
-    for page in logbook.pages().into_keys() {
-        let blank = |it: Observation| match it.fact {
-            Fact::Stalled { .. } => {
-                Observation { fact: Fact::Saved { controller: 0 }, ..it }.line()
-            }
-            _ => it.line(),
-        };
-        let lines = Vec::from_iter(Observation::all_in(&logbook.read(page)).flat_map(blank));
-        logbook.delete(page);
-        logbook.append(page, &lines).unwrap();
-    }
     let events = site.events("run");
     let is_it = |it: &Value| {
         let [began, ms] = ["time_ms", "duration_ms"].map(|key| it[key].as_u64().unwrap_or(0));
         it["kind"] == "stall"
-            && it["nodes"][0] == "c2"
+            && it["controllers"].as_array().unwrap().contains(&"c2".into())
             && began < middle - 500
             && middle + 500 < began + ms
     };
     assert!(events.iter().any(is_it), "{events:#?}");
+}
+
+#[test]
+fn the_retries_of_a_set_in_a_stall_push_nothing_out_of_the_live_list() {
+    let site = sandbox();
+    let _run = site.start("model.lus --placement placement.csv --no-restart");
+    site.order("run", Action::Hold, "c1");
+    await_standstill(&site);
+    site.await_event("run", "stall", &["until now"]);
+    site.stderr(1, "set --dir run step 3 --timeout 6");
+    let status = site.status().unwrap();
+    let live = status["incidents"].as_array().unwrap();
+    assert_eq!(status["incidents_are_partial"], false);
+    assert!(["start", "exit", "stall"].iter().all(|it| !of_kind(live, it).is_empty()), "{live:#?}");
 }
 
 #[test]
@@ -234,9 +239,7 @@ fn a_leader_that_is_cut_off_and_replaced_sees_a_stall_that_is_not_listed() {
     eventually("all is well", || site.status().filter(|it| it["state"] == "healthy"));
     site.order("run", CUT, "c0");
     site.await_event("run", "takeover", &["c0"]);
-    eventually("its host sees it stall", || {
-        has_observed(&site.path("run"), "stalled").then_some(())
-    });
+    eventually("its host sees it stall", || has_observed(&site.path("run"), "waits").then_some(()));
     await_nothing_goes_on(&site);
     let from = unix_ms();
     site.await_more("run", 100);

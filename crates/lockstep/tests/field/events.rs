@@ -42,6 +42,17 @@ fn a_lamp_that_falls_is_listed_by_name_while_its_controller_is_dead_and_once_aft
 }
 
 #[test]
+fn an_output_with_no_safe_value_is_not_said_to_fall_to_one() {
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let field = Field::start(&site, "place");
+    field.scan(CLEAR);
+    field.until(is_live(15));
+    site.order("run", Action::Hold, "hut");
+    assert_eq!(site.await_event("run", "fall", &["place"])["text"], "place went stale");
+}
+
+#[test]
 fn inputs_that_take_their_safe_values_are_listed_by_name_until_they_are_read_again() {
     let site = sandbox("track,true\ntrain.speed,0\ntrain.place,0\n");
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));

@@ -10,7 +10,6 @@ mod error;
 pub mod export;
 mod gaps;
 mod libraries;
-mod lulls;
 pub mod moment;
 mod outvoted;
 pub mod replay;
@@ -25,7 +24,6 @@ pub use columns::{describe_stop, find_input, find_stream};
 pub use error::Error;
 pub use gaps::{Gaps, gaps};
 pub use libraries::{Libraries, at_once};
-pub use lulls::{Known, Lull, Lulls};
 pub use set::{CommandLog, Doubt, Latched, Setter};
 
 /// How long a running recorder gets to learn of a commit that a controller has already acted on.

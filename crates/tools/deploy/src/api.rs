@@ -25,11 +25,9 @@ pub const INSTRUMENTS: &str = "/v1/instruments.packed";
 /// `GET`, with the last answer's cursor or 0 as the path's last part: the JSON of [`NODES`], those lists and
 /// the host's [`Recent`](crate::events::Recent), packed, for a client that asks every host.
 pub const SURVEY: &str = "/v1/survey.packed";
-/// `GET`, with a day as the path's last part: the [pages](crate::events::Excerpts) from then on, packed. If
-/// they have [`LOGBOOK_BYTES`], there may be later days. Without a day: the host's boot, and the
-/// [lengths](crate::events::Lengths) of its pages.
+/// `GET` the logbook's [index](crate::events::Index), packed. With names and commas between them as the path's last
+/// part: those [pages](crate::events::Excerpts).
 pub const LOGBOOK: &str = "/v1/logbook.packed";
-pub const LOGBOOK_BYTES: u64 = 4 << 20;
 /// `POST` a [`Command`](crate::events::Command) that the host would not see otherwise: it writes that down.
 pub const COMMAND: &str = "/v1/command";
 /// `POST` the hash of the plan to which the caller is about to change: the host writes down who that is.

@@ -35,6 +35,8 @@ pub struct Frame {
     /// The latest first, and how many more there are.
     incidents: Vec<Event>,
     earlier_incidents: usize,
+    /// Whether there are more than those two count.
+    incidents_are_partial: bool,
     /// How many hosts do not answer, whose last events may be missing.
     silent_hosts: usize,
     /// The inputs whose safe value stands in for a reading.
@@ -116,6 +118,7 @@ impl History {
             reaction_p50_ms: quantile(&reactions, 50),
             reaction_p99_ms: quantile(&reactions, 99),
             incidents: survey.events.latest_first().take(LISTED).cloned().collect(),
+            incidents_are_partial: survey.lacks_events,
             earlier_incidents: survey.events.0.len().saturating_sub(LISTED),
             silent_hosts: survey
                 .hosts

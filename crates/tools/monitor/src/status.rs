@@ -29,6 +29,8 @@ pub struct Status<'a> {
     late: Vec<Described>,
     /// The latest first.
     incidents: Vec<&'a Event>,
+    /// Whether `events` has more.
+    incidents_are_partial: bool,
     /// The inputs whose safe value stands in for a reading.
     substituted: Vec<&'a str>,
     /// Since each host began this plan: the safe values latched in place of a reading, and how often
@@ -143,6 +145,7 @@ impl<'a> Status<'a> {
             streams: streams.collect(),
             links: survey.link_statuses(),
             late: diagnosis.late.iter().map(|it| it.describe(survey)).collect(),
+            incidents_are_partial: survey.lacks_events,
             incidents: survey.events.latest_first().collect(),
             substituted: survey
                 .substituted()

@@ -76,6 +76,7 @@ export interface Frame extends Timed {
   unlisted: number;
   incidents: Incident[];
   earlier_incidents: number;
+  incidents_are_partial: boolean;
   silent_hosts: number;
   substituted: string[];
   slowest_hz: number | null;

@@ -19,13 +19,12 @@ export class Incidents {
   }
 
   /** @param {Frame} frame */
-  update({ incidents, earlier_incidents: earlier, silent_hosts: silent }) {
+  update(frame) {
     if (this.#wanted) return;
-    const note = earlier
-      ? "There are earlier events."
-      : incidents.length || silent
-        ? ""
-        : "None so far.";
+    const { incidents, silent_hosts: silent } = frame;
+    let note = incidents.length || silent ? "" : "None so far.";
+    if (frame.earlier_incidents) note = "There are earlier events.";
+    if (frame.incidents_are_partial) note = "This list lacks some events. Older has them all.";
     show(incidents, note, silent);
   }
 
@@ -49,7 +48,7 @@ export class Incidents {
     this.#from = page.from;
     this.#earlier.disabled = page.from === 0;
     const range = page.total ? `${page.from + 1} to ${page.to} of ${page.total}` : "None found";
-    const doubt = page.may_lack_commands ? " Commands may be missing, and so may stalls." : "";
+    const doubt = page.may_lack_commands ? " Commands may be missing." : "";
     show(page.incidents, `${range}. New events are not added.${doubt}`, page.silent_hosts);
   }
 }

@@ -154,6 +154,12 @@ impl Vote {
     }
 }
 
+/// The one that tells more when the next is due. An old echo may be better now, and run out before then.
+fn better(known: Option<Echo>, new: Echo) -> Echo {
+    let due = new.writer.wrapping_add(RENEW_ECHO.as_millis() as _);
+    known.filter(|it| it.translate(due).wrapping_sub(new.translate(due)) > 0).unwrap_or(new)
+}
+
 struct Follower {
     client: Client,
     refresh: Arc<deploy::moves::Refresh>,
@@ -227,7 +233,7 @@ impl Follower {
             self.queue.send(News::Denied(cause.clone())).ok()?;
         }
         let writer = answer.ok()?;
-        Some(Echo { reader, writer }).filter(|echo| echo.improves(known)).or(known)
+        Some(better(known, Echo { reader, writer }))
     }
 
     fn votes(&self) -> MutexGuard<'_, FxHashMap<u32, Vote>> {
@@ -272,5 +278,21 @@ impl Follower {
         let votes = self.votes();
         let open = votes.values().filter(|it| it.ballot.waiting(self.seat) > 0);
         open.map(|it| it.ballot.next_tick()).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_echo_is_renewed_in_time_although_no_later_one_is_as_quick() {
+        let (period, mut echo) = (RENEW_ECHO.as_millis() as protocol::age::Code, None);
+        for round in 0..10 {
+            let asked = round * period;
+            let known = *echo
+                .insert(better(echo, Echo { reader: asked, writer: asked + 5 * round.min(1) }));
+            assert!(known.translate(asked + period) >= asked + period - 20, "round {round}");
+        }
     }
 }

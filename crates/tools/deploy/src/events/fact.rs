@@ -47,8 +47,7 @@ pub enum Fact {
         host: String,
         is_heard: bool,
     },
-    /// The recorders save nothing of a controller whose leader is on a silent host. That is sure only if two of
-    /// them have answered, since otherwise the observer may be the one that is cut off.
+    /// Up to 0.6.0: the recorders save nothing of a controller whose leader is on a silent host.
     Unsaved {
         controller: u32,
         term: Term,
@@ -88,8 +87,7 @@ pub enum Fact {
         #[serde(default)]
         failing: Option<Failing>,
     },
-    /// Some streams of an instance that takes itself for the leader stand still. The instance may have several
-    /// such spells at once. A spell has no streams if only values for other controllers are held up.
+    /// Up to 0.6.0: some streams of an instance that takes itself for the leader stand still.
     Stalled {
         node: String,
         term: Term,
@@ -104,7 +102,7 @@ pub enum Fact {
         #[serde(default)]
         spell: u32,
     },
-    /// Such an instance latches safe values, also for these inputs by now. One that lacked a reading only
+    /// An instance that takes itself for the leader latches safe values, also for these inputs by now. One that lacked a reading only
     /// for a moment has no name here.
     Substituted {
         node: String,
@@ -123,6 +121,9 @@ pub enum Fact {
         node: String,
         stream: String,
         boot_ms: u64,
+        /// Whether the stream has no safe value, so that its driver was only told that it is stale.
+        #[serde(default)]
+        is_stale: bool,
     },
     /// So many more did, too close together for the drivers to name them.
     FellUnnamed {
@@ -147,7 +148,7 @@ pub enum Fact {
         plan: u64,
         operator: Option<String>,
     },
-    /// An instance here has begun to run with so many streams: after its host's start, or in a new term.
+    /// Up to 0.6.0: an instance here has begun to run with so many streams.
     Leading {
         node: String,
         term: Term,
@@ -155,7 +156,31 @@ pub enum Fact {
     },
     /// A feeder here has passed this command on, and the host has not learnt what became of it. The log tells.
     Relayed(Attempt),
+    /// The recorders of a zone that has one here save no more of these streams.
+    StreamsStood {
+        plan: u64,
+        controllers: Vec<Standing>,
+        /// If no two recorders have answered, the hosts of the others. This host may then be the one that is cut off.
+        unheard: Vec<String>,
+    },
+    /// These are saved again, or have ended.
+    StreamsMoved {
+        streams: Vec<u32>,
+    },
+    /// An instance that takes itself for the leader has waited for these for a second.
+    Waits {
+        node: String,
+        awaited: Vec<Awaited>,
+    },
+    /// Lamps that keep falling did so within ten seconds: each one's instance, its stream, and how often.
+    FellAgain {
+        falls: Vec<(String, String, u32)>,
+    },
 }
+
+/// A controller, whether its standby leads, and those of its streams that stand still.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing(pub u32, pub bool, pub Vec<u32>);
 
 impl Fact {
     pub fn mishap(node: String, mishap: Mishap) -> Self {
@@ -177,7 +202,7 @@ pub enum Awaited {
     /// The instance does not run.
     Itself,
     Recorders,
-    /// For its values, or for room there.
+    /// Up to 0.6.0: for its values, or for room there.
     Controller(u32),
     Input(String),
     Change,

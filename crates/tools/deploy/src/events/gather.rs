@@ -1,14 +1,10 @@
 //! Reading the logbooks of all hosts.
 
-use super::{Excerpts, Fact, Lengths, Logbook, Observation, boots, unheard};
-use crate::gathered;
-use crate::{Cluster, Error, api};
-use futures_util::future::join_all;
+use super::{Excerpts, Fact, Logbook, Observation, Page, asking, boots, unheard};
+use crate::{Cluster, Error, gathered};
+use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::time::Duration;
-
-const LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Gathered {
@@ -29,7 +25,10 @@ impl Gathered {
 
 fn observations(excerpts: &Excerpts) -> BTreeSet<Observation> {
     let texts = BTreeSet::from_iter(excerpts.iter().map(|it| &it.1));
-    texts.into_iter().flat_map(|text| Observation::all_in(text)).collect()
+    let lines = texts.into_par_iter().flat_map(|it| it.par_split_inclusive(|&byte| byte == b'\n'));
+    let mut all: Vec<_> = lines.flat_map_iter(Observation::all_in).collect();
+    all.par_sort_unstable();
+    all.into_iter().collect()
 }
 
 impl Cluster {
@@ -41,16 +40,15 @@ impl Cluster {
 
     /// The pages from `day` on: from its hosts, or else from the files of a local or a stopped run.
     pub fn gather_events(&self, day: u64) -> Result<Gathered, Error> {
-        self.gather_events_from(&|_| day)
+        self.gather_pages(&|page, _| page.day >= day)
     }
 
-    /// `first_day` chooses the day for each logbook, from its pages.
-    fn gather_events_from(&self, first_day: &impl Fn(Lengths) -> u64) -> Result<Gathered, Error> {
-        let asked = (!self.is_stopped()).then(|| self.ask_hosts(first_day)).transpose()?;
+    /// `is_wanted` gets each copy's length too.
+    fn gather_pages(&self, is_wanted: &impl Fn(Page, u64) -> bool) -> Result<Gathered, Error> {
+        let asked = (!self.is_stopped()).then(|| self.ask_hosts(is_wanted)).transpose()?;
         Ok(asked.filter(|it| it.lacking.is_empty() || !self.manifest.local).unwrap_or_else(|| {
             let logbooks = self.logbooks();
-            let excerpts =
-                logbooks.iter().flat_map(|it| it.since(first_day(it.pages()), u64::MAX)).collect();
+            let excerpts = logbooks.iter().flat_map(|it| it.read_some(is_wanted)).collect();
             Gathered { excerpts, lacking: self.ungathered(&logbooks), running: BTreeSet::new() }
         }))
     }
@@ -58,7 +56,7 @@ impl Cluster {
     /// A host passes on what it sees in order, so all is there if its stop is.
     fn ungathered(&self, logbooks: &[Logbook]) -> BTreeMap<String, String> {
         let Some(out) = &self.bundles else { return BTreeMap::new() };
-        let all = observations(&logbooks.iter().flat_map(|it| it.since(0, u64::MAX)).collect());
+        let all = observations(&logbooks.iter().flat_map(Logbook::read_all).collect());
         let boots = boots(&all, &BTreeSet::new());
         let homes = gathered::homes(out, self);
         let is_whole = |name: &String| {
@@ -72,21 +70,18 @@ impl Cluster {
         hosts.filter(|it| !is_whole(&it.name)).map(|it| (it.name, cause.into())).collect()
     }
 
-    fn ask_hosts(&self, first_day: &impl Fn(Lengths) -> u64) -> Result<Gathered, Error> {
-        let mut all = Gathered::default();
+    fn ask_hosts(&self, is_wanted: &impl Fn(Page, u64) -> bool) -> Result<Gathered, Error> {
         let (client, hosts) = (self.client()?, self.network.directory.all());
         let runtime = net::runtime_for(hosts.len()).map_err(|it| Error::Refused(it.to_string()))?;
-        let answers =
-            runtime.block_on(join_all(hosts.keys().map(|&it| ask(&client, it, first_day))));
+        let mut answers = runtime.block_on(asking::indices(&client, &hosts));
+        let excerpts = runtime.block_on(asking::pages(&client, &mut answers, is_wanted));
         // A name look-up that hangs must not hold up the answer.
         runtime.shutdown_background();
-        for (host, answer) in hosts.into_values().zip(answers) {
+        let mut all = Gathered { excerpts, ..Gathered::default() };
+        for (host, answer) in hosts.into_values().zip(answers.into_values()) {
             match answer {
-                Ok((boot, excerpts)) => {
-                    all.running.insert(boot);
-                    all.excerpts.extend(excerpts)
-                }
-                Err(error) => drop(all.lacking.insert(host.name, error.to_string())),
+                Ok(index) => _ = all.running.insert(index.boot),
+                Err(error) => _ = all.lacking.insert(host.name, error.to_string()),
             }
         }
         Ok(all)
@@ -97,11 +92,8 @@ impl Cluster {
     pub fn back_up_events(&self, dir: &Path) -> Result<BTreeMap<String, String>, Error> {
         let logbook = Logbook::within(dir);
         let own = logbook.sound_lengths();
-        let first_difference = |theirs: Lengths| {
-            let page = theirs.into_iter().find(|(page, bytes)| own.get(page) != Some(bytes));
-            page.map_or(u64::MAX, |it| it.0.day)
-        };
-        let Gathered { excerpts, lacking, running } = self.gather_events_from(&first_difference)?;
+        let differs = |page, length| own.get(&page) != Some(&length);
+        let Gathered { excerpts, lacking, running } = self.gather_pages(&differs)?;
         let is_asked = !self.manifest.local && !self.is_stopped();
         if let Some((host, cause)) =
             lacking.first_key_value().filter(|_| is_asked && running.is_empty())
@@ -113,7 +105,7 @@ impl Cluster {
         let silent = lacking.keys().map(|host| note(Fact::Unheard { host: host.clone() }));
         logbook.add_page(&Vec::from_iter(silent))?;
         logbook.merge_all(&excerpts)?;
-        let all = observations(&logbook.since(0, u64::MAX));
+        let all = observations(&logbook.read_all());
         let unheard = unheard(&all);
         let heard = self.network.directory.all().into_values().filter_map(|host| {
             let open = unheard.get(&*host.name).filter(|_| !lacking.contains_key(&host.name))?;
@@ -122,25 +114,5 @@ impl Cluster {
         });
         logbook.add_page(&Vec::from_iter(heard))?;
         Ok(lacking)
-    }
-}
-
-/// Gives the host's boot too.
-async fn ask(
-    client: &net::Client,
-    host: u32,
-    first_day: &impl Fn(Lengths) -> u64,
-) -> Result<(u64, Excerpts), net::Error> {
-    let (boot, pages) = client.get_packed(api::supervisor(host), api::LOGBOOK, LIMIT).await?;
-    let (mut all, mut day) = (Excerpts::new(), first_day(pages));
-    loop {
-        let path = format!("{}/{day}", api::LOGBOOK);
-        let more: Excerpts = client.get_packed(api::supervisor(host), &path, LIMIT).await?;
-        let bytes: usize = more.iter().map(|it| it.1.len()).sum();
-        day = more.last().map_or(day, |it| it.0.day + 1);
-        all.extend(more);
-        if (bytes as u64) < api::LOGBOOK_BYTES {
-            return Ok((boot, all));
-        }
     }
 }

@@ -31,11 +31,11 @@ impl Page {
         time_ms / DAY_MS
     }
 
-    fn name(self) -> String {
+    pub fn name(self) -> String {
         format!("{}-{:016x}", self.day, self.writer)
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    pub fn parse(name: &str) -> Option<Self> {
         let (day, writer) = name.split_once('-')?;
         Some(Self { day: day.parse().ok()?, writer: u64::from_str_radix(writer, 16).ok()? })
     }
@@ -65,6 +65,11 @@ fn lines(text: &[u8]) -> impl Iterator<Item = (&[u8], &str)> {
         let (sum, json) = str::from_utf8(line).ok()?.strip_suffix('\n')?.split_once(' ')?;
         (u64::from_str_radix(sum, 16) == Ok(xxh3_64(json.as_bytes()))).then_some((line, json))
     })
+}
+
+/// Whether no line is damaged or missing altogether.
+pub(super) fn is_sound(text: &[u8]) -> bool {
+    !text.is_empty() && lines(text).map(|it| it.0.len()).sum::<usize>() == text.len()
 }
 
 #[derive(Clone, Debug)]
@@ -102,17 +107,14 @@ impl Logbook {
         fs::read(self.path(page)).unwrap_or_default()
     }
 
-    /// Whole pages from `day` on, oldest first. After `bytes` of them it ends with the day.
-    pub fn since(&self, day: u64, bytes: u64) -> Excerpts {
-        let (mut all, mut total) = (Excerpts::new(), 0);
-        for (page, length) in self.pages().split_off(&Page { day, writer: 0 }) {
-            if total >= bytes && all.last().is_some_and(|last| last.0.day < page.day) {
-                break;
-            }
-            all.push((page, self.read(page)));
-            total += length;
-        }
-        all
+    pub fn read_all(&self) -> Excerpts {
+        self.read_some(&|_, _| true)
+    }
+
+    /// `is_wanted` gets each page's length too.
+    pub fn read_some(&self, is_wanted: &impl Fn(Page, u64) -> bool) -> Excerpts {
+        let pages = self.pages().into_iter().filter(|it| is_wanted(it.0, it.1));
+        pages.map(|(page, _)| (page, self.read(page))).collect()
     }
 
     /// The last `count` by their dates, with the placements on their pages. It reads only the days that have them.
@@ -268,6 +270,5 @@ mod tests {
             logbook.append(Page { day, writer }, &line(day * DAY_MS + 9 - writer)).unwrap();
         }
         assert_eq!(times(&logbook, 2), [10 * DAY_MS + 8, 11 * DAY_MS + 8]);
-        assert_eq!(Vec::from_iter(logbook.since(10, 1).iter().map(|it| it.0.day)), [10, 10]);
     }
 }

@@ -1,13 +1,15 @@
 //! What hosts see happen. Each writes down only its own part, and `monitor` puts the parts together.
 
+mod asking;
 mod boots;
 mod fact;
 mod gather;
 mod logbook;
 mod notice;
 
+pub use asking::Index;
 pub use boots::{Boot, boots, unheard};
-pub use fact::{Awaited, Command, Fact, Mishap, Placement, Term};
+pub use fact::{Awaited, Command, Fact, Mishap, Placement, Standing, Term};
 pub use gather::Gathered;
 pub use logbook::{Excerpts, Lengths, Logbook, Page};
 pub use notice::{Attempt, Notice};
@@ -28,6 +30,8 @@ pub fn unix_ms() -> u64 {
 pub struct Recent {
     /// The latest in its logbook, but for those that the asker's cursor covers.
     pub observations: Vec<Observation>,
+    /// Whether it has had to leave out some that are older.
+    pub is_partial: bool,
     /// As in [`Id`].
     pub boot: u64,
     /// For the next survey.

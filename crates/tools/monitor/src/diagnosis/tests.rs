@@ -127,6 +127,7 @@ pub(super) fn healthy() -> Survey {
         hung: vec![false; CONTROLLERS as usize],
         media: (0..3).map(medium).collect(),
         saved: Saved::of(&manifest, []),
+        lacks_events: false,
         events: Default::default(),
         away: Default::default(),
         unknown_leads: Default::default(),

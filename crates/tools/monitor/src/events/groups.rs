@@ -75,7 +75,7 @@ impl<'a> Span<'a> {
 
     pub fn event(&self, kind: &'static str, text: String) -> Event {
         let duration_ms = (self.end == End::Seen).then(|| self.length());
-        Event { duration_ms, ..self.first.event(kind, text) }
+        Event { duration_ms, is_going_on: self.end == End::NotYet, ..self.first.event(kind, text) }
     }
 }
 

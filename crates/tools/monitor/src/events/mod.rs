@@ -3,33 +3,31 @@
 //! One host sees a leader fail, and another sees its standby take over. `events`, `status` and the page all
 //! get their lists from [`Events::of`], and differ only in how many observations they give it.
 
+mod bursts;
+mod causes;
 mod doubts;
 mod faults;
+mod field;
 mod gaps;
 mod groups;
 mod hosts;
+mod leads;
 mod leaps;
-mod lines;
 mod models;
 mod notices;
-mod outages;
 mod places;
 mod saved;
 mod sets;
-mod spells;
 mod stalls;
 mod takeovers;
 #[cfg(test)]
 mod tests;
 mod timeline;
-mod unrest;
-mod vacancies;
 
 pub(crate) use models::Models;
 pub(crate) use takeovers::TAKEOVER_CAUSES;
 
-use client::Lulls;
-use deploy::events::{Command, Fact, Gathered, Observation, Page};
+use deploy::events::{Command, Fact, Gathered, Observation, Page, Term};
 use deploy::{Cluster, Manifest, STANDBY_SUFFIX};
 use faults::Faults;
 use groups::{Likeness, Span};
@@ -38,7 +36,6 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use timeline::{Seen, Timeline};
-use trace::counted;
 
 /// How long before an effect its cause may lie, and how long after it may seem to.
 const BEFORE_MS: u64 = 5_000;
@@ -58,6 +55,11 @@ pub struct Event {
     /// Once it is known to have ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub duration_ms: Option<u64>,
+    #[serde(skip)]
+    is_going_on: bool,
+    /// Of falls.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cause: Option<&'static str>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -145,8 +147,6 @@ pub(crate) struct Context<'a> {
     pub links: &'a deploy::links::Links,
     /// The boots that run now, and have told what they have seen.
     pub running: &'a BTreeSet<u64>,
-    /// Instances that are known not to lead now.
-    pub deposed: &'a BTreeSet<String>,
     /// Whether the observations are whole pages, and not only the latest.
     pub is_whole: bool,
     pub grouping: Grouping,
@@ -172,20 +172,16 @@ impl Events {
         span: Range<u64>,
         grouping: Grouping,
     ) -> Result<(Self, Lacks), deploy::Error> {
-        let mut gathered = gather(cluster, span.start)?;
-        // If no host answers, neither does a recorder.
-        let is_in_reach =
-            cluster.is_stopped() || gathered.lacking.len() < cluster.network.directory.all().len();
-        let mut observations = gathered.observations();
-        let asked_ms =
-            (!gathered.running.is_empty()).then(|| outages::last_change_of_lead(&observations));
-        let saved::Saved { commands: mut saved, lulls, failure } =
-            if is_in_reach { saved::read(cluster, span.start) } else { Default::default() };
+        let (mut gathered, mut observations) = gather(cluster, span.start)?;
+        let mut saved = saved::Saved::default();
+        if saved::is_needed(cluster, &gathered, &observations) {
+            saved = saved::read(cluster, span.start);
+        }
+        let saved::Saved { commands: mut saved, failure } = saved;
         saved.retain(|it| it.latch.time_ms < span.end);
         // The hosts know who has sent those that were latched meanwhile.
         if !gathered.running.is_empty() && sets::has_news(&saved, &observations) {
-            gathered = gather(cluster, span.start)?;
-            observations = gathered.observations();
+            (gathered, observations) = gather(cluster, span.start)?;
         }
         let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
         let context = Context {
@@ -194,33 +190,27 @@ impl Events {
             models: &Models::of(cluster)?,
             links: &cluster.settings.field.links,
             running: &gathered.running,
-            deposed: &BTreeSet::new(),
             is_whole: true,
             grouping,
         };
         let timeline = Timeline::of(&observations, context.running);
-        let Self(mut all) = Self::along(&observations, &timeline, &context, (&lulls, asked_ms));
+        let Self(mut all) = Self::along(&observations, &timeline, &context);
         let mut listed = HashSet::<_>::from_iter(all.iter().filter_map(|it| it.latch.clone()));
         all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
         doubts::settle(&mut all, &observations, cluster);
         listed.extend(all.iter().filter_map(|it| it.latch.clone()));
         all.extend(sets::unlisted(&saved, &listed, &timeline));
         all.sort_by_key(|event| event.order);
-        let commands = failure.filter(|_| sets::may_be_unnoted(&timeline));
+        let commands = failure.filter(|_| sets::may_be_unnoted(&observations, &gathered.running));
         Ok((Self(all), Lacks { hosts: gathered.lacking, commands }))
     }
 
     pub(crate) fn of(observations: &BTreeSet<Observation>, context: &Context) -> Self {
         let timeline = Timeline::of(observations, context.running);
-        Self::along(observations, &timeline, context, (&Lulls::default(), None))
+        Self::along(observations, &timeline, context)
     }
 
-    fn along(
-        observations: &BTreeSet<Observation>,
-        timeline: &Timeline,
-        context: &Context,
-        lulls: (&Lulls, Option<u64>),
-    ) -> Self {
+    fn along(observations: &BTreeSet<Observation>, timeline: &Timeline, context: &Context) -> Self {
         let grouping = context.grouping;
         let (places, absences) = (&Places::of(timeline, context), &hosts::absences(timeline));
         let mut faults = Faults::of(timeline);
@@ -232,18 +222,11 @@ impl Events {
         all.extend(hosts::absence_events(absences, context));
         all.extend(faults.events(grouping));
         all.extend(takeovers::events(timeline, places, &mut faults, context));
-        let (mut stalled, substituted) = spells::all(timeline, places, context);
-        // A survey reads no saved times, and may lack a lead.
-        let dates = context.is_whole.then(|| outages::Dates::of(timeline));
-        let decide = |dates| outages::decide(lulls, &mut stalled, dates, places);
-        let outages = dates.as_ref().map(decide).unwrap_or_default();
-        if let Some(dates) = &dates {
-            all.extend(unrest::gaps(timeline, (lulls.0, dates, places), (&stalled, &outages)));
-        }
-        let suspects = stalls::Suspects { faults: &faults, absences };
-        all.extend(stalls::events((&stalled, &outages), &suspects, places, grouping));
-        all.extend(spells::substitutions(&substituted, context));
-        all.extend(falls(timeline, grouping));
+        let (leads, suspects) =
+            (leads::Leads::of(timeline), causes::Suspects::new(timeline, &faults, absences));
+        all.extend(stalls::events(timeline, (places, &leads), &suspects, grouping));
+        all.extend(field::substitutions(timeline, &leads, context));
+        all.extend(field::falls(timeline, grouping));
         all.extend(notices(timeline));
         all.extend(timeline.all.iter().filter_map(wrong_clock));
         all.extend(gaps::events(observations, timeline, context));
@@ -261,21 +244,28 @@ impl Events {
     }
 }
 
-fn gather(cluster: &Cluster, from_ms: u64) -> Result<Gathered, deploy::Error> {
+fn gather(
+    cluster: &Cluster,
+    from_ms: u64,
+) -> Result<(Gathered, BTreeSet<Observation>), deploy::Error> {
     let day = Page::day_of(from_ms.saturating_sub(LEAD_IN_MS));
     let gathered = cluster.gather_events(day)?;
-    if day > 0 && needs_earlier_days(&gathered, cluster.manifest.run) {
-        return cluster.gather_events(0);
+    let all = gathered.observations();
+    // Earlier days tell of a gap, of the life before a start, and of where an instance was under an earlier plan.
+    let is_rooted_earlier = |it: &Observation| match it.fact {
+        Fact::Takeover { term: Term { plan, .. }, .. } | Fact::StreamsStood { plan, .. } => {
+            plan != cluster.manifest.run
+        }
+        Fact::Started { .. } => true,
+        _ => false,
+    };
+    if day > 0
+        && (all.iter().any(is_rooted_earlier)
+            || gaps::may_begin_before(&Timeline::of(&all, &gathered.running)))
+    {
+        return gather(cluster, 0);
     }
-    Ok(gathered)
-}
-
-/// For a gap, to tell where an instance was under an earlier plan, or to tell what a host led before it restarted.
-fn needs_earlier_days(gathered: &Gathered, plan: u64) -> bool {
-    let observations = gathered.observations();
-    let is_earlier = |it: &Observation| matches!(it.fact, Fact::Takeover { term, .. } | Fact::Unsaved { term, .. } if term.plan != plan);
-    observations.iter().any(|it| is_earlier(it) || matches!(it.fact, Fact::Started { .. }))
-        || gaps::may_begin_before(&Timeline::of(&observations, &gathered.running))
+    Ok((gathered, all))
 }
 
 /// The positions of those that began near enough to be the cause of an effect at this time. They are in order.
@@ -336,33 +326,6 @@ fn denials(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
         hosts: sorted(parts.iter().map(|it| it.0.host)),
         operator: Some(parts[0].1.operator.clone()),
         ..span.first.event("denied", parts[0].1.to_string())
-    }))
-}
-
-fn falls(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
-    // A driver tells a host's next start again of a lamp that is still out.
-    let mut told = HashSet::new();
-    let things = timeline.all.iter().filter_map(|&seen| match seen.fact {
-        Fact::Fell { node, stream, boot_ms } if told.insert((seen.host, stream, boot_ms)) => {
-            Some((seen, node, Some(stream), 0))
-        }
-        Fact::FellUnnamed { node, count } => Some((seen, node, None, *count)),
-        _ => None,
-    });
-    let groups =
-        grouping.join(things.collect(), |it| Likeness(Span::moment(it.0), (), (it.1, it.2)));
-    Vec::from_iter(groups.into_iter().map(|(span, falls)| {
-        let signals = sorted(falls.iter().flat_map(|it| it.2));
-        let controllers = sorted(falls.iter().map(|it| controller_of(it.1)));
-        let unnamed: u64 = falls.iter().map(|it| it.3).sum();
-        let text = match (&signals[..], signals.len() + unnamed as usize) {
-            ([only], 1) => format!("{only} fell to its safe value"),
-            ([first, ..], all) => format!("{first} and {} more fell to their safe values", all - 1),
-            ([], all) => {
-                format!("{} of {} fell", counted(all, "output"), first_and_more(&controllers))
-            }
-        };
-        Event { signals, controllers, ..span.first.event("fall", text) }
     }))
 }
 

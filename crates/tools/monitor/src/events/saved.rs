@@ -1,7 +1,10 @@
-//! Reads what the saved history says of commands and outages, with a limit on each step.
+//! Reads the commands in the saved history, where the hosts' notes may lack some.
 
-use client::{Archive, CommandLog, Latched, Lulls};
-use deploy::Cluster;
+use super::sets;
+use client::{Archive, CommandLog, Latched};
+use deploy::events::{Gathered, Observation};
+use deploy::{Cluster, InputMode};
+use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -13,15 +16,23 @@ const DISK_LIMIT: Duration = Duration::from_secs(150);
 #[derive(Default)]
 pub(super) struct Saved {
     pub commands: Vec<Latched>,
-    pub lulls: Lulls,
     /// Why that may not be all.
     pub failure: Option<String>,
 }
 
-enum Step {
-    Commands(Vec<Latched>),
-    Lulls(Lulls),
-    Done(Option<String>),
+pub(super) fn is_needed(
+    cluster: &Cluster,
+    gathered: &Gathered,
+    all: &BTreeSet<Observation>,
+) -> bool {
+    let Cluster { settings, manifest, past, network, .. } = cluster;
+    let takes_sets = settings.inputs == InputMode::Manual
+        && manifest.inputs.iter().any(|it| !settings.field.is_field(&it.column.name));
+    // If no host answers, neither does a recorder.
+    let is_in_reach = gathered.lacking.len() < network.directory.all().len();
+    let may_lack = || !gathered.lacking.is_empty() || sets::may_be_unnoted(all, &gathered.running);
+    (takes_sets || !past.chapters.is_empty() || !settings.superseded.is_empty())
+        && (cluster.is_stopped() || is_in_reach && may_lack())
 }
 
 /// From a time on.
@@ -29,23 +40,23 @@ pub(super) fn read(cluster: &Cluster, from_ms: u64) -> Saved {
     let limit = if cluster.is_stopped() { DISK_LIMIT } else { LIMIT };
     let ((sender, steps), cluster) = (mpsc::channel(), cluster.clone());
     std::thread::spawn(move || {
-        let give = |more| drop(sender.send(Step::Commands(more)));
+        let give = |more| drop(sender.send(Ok(more)));
         let rests = cluster.has_logs().then(|| Archive::new(&cluster).rests(|_| true)).transpose();
-        let read = rests.map(Option::unwrap_or_default).and_then(|rests| {
-            let lulls = Lulls::since(&cluster, &rests, from_ms, || give(Vec::new()));
-            drop(sender.send(Step::Lulls(lulls)));
-            CommandLog::new(&cluster).since(&rests, from_ms, give)
-        });
-        drop(sender.send(Step::Done(read.err().map(|it| it.to_string()))))
+        let read = |rests: Option<Vec<_>>| {
+            CommandLog::new(&cluster).since(&rests.unwrap_or_default(), from_ms, give)
+        };
+        rests.and_then(read).or_else(|error| sender.send(Err(error.to_string())))
     });
-    let mut saved = Saved::default();
+    let mut commands = Vec::new();
     let failure = loop {
         match steps.recv_timeout(limit) {
-            Ok(Step::Commands(more)) => saved.commands.extend(more),
-            Ok(Step::Lulls(lulls)) => saved.lulls = lulls,
-            Ok(Step::Done(failure)) => break failure,
-            Err(_) => break Some("the recorders do not answer".into()),
+            Ok(Ok(more)) => commands.extend(more),
+            Ok(Err(failure)) => break Some(failure),
+            Err(mpsc::RecvTimeoutError::Disconnected) => break None,
+            Err(mpsc::RecvTimeoutError::Timeout) => {
+                break Some("the recorders do not answer".into());
+            }
         }
     };
-    Saved { failure: failure.or(saved.lulls.failure.take()), ..saved }
+    Saved { commands, failure }
 }

@@ -3,7 +3,7 @@
 //! The saved history says which were latched. The hosts' notes say who sent them, and stand in for the history where that
 //! is not read.
 
-use super::timeline::{Seen, Timeline};
+use super::timeline::Timeline;
 use super::{Event, Models, notices};
 use client::Latched;
 use deploy::events::{Attempt, Fact, Notice, Observation};
@@ -110,17 +110,20 @@ pub(super) fn unlisted(
 }
 
 /// Whether a host may have let a command pass without noting its outcome: it has said so, crashed or stood still.
-pub(super) fn may_be_unnoted(timeline: &Timeline) -> bool {
-    let doubted = |it: &Seen| match it.fact {
-        Fact::Notice(Notice::InDoubt(attempt) | Notice::Settled { attempt, .. }) => {
-            Some(attempt.id)
+pub(super) fn may_be_unnoted(all: &BTreeSet<Observation>, running: &BTreeSet<u64>) -> bool {
+    let (mut listed, mut whole) = (HashSet::new(), running.clone());
+    for it in all {
+        match &it.fact {
+            Fact::Notice(Notice::InDoubt(attempt) | Notice::Settled { attempt, .. }) => {
+                _ = listed.insert(attempt.id)
+            }
+            Fact::Stopped => whole.extend(it.id().map(|it| it.boot)),
+            _ => {}
         }
-        _ => None,
-    };
-    let listed = HashSet::<_>::from_iter(timeline.all.iter().filter_map(doubted));
-    timeline.lives.iter().any(|it| it.ended.is_some() && !it.boot.has_stopped())
-        || timeline.all.iter().any(|it| match it.fact {
-            Fact::Relayed(attempt) => !listed.contains(&attempt.id),
-            fact => matches!(fact, Fact::StoodStill { .. }),
-        })
+    }
+    all.iter().any(|it| match &it.fact {
+        Fact::Relayed(attempt) if !listed.contains(&attempt.id) => true,
+        Fact::StoodStill { .. } => true,
+        _ => !it.is_lone() && it.id().is_none_or(|id| !whole.contains(&id.boot)),
+    })
 }

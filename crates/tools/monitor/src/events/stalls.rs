@@ -1,330 +1,254 @@
-//! Makes one event of the spells that go back to one origin.
+//! The times in which streams were not saved, as the hosts with their recorders have seen them.
 //!
-//! Each spell says what its instance waited for. A spell that waited for another controller belongs to the spell
-//! that this controller was in, however long the stall took to spread.
+//! Up to three hosts tell of each stream's standstill. It lasts from the first start that they give to the first end.
 
-use super::faults::Faults;
-use super::groups::{LOOK_MS, Likeness, Span};
-use super::hosts::{self, Absence};
-use super::lines::{self, Part, lines};
-use super::outages::Outage;
+use super::causes::{Cause, Suspects};
+use super::groups::{End, LOOK_MS, Span};
+use super::leads::Leads;
 use super::places::Places;
-use super::spells::{Spell, Subject};
-use super::{AFTER_MS, Event, Grouping, controller_of, first_and_more, near, other_than, sorted};
-use deploy::events::{Awaited, STALL_MS};
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::mem::discriminant;
-use std::ops::Range;
+use super::timeline::{Life, Timeline};
+use super::{Event, Grouping, controller_of, sorted};
+use deploy::events::{Fact, STALL_MS, Standing};
+use deploy::{Instance, STANDBY_SUFFIX};
+use std::collections::{BTreeMap, HashMap};
+use trace::counted;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Cause<'a> {
-    /// A position in [`Faults::all`].
-    Fault(usize),
-    Host(&'a str),
+/// A stall reaches the next streams within this time.
+const SPREAD_MS: u64 = 2_000;
+
+/// A plan, a controller's name, and a stream. Releases up to 0.6.0 did not tell the streams apart.
+type Key<'a> = (u64, &'a str, Option<u32>);
+
+/// One host's account of a standstill.
+#[derive(Clone, Copy)]
+struct Part<'a> {
+    key: Key<'a>,
+    streams: u32,
+    /// Whether the standby led.
+    is_away: bool,
+    span: Span<'a>,
+    /// The hosts that may have gone on saving, unknown to the witness.
+    unheard: &'a [String],
 }
 
-struct Stall<'a> {
-    /// The origin is the first.
-    spells: Vec<&'a Spell<'a>>,
-    cause: Option<Cause<'a>>,
-}
-
-/// What may have caused a stall.
-pub(super) struct Suspects<'a> {
-    pub faults: &'a Faults<'a>,
-    pub absences: &'a [Absence<'a>],
+/// Standstills that began one after another, and ended together.
+pub(super) struct Stall<'a> {
+    parts: Vec<Part<'a>>,
+    pub span: Span<'a>,
+    pub last_began: u64,
+    first_ended: u64,
 }
 
 pub(super) fn events<'a>(
-    (spells, outages): (&'a [Spell], &'a [Outage]),
+    timeline: &'a Timeline<'a>,
+    (places, leads): (&Places<'a>, &Leads),
     suspects: &Suspects<'a>,
-    places: &Places<'a>,
     grouping: Grouping,
 ) -> Vec<Event> {
-    let stalls = trace_to_origins(spells, suspects, places);
-    let stalls = match grouping {
-        Grouping::Together => join(stalls),
-        Grouping::Apart => {
-            Vec::from_iter(stalls.into_iter().flat_map(|Stall { spells, cause }| {
-                spells.into_iter().map(move |it| Stall { spells: vec![it], cause })
-            }))
-        }
-    };
-    let (mut of_spell, mut unnoted) = (HashMap::<_, Vec<_>>::new(), Vec::new());
-    for outage in outages {
-        match outage.spell {
-            Some(at) => of_spell.entry(std::ptr::from_ref(&spells[at])).or_default().push(outage),
-            None => unnoted.push(outage),
-        }
-    }
-    let mut all = Vec::new();
-    for stall in &stalls {
-        let noted = stall.spells.iter().filter(|it| it.streams > 0 && !it.is_decided);
-        let saved = stall.spells.iter().flat_map(|&it| of_spell.get(&std::ptr::from_ref(it)));
-        let parts = noted
-            .map(|it| Part::noted(it))
-            .chain(saved.flatten().map(|it| Part::saved(it, spells)));
-        for line in lines(parts.collect(), |_, _| true) {
-            all.push(stall.event(&line, suspects));
-        }
-    }
-    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for outage in unnoted {
-        let cause = suspects.of_unnoted(outage, places);
-        by_cause.entry(cause).or_default().push(Part::saved(outage, spells));
-    }
-    for (cause, parts) in by_cause {
-        let coincides = |first: &Part, it: &Part| {
-            grouping == Grouping::Together
-                && (cause.is_some()
-                    || it.began <= first.began + LOOK_MS
-                        && it.ended.abs_diff(first.ended) <= LOOK_MS)
+    let mut accounts = Vec::from_iter(timeline.lives.iter().flat_map(|it| seen(it, places, leads)));
+    accounts.sort_by_key(|it| (it.key, it.span.began()));
+    let parts = accounts.chunk_by(|a, b| a.key == b.key).flat_map(|it| agree(it, timeline));
+    // The streams stand still for a moment when all hosts stop.
+    let least = |it: &Part| if it.span.end == End::Unseen { 2 * STALL_MS } else { STALL_MS };
+    let stalls = spread(parts.filter(|it| it.span.length() >= least(it)).collect());
+
+    let mut all = Vec::<(Stall, Cause)>::new();
+    let mut open = Vec::<usize>::new();
+    for stall in stalls {
+        let cause = suspects.cause_of(&stall, places);
+        open.retain(|&it| all[it].0.span.ended >= stall.span.began());
+        let is_its = |&&at: &&usize| match cause.is_known() {
+            true => all[at].1.is_same(&cause),
+            false => all[at].0.ends_with(&stall.span),
         };
-        let stall = Stall { spells: Vec::new(), cause };
-        all.extend(lines(parts, coincides).iter().map(|it| stall.event(it, suspects)));
-    }
-    all
-}
-
-fn trace_to_origins<'a>(
-    spells: &'a [Spell],
-    suspects: &Suspects<'a>,
-    places: &Places<'a>,
-) -> Vec<Stall<'a>> {
-    // By controller, start and position: the spells that wait for it, and its own.
-    let (mut waiting, mut own) = (Vec::new(), Vec::new());
-    for (at, spell) in spells.iter().enumerate() {
-        waiting.extend(
-            spell.awaited_controller(places).map(|controller| (controller, spell.span.began(), at)),
-        );
-        own.push((controller_of(&spell.node), spell.span.began(), at));
-    }
-    waiting.sort_unstable();
-    own.sort_unstable();
-    let begun_within = |index: &[(&str, u64, usize)], spell: &Spell, until: u64| {
-        let before =
-            |time| index.partition_point(|it| (it.0, it.1) < (controller_of(&spell.node), time));
-        let found = &index[before(spell.span.began().saturating_sub(LOOK_MS))..before(until)];
-        Vec::from_iter(found.iter().map(|it| it.2))
-    };
-
-    // The surest origins come first: an instance with a fault of its own, and then a wait for no controller.
-    let mut origins =
-        Vec::from_iter(spells.iter().enumerate().map(|(at, it)| (at, suspects.own(it))));
-    origins.sort_by_cached_key(|&(at, cause)| {
-        (cause.is_none(), spells[at].awaited_controller(places).is_some(), spells[at].span.began())
-    });
-    let (mut stalls, mut is_taken) = (Vec::new(), vec![false; spells.len()]);
-    origins.iter().for_each(|&(at, cause)| is_taken[at] = cause.is_some());
-    // The leader's own accounts of a stall that a recorder's host saw too. They join no other origin.
-    let accounts = |spell: &Spell| match spell.subject {
-        Subject::Unsaved(_) => begun_within(&own, spell, spell.span.began() + LOOK_MS),
-        _ => Vec::new(),
-    };
-    let witnessed = BTreeSet::from_iter(spells.iter().flat_map(accounts));
-    let mut upstream = vec![None; spells.len()];
-    for (at, spell) in spells.iter().enumerate() {
-        begun_within(&waiting, spell, spell.span.ended)
-            .into_iter()
-            .for_each(|it| upstream[it] = Some(at));
-    }
-    for (mut origin, cause) in origins {
-        if cause.is_none() {
-            if is_taken[origin] {
-                continue;
+        match open.iter().rfind(is_its) {
+            Some(&at) => stall.parts.into_iter().for_each(|it| all[at].0.add(it)),
+            None => {
+                open.push(all.len());
+                all.push((stall, cause));
             }
-            // Spells are dated too coarsely for the earliest to be the origin.
-            let ends = end_of_chain(origin, |at| upstream[at].filter(|&it| !is_taken[it]));
-            let merit = |&at: &usize| {
-                (suspects.awaited(&spells[at], places).is_none(), spells[at].span.began())
-            };
-            origin = ends.into_iter().min_by_key(merit).unwrap_or(origin);
-        }
-        is_taken[origin] = true;
-        let (mut members, mut done) = (vec![&spells[origin]], 0);
-        while let Some(&spell) = members.get(done) {
-            let mut next = begun_within(&waiting, spell, spell.span.ended);
-            next.retain(|at| !witnessed.contains(at));
-            next.extend(accounts(spell));
-            next.retain(|&at| !std::mem::replace(&mut is_taken[at], true));
-            members.extend(next.into_iter().map(|at| &spells[at]));
-            done += 1;
-        }
-        stalls.push(Stall {
-            cause: cause.or_else(|| suspects.awaited(members[0], places)),
-            spells: members,
-        });
-    }
-    stalls
-}
-
-/// The last element, or all of the circle in which the chain ends.
-fn end_of_chain(first: usize, next: impl Fn(usize) -> Option<usize>) -> Vec<usize> {
-    let mut chain = vec![first];
-    while let Some(further) = next(chain[chain.len() - 1]) {
-        if let Some(again) = chain.iter().position(|&it| it == further) {
-            return chain.split_off(again);
-        }
-        chain.push(further);
-    }
-    chain.split_off(chain.len() - 1)
-}
-
-/// Joins those that have one cause and overlap, and those without a cause that coincide.
-fn join(stalls: Vec<Stall>) -> Vec<Stall> {
-    let (mut caused, others): (Vec<_>, Vec<_>) =
-        stalls.into_iter().partition(|it| it.cause.is_some());
-    caused.sort_by_cached_key(|it| (it.cause, it.span().began()));
-    let (mut all, mut ended) = (Vec::<Stall>::new(), 0);
-    for stall in caused {
-        let span = stall.span();
-        if let Some(last) =
-            all.last_mut().filter(|it| it.cause == stall.cause && span.began() <= ended)
-        {
-            last.spells.extend(stall.spells);
-            ended = span.ended.max(ended);
-        } else {
-            all.push(stall);
-            ended = span.ended;
         }
     }
-    let groups = Grouping::Together.join_within(LOOK_MS, others, |it| {
-        let origin = it.spells[0];
-        Likeness(origin.span, origin.awaited.map(discriminant), (&origin.node, origin.subject))
+    let events = all.iter().flat_map(|(stall, cause)| match grouping {
+        Grouping::Together => vec![stall.event(cause, timeline)],
+        Grouping::Apart => stall.by_controller().map(|it| it.event(cause, timeline)).collect(),
     });
-    let spells = groups.into_iter().map(|it| it.1.into_iter().flat_map(|it| it.spells).collect());
-    all.extend(spells.map(|spells| Stall { spells, cause: None }));
+    events.collect()
+}
+
+fn seen<'a>(life: &Life<'a>, places: &Places<'a>, leads: &Leads) -> Vec<Part<'a>> {
+    /// What a later fact ends a part by.
+    #[derive(PartialEq, Eq, Hash)]
+    enum Handle<'a> {
+        Stream(u32),
+        Spell(&'a str, u32),
+        Controller(u32),
+    }
+    let (mut all, mut open, mut terms) = (Vec::<Part>::new(), HashMap::new(), Vec::new());
+    let name = |plan, controller| places.controller(plan, controller).unwrap_or("?");
+    for &seen in &life.seen {
+        let new = |key, streams, is_away, unheard| Part {
+            key,
+            streams,
+            is_away,
+            span: Span::open(seen, life, 2 * STALL_MS),
+            unheard,
+        };
+        let mut ended = Vec::new();
+        match *seen.fact {
+            Fact::StreamsStood { plan, ref controllers, ref unheard } => {
+                for &Standing(controller, is_away, ref streams) in controllers {
+                    let name = name(plan, controller);
+                    for &stream in streams {
+                        open.insert(Handle::Stream(stream), all.len());
+                        all.push(new((plan, name, Some(stream)), 1, is_away, unheard));
+                    }
+                }
+            }
+            Fact::StreamsMoved { ref streams } => {
+                ended.extend(streams.iter().filter_map(|&it| open.remove(&Handle::Stream(it))))
+            }
+            Fact::Replanned => ended.extend(open.drain().map(|it| it.1)),
+            Fact::Stopped => open
+                .drain()
+                .for_each(|(_, at)| all[at].span.ended = seen.at.max(all[at].span.began())),
+
+            // The rest are of releases up to 0.6.0, in which a leader's own host told of its stalls.
+            Fact::Stalled { ref node, term, streams: streams @ 1.., spell, .. } => {
+                let at = *open.entry(Handle::Spell(node, spell)).or_insert(all.len());
+                if at == all.len() {
+                    terms.push((at, node, term));
+                    let home = controller_of(node);
+                    all.push(new((term.plan, home, None), 0, home != node, &[]));
+                }
+                all[at].streams = streams;
+            }
+            Fact::Unsaved { controller, term, ref host, streams, is_sure } => {
+                open.insert(Handle::Controller(controller), all.len());
+                let unheard = if is_sure { &[] } else { std::slice::from_ref(host) };
+                let key = (term.plan, name(term.plan, controller), None);
+                all.push(new(key, streams, term.instance() == Instance::Standby, unheard));
+            }
+            Fact::Moved { ref node, spell } => {
+                ended.extend(open.remove(&Handle::Spell(node, spell)))
+            }
+            Fact::Saved { controller } => {
+                ended.extend(open.remove(&Handle::Controller(controller)))
+            }
+            Fact::Deposed { ref node, .. } | Fact::Takeover { ref node, .. }
+                if !terms.is_empty() =>
+            {
+                let is_its =
+                    |it: &Handle, _: &mut _| matches!(it, Handle::Spell(own, _) if own == node);
+                ended.extend(open.extract_if(is_its).map(|it| it.1))
+            }
+            _ => {}
+        }
+        ended.into_iter().for_each(|at| all[at].span.close(seen.at));
+    }
+    terms.into_iter().for_each(|(at, node, term)| leads.cut_short(&mut all[at].span, node, term));
     all
 }
 
-fn times(spell: &Spell) -> Range<u64> {
-    spell.span.began()..spell.span.ended
+/// Makes one part of each standstill in all accounts of a stream, which are in order.
+fn agree<'a>(accounts: &[Part<'a>], timeline: &Timeline) -> Vec<Part<'a>> {
+    // A host that lived on, and did not lack its own peers then, has the better account.
+    let knows_better = |host: &str, span: Span| {
+        let is_as_lost = |it: &Part| {
+            it.span.first.host == host
+                && !it.unheard.is_empty()
+                && it.span.began() < span.ended
+                && span.began() < it.span.ended
+        };
+        timeline.has_lived_on(host, span.began() + STALL_MS / 2) == Some(true)
+            && !accounts.iter().any(is_as_lost)
+    };
+    let mut all = Vec::<Part>::new();
+    for part in
+        accounts.iter().filter(|it| !it.unheard.iter().any(|host| knows_better(host, it.span)))
+    {
+        let Some(last) = all.last_mut().filter(|it| part.span.began() < it.span.ended) else {
+            all.push(*part);
+            continue;
+        };
+        let [one, other] = [last.span, part.span].map(|it| (it.ended, it.end));
+        (last.span.ended, last.span.end) = match [one.1, other.1].map(|it| it == End::Seen) {
+            [true, true] => one.min(other),
+            [true, false] => one,
+            [false, true] => other,
+            [false, false] => one.max(other),
+        };
+        last.streams = last.streams.max(part.streams);
+        last.unheard = if part.unheard.is_empty() { &[] } else { last.unheard };
+    }
+    all
 }
 
-impl<'a> Suspects<'a> {
-    /// A fault of the spell's own instance, or an absence of its host while it did not run.
-    fn own(&self, spell: &Spell<'a>) -> Option<Cause<'a>> {
-        if spell.is_vacancy {
-            return Some(Cause::Host(spell.host));
+/// In the order of their starts.
+fn spread(mut parts: Vec<Part>) -> Vec<Stall> {
+    parts.sort_by_key(|it| (it.span.began(), it.span.first.order));
+    let (mut all, mut open) = (Vec::<Stall>::new(), Vec::<usize>::new());
+    for part in parts {
+        open.retain(|&it| all[it].last_began + SPREAD_MS >= part.span.began());
+        let fits = |it: &Stall| it.ends_with(&part.span) && part.span.began() < it.span.ended;
+        match open.iter().find(|&&it| fits(&all[it])) {
+            Some(&at) => all[at].add(part),
+            None => {
+                open.push(all.len());
+                all.push(Stall::of(part));
+            }
         }
-        let has_stopped = spell.awaited == Some(&Awaited::Itself);
-        self.likeliest(
-            times(spell),
-            |node| node == spell.node,
-            |it| has_stopped && it.host == spell.host,
-        )
     }
-
-    /// A fault of the kind of node that the spell waited for, or a silence that its own host heard.
-    fn awaited(&self, spell: &Spell, places: &Places) -> Option<Cause<'a>> {
-        let (prefixes, crosses_hosts): (&[_], _) = match spell.awaited {
-            Some(Awaited::Itself | Awaited::Change) => return None,
-            Some(Awaited::Recorders) => (&["rec-", "med-"], true),
-            Some(Awaited::Input(_)) => (&["feed-", "med-"], false),
-            Some(Awaited::Controller(_)) | None => (&[""], true),
-        };
-        let is_heard_here =
-            |it: &Absence| crosses_hosts && it.span.first.host == spell.host && !it.is_standstill();
-        // If a whole zone is dead, nobody has recorded the stall of the awaited controller.
-        let of_awaited = spell.awaited_controller(places).and_then(|home| {
-            let hosts = [home, &other_than(home)]
-                .map(|it| places.instance(spell.term.plan, it).map(|it| it.host.to_owned()));
-            let is_its = |it: &Absence| {
-                is_heard_here(it) && hosts.iter().flatten().any(|host| host == it.host)
-            };
-            self.likeliest(times(spell), |_| false, is_its)
-        });
-        of_awaited.or_else(|| {
-            self.likeliest(
-                times(spell),
-                |node| prefixes.iter().any(|it| node.starts_with(it)),
-                is_heard_here,
-            )
-        })
-    }
-
-    /// A fault of either instance, or an absence of either's host.
-    fn of_unnoted(&self, outage: &Outage, places: &Places) -> Option<Cause<'a>> {
-        let names = [outage.controller.to_owned(), other_than(outage.controller)];
-        let is_on = |host, name: &String| {
-            places.instance(outage.plan, name).is_some_and(|it| it.host == host)
-        };
-        self.likeliest(
-            outage.began..outage.ended,
-            |node| controller_of(node) == outage.controller,
-            |it| names.iter().any(|name| is_on(it.host.to_owned(), name)),
-        )
-    }
-
-    /// Of those that began with the spell, the one that lasted through most of it. A fault that was over is no cause.
-    fn likeliest(
-        &self,
-        Range { start: began, end }: Range<u64>,
-        of_node: impl Fn(&str) -> bool,
-        of_host: impl Fn(&Absence) -> bool,
-    ) -> Option<Cause<'a>> {
-        let faults = &self.faults.all;
-        let faults = near(faults, |it| it.began.at, began).map(|at| (at, &faults[at]));
-        let faults = faults.filter(|(_, it)| of_node(it.node));
-        let faults = faults.map(|(at, it)| (Cause::Fault(at), it.began.at, it.stalls_until()));
-        let absences = self.absences[near(self.absences, |it| it.span.began(), began)].iter();
-        let absences = absences
-            .filter(|it| of_host(it))
-            .map(|it| (Cause::Host(it.host), it.span.began(), it.span.ended));
-        // Its end is seen a moment late, so all that last until then are as good.
-        let end = end.saturating_sub(AFTER_MS);
-        let lasting = absences.chain(faults).filter(|it| it.2 >= began + STALL_MS / 2);
-        let is_fault = |cause| matches!(cause, Cause::Fault(_));
-        Some(
-            lasting
-                .max_by_key(|it| (it.2.min(end), is_fault(it.0), Reverse(it.1.abs_diff(began))))?
-                .0,
-        )
-    }
+    all
 }
 
 impl<'a> Stall<'a> {
-    fn span(&self) -> Span<'a> {
-        Span::over(self.spells.iter().map(|it| it.span))
+    fn of(part @ Part { span, .. }: Part<'a>) -> Self {
+        Self { parts: vec![part], span, last_began: span.began(), first_ended: span.ended }
     }
 
-    fn event(&self, parts: &[Part], Suspects { faults, absences }: &Suspects) -> Event {
-        let mut event = lines::event(parts);
-        let origin = self.spells.first();
-        event.text += &match (self.cause, origin.and_then(|it| it.awaited)) {
-            (Some(Cause::Fault(at)), _) => {
-                let fault = &faults.all[at];
-                event.nodes.push(fault.node.into());
-                format!(", after {} {}", faults.label(fault.node, fault.began.at), fault.words())
-            }
-            (Some(Cause::Host(host)), _) => {
-                event.hosts.push(host.into());
-                let near = &absences[near(
-                    absences,
-                    |it| it.span.began(),
-                    origin.map_or(parts[0].began, |it| it.span.began()),
-                )];
-                let stood_still = near.iter().any(|it| it.host == host && it.is_standstill());
-                format!(
-                    ", after {} {}",
-                    hosts::name(&[host]),
-                    if stood_still { "stood still" } else { "fell silent" }
-                )
-            }
-            (None, Some(Awaited::Recorders)) => ", waiting for the recorders".into(),
-            (None, Some(Awaited::Change)) => ", held by a change".into(),
-            (None, Some(Awaited::Input(_))) => {
-                event.signals = sorted(self.spells.iter().filter_map(|it| match it.awaited? {
-                    Awaited::Input(input) => Some(input),
-                    _ => None,
-                }));
-                format!(", waiting for input {}", first_and_more(&event.signals))
-            }
-            (None, _) => String::new(),
-        };
-        if let Some(host) = lines::doubter(parts) {
-            event.text += &format!(", as far as host {host} can tell");
+    fn add(&mut self, part @ Part { span, .. }: Part<'a>) {
+        self.span = Span::over([self.span, span].into_iter());
+        self.last_began = self.last_began.max(span.began());
+        self.first_ended = self.first_ended.min(span.ended);
+        self.parts.push(part);
+    }
+
+    fn ends_with(&self, span: &Span) -> bool {
+        let (first, last) = (self.first_ended, self.span.ended);
+        (first.saturating_sub(LOOK_MS)..=last.saturating_add(LOOK_MS)).contains(&span.ended)
+    }
+
+    fn by_controller(&self) -> impl Iterator<Item = Self> {
+        let mut all = BTreeMap::<&str, Self>::new();
+        for &part in &self.parts {
+            all.entry(part.key.1).and_modify(|it| it.add(part)).or_insert_with(|| Self::of(part));
+        }
+        all.into_values()
+    }
+
+    /// The instances that led its streams, each with its plan.
+    pub fn leaders(&self) -> impl Iterator<Item = (u64, String)> {
+        let mut all = Vec::from_iter(self.parts.iter().map(|it| (it.key.0, it.key.1, it.is_away)));
+        all.sort_unstable();
+        all.dedup();
+        all.into_iter().map(|it| (it.0, it.1.to_owned() + if it.2 { STANDBY_SUFFIX } else { "" }))
+    }
+
+    fn event(&self, cause: &Cause, timeline: &Timeline) -> Event {
+        // A stream may have stood still twice, or under two plans.
+        let counts = BTreeMap::from_iter(self.parts.iter().map(|it| (it.key, it.streams as usize)));
+        let mut by_plan = BTreeMap::<_, usize>::new();
+        counts.iter().for_each(|(key, count)| *by_plan.entry(key.0).or_default() += count);
+        let streams = counted(by_plan.into_values().max().unwrap_or(0), "stream");
+        let event = self.span.event("stall", format!("{streams} stalled {}", self.span.words()));
+        let mut controllers = Vec::from_iter(counts.keys().map(|it| it.1));
+        controllers.dedup();
+        let mut event = cause.add_to(Event { controllers: sorted(controllers), ..event });
+        let is_unknown =
+            |host: &String| timeline.has_lived_on(host, self.span.began() + STALL_MS / 2).is_none();
+        if self.parts.iter().all(|it| it.unheard.iter().any(is_unknown)) {
+            event.text += &format!(", as far as host {} can tell", self.span.first.host);
         }
         event
     }

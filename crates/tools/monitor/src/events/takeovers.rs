@@ -6,7 +6,7 @@ use super::places::Places;
 use super::timeline::{Seen, Timeline};
 use super::{AFTER_MS, BEFORE_MS, Context, Event};
 use super::{controller_of, first_and_more, near, other_than, sorted};
-use deploy::events::{Command, Fact, Failing, Mishap, Notice, STALL_MS, Term};
+use deploy::events::{Command, Fact, Failing, Mishap, Notice, STALL_MS};
 use std::collections::{HashMap, HashSet};
 
 /// Why a leader was replaced.
@@ -81,7 +81,7 @@ pub(super) fn events(
 ) -> Vec<Event> {
     // An instance that runs on soon finds that it is deposed, and says why.
     let mut depositions = HashMap::<&str, Vec<(u64, &str, Option<Failing>)>>::new();
-    let mut returns = HashMap::<&str, Vec<(u64, Term)>>::new();
+    let mut returns = HashMap::<&str, Vec<u64>>::new();
     let mut standstills = HashMap::<&str, Vec<_>>::new();
     for &Seen { at, host, fact, .. } in &timeline.all {
         match fact {
@@ -92,7 +92,7 @@ pub(super) fn events(
             Fact::Deposed { node, failing } => {
                 depositions.entry(node).or_default().push((at, host, *failing))
             }
-            Fact::Takeover { node, term } => returns.entry(node).or_default().push((at, *term)),
+            Fact::Takeover { node, .. } => returns.entry(node).or_default().push(at),
             _ => {}
         }
     }
@@ -100,9 +100,8 @@ pub(super) fn events(
     let deposition = |node: &str, at: u64| {
         let all = depositions.get(node)?;
         let next = *all.get(all.partition_point(|it| it.0 + AFTER_MS < at))?;
-        let has_returned = || {
-            returns.get(node).is_some_and(|all| all.iter().any(|it| (at..next.0).contains(&it.0)))
-        };
+        let has_returned =
+            || returns.get(node).is_some_and(|all| all.iter().any(|it| (at..next.0).contains(it)));
         let was_away = next.2 == Some(Failing::StoodStill) && !has_returned();
         (next.0 <= at + BEFORE_MS || was_away).then_some((next.1, next.2))
     };
@@ -112,7 +111,7 @@ pub(super) fn events(
     };
 
     let (mut things, mut switches) = (Vec::new(), HashMap::new());
-    let (mut faulty_hosts, mut leads) = (HashSet::new(), HashMap::new());
+    let mut faulty_hosts = HashSet::new();
     for &seen in &timeline.all {
         let Seen { at, host, fact, .. } = seen;
         match fact {
@@ -123,30 +122,7 @@ pub(super) fn events(
             Fact::Notice(Notice::HostFaulty { .. }) => _ = faulty_hosts.insert(host),
             _ => {}
         }
-        let (Fact::Takeover { node: new_name, term } | Fact::Leading { node: new_name, term, .. }) =
-            fact
-        else {
-            continue;
-        };
-        let last = leads.insert(controller_of(new_name), (new_name, *term, seen));
-        // An instance that starts, or finds its recorders again, may get the lead without taking it from the other.
-        let is_new_lead = last.is_some_and(|(node, old, began)| {
-            let boot = |it: &Seen| it.observation.id().map(|it| it.boot);
-            let life =
-                timeline.lives_of(began.host).iter().find(|it| it.boot.number() == boot(&began));
-            let is_told = |all: &Vec<(u64, Term)>| all.iter().any(|it| old < it.1 && it.1 <= *term);
-            // A life that has crashed ends with its last note, which may be this one.
-            let mut own = depositions.get(&**node).into_iter().flatten();
-            let has_stood_down = own.any(|it| (began.at..=at).contains(&it.0));
-            node != new_name
-                && old.plan == term.plan
-                && old < *term
-                && (has_stood_down || life.is_some_and(|it| it.ended.is_none_or(|it| it >= at)))
-                && !returns.get(&**new_name).is_some_and(is_told)
-        });
-        if matches!(fact, Fact::Leading { .. }) && !is_new_lead {
-            continue;
-        }
+        let Fact::Takeover { node: new_name, term } = fact else { continue };
         let (controller, old_name) = (controller_of(new_name), other_than(new_name));
         let [old, new] = [&*old_name, new_name].map(|name| places.instance(term.plan, name));
         let medium = old.map(|it| format!("med-{}", it.segment));

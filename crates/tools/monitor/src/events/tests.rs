@@ -2,7 +2,6 @@
 
 mod clocks;
 mod outages;
-mod saved;
 
 use super::*;
 use deploy::events::{Awaited, Failing, Id, Mishap, Stamp, Term};
@@ -25,18 +24,6 @@ fn recovered(node: &str, from: Mishap) -> Fact {
 
 fn takeover(node: &str, epoch: u64) -> Fact {
     Fact::Takeover { node: node.into(), term: term(epoch) }
-}
-
-fn stalled(node: &str, epoch: u64, streams: u32) -> Fact {
-    Fact::Stalled { node: node.into(), term: term(epoch), streams, spell: 0, awaited: None }
-}
-
-fn waits(node: &str, streams: u32, awaited: Awaited) -> Fact {
-    Fact::Stalled { node: node.into(), term: term(1), streams, spell: 0, awaited: Some(awaited) }
-}
-
-fn moved(node: &str) -> Fact {
-    Fact::Moved { node: node.into(), spell: 0 }
 }
 
 fn started() -> Fact {
@@ -88,7 +75,6 @@ fn with_context<T>(
         hosts: &(0..).zip(ALL.map(String::from)).collect(),
         models: &Models::default(),
         running: &running.iter().filter_map(boot).collect(),
-        deposed: &BTreeSet::new(),
         is_whole: true,
         grouping,
     };
@@ -224,71 +210,6 @@ fn what_follows_an_order_has_the_name_that_the_operator_gave() {
 }
 
 #[test]
-fn a_stall_that_spreads_to_another_host_is_one() {
-    let east = [
-        (19_900, mishap("c2", Mishap::Died)),
-        (20_000, waits("c0", 4, Awaited::Controller(2))),
-        (23_000, moved("c0")),
-        (98_000, stalled("c0", 1, 1)),
-    ];
-    let west =
-        [(21_000, waits("c1+standby", 2, Awaited::Controller(0))), (25_000, moved("c1+standby"))];
-    let first = "6 streams stalled for 5 s, after c2 died";
-    assert_eq!(texts("stall", &ALL, &east, &west), [first, "1 stream stalled until now"]);
-    assert_eq!(texts("stall", &[], &east, &west), [first, "1 stream stalled for at least 1 s"]);
-}
-
-#[test]
-fn stalls_with_different_origins_stay_apart_although_they_overlap() {
-    let east = [
-        (19_900, mishap("c0", Mishap::Died)),
-        (20_000, waits("c0", 1, Awaited::Itself)),
-        (20_300, mishap("c1", Mishap::Paused)),
-        (20_310, waits("c1", 1, Awaited::Itself)),
-        (20_400, waits("c2", 2, Awaited::Input("track".into()))),
-        (20_500, waits("c3", 4, Awaited::Controller(1))),
-    ];
-    let expected = [
-        "1 stream stalled until now, after c0 died",
-        "5 streams stalled until now, after c1 was paused",
-        "2 streams stalled until now, waiting for input track",
-    ];
-    assert_eq!(texts("stall", &ALL, &east, &[]), expected);
-    let apart = events(&ALL, &written_by("east", &east), Grouping::Apart);
-    assert_eq!(apart.iter().filter(|it| it.kind == "stall").count(), 4);
-}
-
-#[test]
-fn a_stall_that_lasts_hides_no_later_one_of_another_controller() {
-    let east = [
-        (19_900, mishap("c0", Mishap::Died)),
-        (20_000, stalled("c0", 1, 1)),
-        (28_000, mishap("c2", Mishap::Paused)),
-        (28_010, stalled("c2", 1, 2)),
-        (32_000, recovered("c2", Mishap::Paused)),
-        (32_010, moved("c2")),
-    ];
-    assert_eq!(
-        texts("stall", &ALL, &east, &[]),
-        [
-            "1 stream stalled until now, after c0 died",
-            "2 streams stalled for 4 s, after c2 was paused"
-        ]
-    );
-}
-
-#[test]
-fn a_stall_that_spreads_slowly_is_one_event() {
-    let east = [
-        (19_900, mishap("c0", Mishap::Died)),
-        (20_000, stalled("c0", 1, 1)),
-        (23_000, waits("c2", 1, Awaited::Controller(0))),
-        (40_000, waits("c3", 1, Awaited::Controller(2))),
-    ];
-    assert_eq!(texts("stall", &ALL, &east, &[]), ["3 streams stalled until now, after c0 died"]);
-}
-
-#[test]
 fn an_input_that_fails_later_is_not_dated_by_another_of_its_controller() {
     let failed = |name: &str| Fact::Substituted {
         node: "c0".into(),
@@ -309,35 +230,16 @@ fn an_input_that_fails_later_is_not_dated_by_another_of_its_controller() {
 #[test]
 fn what_a_leader_sees_counts_only_until_it_is_replaced() {
     let failed = Fact::Substituted { node: "c0".into(), term: term(1), inputs: vec!["a".into()] };
-    let east = [(20_000, stalled("c0", 1, 6)), (20_500, failed)];
+    let east = [(20_500, failed)];
     let seen = |kind, west: &[(u64, Fact)]| texts(kind, &ALL, &east, west);
     for time in [19_000, 20_060] {
         let west = [(time, takeover("c0+standby", 2))];
-        assert!(seen("stall", &west).is_empty() && seen("substitute", &west).is_empty());
+        assert!(seen("substitute", &west).is_empty());
     }
     let late = [(23_000, takeover("c0+standby", 2))];
-    assert_eq!(seen("stall", &late), ["6 streams stalled for 3 s"]);
     assert_eq!(seen("substitute", &late), ["a took its safe value for 3 s"]);
     let others = [(5_000, takeover("c0+standby", 0)), (20_060, takeover("c1+standby", 2))];
-    assert_eq!(seen("stall", &others), ["6 streams stalled until now"]);
-}
-
-#[test]
-fn no_stall_is_put_down_to_a_fault_that_was_over_or_that_a_standby_made_up_for() {
-    let pause = |node, from, to| {
-        [(from, mishap(node, Mishap::Paused)), (to, recovered(node, Mishap::Paused))]
-    };
-    let stall = [(20_000, stalled("c0", 1, 1)), (22_000, moved("c0"))];
-    let cause = |faults: &[(u64, Fact)], west: &[(u64, Fact)]| {
-        texts("stall", &ALL, &[&stall, faults].concat(), west)[0]
-            .replace("1 stream stalled for 2 s", "")
-    };
-    assert_eq!(cause(&pause("c1", 19_500, 19_990), &[]), "");
-    let two = [pause("c1", 19_900, 20_600), pause("c2", 20_100, 21_800)].concat();
-    assert_eq!(cause(&two, &[]), ", after c2 was paused");
-    let death = [(19_000, mishap("c1", Mishap::Died))];
-    assert_eq!(cause(&death, &[]), ", after c1 died");
-    assert_eq!(cause(&death, &[(19_060, takeover("c1+standby", 2))]), "");
+    assert_eq!(seen("substitute", &others), ["a took its safe value until now"]);
 }
 
 #[test]
@@ -366,10 +268,17 @@ fn a_command_to_several_hosts_is_one_and_two_to_one_host_are_two() {
 
 #[test]
 fn a_fall_that_is_told_twice_counts_once_and_one_with_no_name_counts_too() {
-    let fell = || Fact::Fell { node: "c0".into(), stream: "a".into(), boot_ms: 7 };
+    let fell = |stream: &str, is_stale| Fact::Fell {
+        node: "c0".into(),
+        stream: stream.into(),
+        boot_ms: 7,
+        is_stale,
+    };
     let unnamed = Fact::FellUnnamed { node: "c0".into(), count: 28 };
-    let east = [(100, fell()), (170, fell()), (300, unnamed)];
-    assert_eq!(texts("fall", &ALL, &east, &[]), ["a and 28 more fell to their safe values"]);
+    let east =
+        [(100, fell("a", false)), (110, fell("b", true)), (170, fell("a", false)), (300, unnamed)];
+    let expected = ["a fell to its safe value", "b went stale", "28 outputs of c0 fell"];
+    assert_eq!(texts("fall", &ALL, &east, &[]), expected);
 }
 
 #[test]

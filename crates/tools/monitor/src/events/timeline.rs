@@ -2,7 +2,7 @@
 //!
 //! One host's observations go by its boots and its steady clock. Those of different hosts go by zone time.
 
-use deploy::events::{Boot, Fact, Id, Observation, boots};
+use deploy::events::{Boot, Fact, Observation, boots};
 use std::collections::{BTreeSet, HashMap};
 
 /// Zone time has leapt if it differs from the steady time by this, and by a thousandth for drift.
@@ -85,22 +85,6 @@ impl<'a> Timeline<'a> {
         before.zip(&self.lives).map(|(last, life)| (last.filter(|it| it.host == life.host), life))
     }
 
-    /// The time from which none of a host's observations is missing before its last. A survey has only the latest.
-    pub fn whole_from(&self, host: &str) -> u64 {
-        let (mut from, mut wanted) = (u64::MAX, None);
-        for seen in self.lives_of(host).iter().flat_map(|it| &it.seen).rev() {
-            let id = seen.observation.id().filter(|&it| wanted.is_none_or(|wanted| it == wanted));
-            let Some(id) = id else { break };
-            from = seen.at.min(from);
-            wanted = match *seen.fact {
-                Fact::Started { follows: None, .. } => return 0,
-                Fact::Started { follows, .. } => follows,
-                _ => Some(Id { sequence: id.sequence.saturating_sub(1), ..id }),
-            };
-        }
-        from
-    }
-
     /// Whether the supervisor that a host had at this time ran afterwards. None if nothing tells.
     pub fn has_lived_on(&self, host: &str, at: u64) -> Option<bool> {
         let lives = self.lives_of(host);
@@ -136,11 +120,6 @@ impl<'a> Seen<'a> {
 }
 
 impl<'a> Life<'a> {
-    /// 0 if its start is older than the observations.
-    pub fn began(&self) -> u64 {
-        if matches!(self.seen[0].fact, Fact::Started { .. }) { self.seen[0].at } else { 0 }
-    }
-
     /// Each observation, with the plan that its host had then.
     pub fn under_plans(&self) -> impl Iterator<Item = (Option<u64>, Seen<'a>)> {
         self.seen.iter().scan(None, |last, &seen| {

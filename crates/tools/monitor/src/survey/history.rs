@@ -17,17 +17,23 @@ pub struct History {
     arrivals: VecDeque<Observation>,
     /// By host: its last cursor and boot.
     hosts: HashMap<u32, (u64, u64)>,
-    /// None once there are new observations.
-    events: Option<(Present, Arc<Events>)>,
+    /// With the boots that ran. None once there are new observations.
+    events: Option<(BTreeSet<u64>, Arc<Events>)>,
+    /// Whether the hosts have kept observations that are not here.
+    pub is_partial: bool,
 }
-
-/// The boots that run, and the instances that do not lead.
-type Present = (BTreeSet<u64>, BTreeSet<String>);
 
 impl History {
     pub fn new(cluster: &Cluster) -> Result<Self, deploy::Error> {
         let (observations, arrivals, hosts, events) = Default::default();
-        Ok(Self { models: Models::of(cluster)?, observations, arrivals, hosts, events })
+        Ok(Self {
+            models: Models::of(cluster)?,
+            observations,
+            arrivals,
+            hosts,
+            events,
+            is_partial: false,
+        })
     }
 
     pub fn cursor(&self, host: u32) -> u64 {
@@ -36,6 +42,7 @@ impl History {
 
     pub fn hear(&mut self, host: u32, recent: &mut Recent) {
         self.hosts.insert(host, (recent.cursor, recent.boot));
+        self.is_partial |= recent.is_partial;
         self.add(std::mem::take(&mut recent.observations));
     }
 
@@ -51,7 +58,10 @@ impl History {
 
     /// For a run that has stopped.
     pub fn read(&mut self, cluster: &Cluster) {
-        cluster.logbooks().iter().for_each(|logbook| self.add(logbook.latest(ROOM)));
+        for latest in cluster.logbooks().iter().map(|it| it.latest(ROOM)) {
+            self.is_partial |= latest.len() >= ROOM;
+            self.add(latest);
+        }
     }
 
     fn add(&mut self, observations: impl IntoIterator<Item = Observation>) {
@@ -62,11 +72,10 @@ impl History {
             }
         }
         for oldest in self.arrivals.drain(..self.arrivals.len().saturating_sub(2 * ROOM)) {
-            self.observations.remove(&oldest);
+            self.is_partial |= self.observations.remove(&oldest);
         }
     }
 
-    /// `survey` has its leaders first, and `cluster` has not.
     pub fn events(&mut self, cluster: &Cluster, survey: &Survey) -> Arc<Events> {
         let manifest = &cluster.manifest;
         let answered = cluster
@@ -77,11 +86,7 @@ impl History {
             .zip(&survey.hosts)
             .filter(|it| it.1.answer.is_ok());
         let running = answered.filter_map(|(host, _)| Some(self.hosts.get(host)?.1));
-        let deposed = manifest.standbys.iter().filter(|_| !survey.stopped).map(|it| {
-            let node = if survey.away.contains(&it.controller) { it.controller } else { it.node };
-            manifest.nodes[node as usize].name.clone()
-        });
-        let present = (running.collect(), deposed.collect());
+        let present = running.collect();
         if let Some((_, events)) = self.events.as_ref().filter(|it| it.0 == present) {
             return events.clone();
         }
@@ -91,8 +96,7 @@ impl History {
             manifest,
             hosts: &hosts.collect(),
             models: &self.models,
-            running: &present.0,
-            deposed: &present.1,
+            running: &present,
             is_whole: false,
             grouping: Grouping::Together,
         };

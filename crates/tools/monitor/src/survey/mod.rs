@@ -54,6 +54,8 @@ pub struct Survey {
     pub(crate) events: Arc<Events>,
     /// Whether a lamp has fallen in the last [`FRESH_MS`].
     pub(crate) has_fresh_falls: bool,
+    /// Whether the hosts have kept events that those lack.
+    pub(crate) lacks_events: bool,
     /// As in [`Recent::recovered`].
     pub(crate) recovered: Vec<String>,
     /// The controllers that their standbys lead.
@@ -268,6 +270,7 @@ impl Surveyor {
             media,
             saved,
             events: Arc::default(),
+            lacks_events: self.history.is_partial,
             checkers,
             keep_ticks: self.cluster.settings.keep_ticks(),
             links: self.cluster.settings.field.links.clone(),

@@ -1,6 +1,6 @@
 //! The observations that a host has most lately made or been given, which it keeps in memory for surveys.
 
-use deploy::events::{Fact, Observation, Recent};
+use deploy::events::{Fact, Notice, Observation, Recent};
 use deploy::share::Share;
 use std::collections::VecDeque;
 
@@ -16,10 +16,14 @@ const AFTERMATH_MS: u64 = 7_000;
 
 pub struct Latest {
     own: Queue,
+    /// However many there are, they push out no fault.
+    commands: Queue,
     copies: Queue,
     placements: Queue,
     /// They begin at random, so that another process's cursor covers nothing.
     cursors: std::ops::Range<u64>,
+    /// The greatest cursor of any that has been pushed out.
+    dropped: u64,
     takeovers: u64,
 }
 
@@ -32,19 +36,27 @@ struct Queue {
 impl Latest {
     pub fn new() -> Self {
         let queue = |room| Queue { observations: VecDeque::new(), room };
-        let [own, copies, placements] = [ROOM, ROOM, ROOM_FOR_PLACEMENTS].map(queue);
+        let [own, commands, copies, placements] =
+            [ROOM, ROOM, ROOM, ROOM_FOR_PLACEMENTS].map(queue);
         let first = rand::random::<u64>() >> 1;
-        Self { own, copies, placements, cursors: first..first, takeovers: 0 }
+        Self { own, commands, copies, placements, cursors: first..first, dropped: 0, takeovers: 0 }
     }
 
     pub fn fit(&mut self, share: &Share) {
         self.own.room = ROOM + ROOM_FOR_NODE * share.members.len();
+        self.commands.room = self.own.room;
         self.copies.room = self.own.room + ROOM_FOR_COPIES * usize::from(share.has_recorders());
     }
 
     /// For copies.
     pub fn room(&self) -> usize {
         self.copies.room
+    }
+
+    /// For a logbook that has more than was read from it.
+    pub fn lack_earlier(&mut self) {
+        self.cursors.end += 1;
+        self.dropped = self.cursors.end;
     }
 
     pub fn add_own(&mut self, observation: Observation) {
@@ -60,24 +72,64 @@ impl Latest {
     fn add(&mut self, observation: Observation, is_own: bool) {
         let Queue { observations, room } = match observation.fact {
             Fact::Placed { .. } => &mut self.placements,
+            // It names a sender for the saved history, which no survey reads.
+            Fact::Relayed(_) => return,
+            Fact::Command(_)
+            | Fact::Denied(_)
+            | Fact::Notice(Notice::InDoubt(_) | Notice::Settled { .. })
+                if is_own =>
+            {
+                &mut self.commands
+            }
             _ if is_own => &mut self.own,
             _ => &mut self.copies,
         };
         self.cursors.end += 1;
         observations.push_back((self.cursors.end, observation));
-        observations.drain(..observations.len().saturating_sub(*room));
+        let dropped = observations.drain(..observations.len().saturating_sub(*room));
+        self.dropped = dropped.map(|it| it.0).fold(self.dropped, u64::max);
     }
 
     pub fn since(&self, cursor: u64, steady_ms: u64) -> Recent {
-        let Self { own, copies, placements, cursors, takeovers } = self;
+        let Self { own, commands, copies, placements, cursors, dropped, takeovers } = self;
         let known = if (cursors.start..=cursors.end).contains(&cursor) { cursor } else { 0 };
-        let all = [copies, own, placements].into_iter().flat_map(|it| &it.observations);
+        let all = [copies, commands, own, placements].into_iter().flat_map(|it| &it.observations);
         let observations = all.filter(|it| it.0 > known).map(|it| it.1.clone()).collect();
         let recovered = own.observations.iter().filter_map(|(_, it)| {
             let Fact::Recovered { node, .. } = &it.fact else { return None };
             (it.stamp?.steady_ms + AFTERMATH_MS > steady_ms).then(|| node.clone())
         });
         let (cursor, recovered) = (cursors.end, recovered.collect());
-        Recent { observations, cursor, takeovers: *takeovers, recovered, ..Recent::default() }
+        Recent {
+            observations,
+            is_partial: *dropped > known,
+            cursor,
+            takeovers: *takeovers,
+            recovered,
+            ..Recent::default()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use deploy::events::{Attempt, Command};
+
+    #[test]
+    fn commands_push_out_no_fault_and_a_list_that_lacks_any_says_so() {
+        let mut latest = Latest::new();
+        let mut add = |fact: Fact, count| {
+            (0..count).for_each(|_| latest.add_own(Observation::lone("h".into(), fact.clone())));
+            let Recent { observations, is_partial, cursor, .. } = latest.since(0, 0);
+            assert!(!latest.since(cursor, 0).is_partial);
+            (observations.iter().any(|it| it.fact == Fact::Stopped), is_partial)
+        };
+        let what = "set x to 1".into();
+        let attempt =
+            Attempt { what, plan: 0, zone: 0, input: 0, number: 1, id: 9, operator: None };
+        add(Fact::Stopped, 1);
+        assert_eq!(add(Fact::Relayed(attempt), 1_000), (true, false));
+        assert_eq!(add(Fact::Command(Command::plain("clear")), 1_000), (true, true));
     }
 }

@@ -1,29 +1,27 @@
 //! Finds what has happened to the host's instances, by comparing their health reports and their bells with
 //! those of the last look. Times are milliseconds of the clock that the instances read.
 
-use super::stalls::Stalls;
+use super::findings::Findings;
+use super::lamps::{Lamps, Tally};
 use cells::DriverSide;
 use deploy::HostBundle;
 use deploy::api::ControllerHealth;
-use deploy::events::{Fact, Term};
+use deploy::events::{Awaited, Fact, STALL_MS, Term};
 use deploy::share::Job;
 use port::Sealed;
-use protocol::field::Bell;
-use protocol::health::{Health, Summary};
+use protocol::health::{Health, Summary, Wait};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use trace::Column;
 
 #[derive(Default)]
 pub struct Lookout {
     memory: PathBuf,
-    /// When the last instances ended, if these take their place.
-    relieved: Option<u64>,
     /// In the order of the reports. They are made at the first look, which no change of plan waits for.
-    instances: Vec<(Instance, Option<Lamps>)>,
+    instances: Vec<(Instance, Option<Field>)>,
     inputs: BTreeMap<u32, String>,
-    /// Until the first look. Under the same plan they have only been started again, and their stalls go on.
+    /// Until the first look. Under the same plan they have only been started again.
     former: Vec<Instance>,
+    pub tally: Tally,
 }
 
 /// One instance, as it was last seen.
@@ -31,30 +29,30 @@ pub struct Lookout {
 struct Instance {
     node: String,
     plan: u64,
-    /// Whether it has no other instance and the run no other host, so that nothing goes on without it.
-    is_alone: bool,
+    trigger_ms: f64,
     summary: Summary,
     /// While it takes itself for the leader.
     term: Option<Term>,
-    stalls: Stalls,
+    /// Who led when it last stood by, unless it has led since.
+    stood_by_for: Option<deploy::Instance>,
+    awaited: BTreeSet<Awaited>,
     /// While it latches safe values, the inputs that have been named.
     substituted: Option<BTreeSet<u32>>,
 }
 
-struct Lamps {
+struct Field {
     port: Sealed<DriverSide>,
-    streams: Vec<Column>,
-    bell: Bell,
-    findings: super::findings::Findings,
+    lamps: Lamps,
+    findings: Findings,
 }
 
 impl Lookout {
     /// For the instances that follow these, whose ports are in `memory`.
-    pub fn next(&mut self, memory: &Path, now: u64) -> Self {
-        let relieved = (!self.instances.is_empty()).then_some(now);
-        let mut former = std::mem::take(&mut self.former);
+    pub fn next(&mut self, memory: &Path) -> Self {
+        let (mut former, tally) =
+            (std::mem::take(&mut self.former), std::mem::take(&mut self.tally));
         former.extend(self.instances.iter_mut().map(|it| std::mem::take(&mut it.0)));
-        Self { memory: memory.into(), relieved, former, ..Self::default() }
+        Self { memory: memory.into(), former, tally, ..Self::default() }
     }
 
     pub fn look(
@@ -67,12 +65,16 @@ impl Lookout {
         if self.instances.is_empty() {
             self.take_up(bundle);
         }
-        for ((instance, lamps), report) in self.instances.iter_mut().zip(reports) {
+        for ((instance, field), report) in self.instances.iter_mut().zip(reports) {
             if let Some(health) = &report.health {
                 instance.look(now, health, &self.inputs, &mut note);
             }
-            lamps.iter_mut().for_each(|lamps| lamps.look(&instance.node, now, &mut note));
+            if let Some(Field { port, lamps, findings }) = field {
+                findings.look(port, &mut note);
+                lamps.look((&instance.node, port), now, &mut self.tally, &mut note);
+            }
         }
+        self.tally.tell(now, &mut note);
     }
 
     fn take_up(&mut self, bundle: &HostBundle) {
@@ -81,30 +83,24 @@ impl Lookout {
         let mut ports = bundle.field_ports(&self.memory);
         let former = std::mem::take(&mut self.former).into_iter().filter(|it| it.plan == plan);
         let mut former = BTreeMap::from_iter(former.map(|it| (it.node.clone(), it)));
+        let trigger_ms = trace::TICK_MS / f64::from(share.triggers_per_tick);
         for member in &share.members {
-            let Job::Controller { image, outputs } = &member.job else { continue };
+            let Job::Controller { outputs, .. } = &member.job else { continue };
             let node = member.node.name.clone();
             let (path, shape, inputs) = ports.next().expect("each instance has one");
-            let port = DriverSide::open(&path, &shape.layout(), plan).ok();
-            let lamps = port.map(|port| Lamps {
+            let streams = outputs
+                .iter()
+                .map(|it| (it.name.clone(), bundle.settings.field.safe_row(&it.name).is_none()));
+            let field = DriverSide::open(&path, &shape.layout(), plan).ok().map(|port| Field {
                 port,
-                streams: outputs.clone(),
-                bell: Bell::default(),
-                findings: super::findings::Findings::new(shape, inputs),
+                lamps: Lamps::new(streams.collect()),
+                findings: Findings::new(shape, inputs),
             });
-            // A home's streams stand still until it runs.
-            let due = self.relieved.filter(|_| image.instance() != Some(deploy::Instance::Standby));
-            let mut stalls =
-                Stalls::new(image.controller, trace::TICK_MS / f64::from(share.triggers_per_tick));
-            due.inspect(|&time| stalls.await_start(time, outputs.len() as u32));
-            let term = due.map(|_| Term::new(plan, Default::default()));
-            let is_alone = bundle.is_local() && image.instance().is_none();
-            let instance = Instance { node, plan, is_alone, term, stalls, ..Instance::default() };
             // A new port counts from zero.
-            let same = former
-                .remove(&instance.node)
-                .map(|it| Instance { summary: Summary::default(), ..it });
-            self.instances.push((same.unwrap_or(instance), lamps));
+            let same =
+                former.remove(&node).map(|it| Instance { summary: Summary::default(), ..it });
+            let new = || Instance { node, plan, trigger_ms, ..Instance::default() };
+            self.instances.push((same.unwrap_or_else(new), field));
         }
     }
 }
@@ -117,46 +113,80 @@ impl Instance {
         inputs: &BTreeMap<u32, String>,
         note: &mut impl FnMut(u64, Fact),
     ) {
-        let (summary, last) =
-            (health.summary, std::mem::replace(&mut self.summary, health.summary));
-        let (node, term) = (self.node.clone(), Term::new(self.plan, summary.latest));
-        let takeover = summary.took_over_ms.filter(|&it| Some(it) != last.took_over_ms);
-        let last_term = self.term;
-        if summary != last && summary.running {
-            // A supervisor that has stood still may find the last report of an instance that has long been dead.
-            self.stalls.take_report(summary.at_ms.unwrap_or(now).min(now), health);
-            // The other instance may have led between two terms, although this one was never seen to stand by.
-            let is_later = |it: Term| {
-                summary.is_paired
-                    && it.epoch != [0; 2]
-                    && it < term
-                    && it.instance() == term.instance()
-            };
-            if self.term.replace(term).is_none_or(is_later) && !self.is_alone {
-                let (node, streams) = (node.clone(), self.stalls.streams());
-                note(takeover.unwrap_or(now), Fact::Leading { node, term, streams });
-            }
+        let last = std::mem::replace(&mut self.summary, health.summary);
+        self.follow_lead(now, &last, note);
+        if let Some(term) = self.term {
+            self.find_waits(now, (health, &last), inputs, note);
+            self.find_substitutes((now, term), (health, &last), inputs, note);
         }
-        let lapse = summary.stood_still_ms.filter(|&it| Some(it) != last.stood_still_ms);
-        // Another instance may have led meanwhile, which ends only a stall of the earlier term.
-        let lapse_term =
-            last_term.filter(|_| takeover.is_none_or(|at| lapse.is_some_and(|it| it[0] < at)));
-        if let Some((span, term)) = lapse.zip(lapse_term.or(self.term)) {
-            self.stalls.add_lapse(span, (&node, term), note);
+    }
+
+    fn follow_lead(&mut self, now: u64, last: &Summary, note: &mut impl FnMut(u64, Fact)) {
+        let (summary, term) = (self.summary, Term::new(self.plan, self.summary.latest));
+        let mut takeover = summary.took_over_ms.filter(|&it| Some(it) != last.took_over_ms);
+        if summary != *last && summary.running {
+            self.term = Some(term);
+            // One that finds its recorders again may get the lead without taking it.
+            let is_other = self.stood_by_for.take().is_some_and(|it| it != term.instance());
+            takeover = takeover.or(is_other.then_some(now));
         }
         if let Some(time) = takeover {
-            self.stalls.forget(time);
-            self.substituted = None;
-            note(time, Fact::Takeover { node: node.clone(), term });
+            (self.substituted, self.stood_by_for) = (None, None);
+            note(time, Fact::Takeover { node: self.node.clone(), term });
         }
-        if summary.stands_by && self.term.take().is_some() {
-            self.stalls.forget(now);
-            self.substituted = None;
-            note(now, Fact::Deposed { node: node.clone(), failing: summary.failing });
+        if summary.stands_by {
+            self.stood_by_for = (summary.latest.counter > 0).then(|| term.instance());
+            if self.term.take().is_some() {
+                (self.substituted, self.awaited) = Default::default();
+                note(now, Fact::Deposed { node: self.node.clone(), failing: summary.failing });
+            }
         }
-        let Some(term) = self.term else { return };
-        self.stalls.look(now, (health, inputs), (&node, term), note);
+    }
 
+    /// Only what is no other controller, since that controller's own host tells what it waits for.
+    fn find_waits(
+        &mut self,
+        now: u64,
+        (Health { summary, buffers, .. }, last): (&Health, &Summary),
+        inputs: &BTreeMap<u32, String>,
+        note: &mut impl FnMut(u64, Fact),
+    ) {
+        let length = |triggers: u32| (f64::from(triggers) * self.trigger_ms) as u64;
+        let long = buffers.iter().filter(|it| length(it.idle) >= STALL_MS);
+        let mut all = Vec::from_iter(long.filter_map(|it| {
+            let awaited = match it.wait {
+                Wait::Sensor(input) | Wait::Driver(input) | Wait::Scan(input) => {
+                    Awaited::Input(inputs.get(&input)?.clone())
+                }
+                Wait::Log => Awaited::Recorders,
+                Wait::Done => summary.hold.map(|_| Awaited::Change)?,
+                _ => return None,
+            };
+            Some((awaited, length(it.idle)))
+        }));
+        all.push((Awaited::Recorders, length(summary.log_silence)));
+        all.push((Awaited::Itself, summary.at_ms.map_or(0, |it| now.saturating_sub(it))));
+        // If the whole machine stood still, no look has seen that.
+        let lapse = summary.stood_still_ms.filter(|&it| Some(it) != last.stood_still_ms);
+        all.extend(lapse.map(|it| (Awaited::Itself, now.saturating_sub(it[0]))));
+        all.retain(|it| it.1 >= STALL_MS);
+        let before =
+            std::mem::replace(&mut self.awaited, all.iter().map(|it| it.0.clone()).collect());
+        let longest = all.iter().filter(|it| !before.contains(&it.0)).map(|it| it.1).max();
+        if let Some(ms) = longest {
+            let awaited = self.awaited.difference(&before).cloned().collect();
+            note(now.saturating_sub(ms), Fact::Waits { node: self.node.clone(), awaited });
+        }
+    }
+
+    fn find_substitutes(
+        &mut self,
+        (now, term): (u64, Term),
+        (health, last): (&Health, &Summary),
+        inputs: &BTreeMap<u32, String>,
+        note: &mut impl FnMut(u64, Fact),
+    ) {
+        let (summary, node) = (&health.summary, self.node.clone());
         let failed = BTreeSet::from_iter(health.buffers.iter().filter_map(|it| it.substituted));
         let names =
             |of: BTreeSet<u32>| Vec::from_iter(of.iter().filter_map(|it| inputs.get(it).cloned()));
@@ -185,34 +215,10 @@ impl Instance {
     }
 }
 
-impl Lamps {
-    fn look(&mut self, node: &str, now: u64, note: &mut impl FnMut(u64, Fact)) {
-        self.findings.look(&mut self.port, note);
-        let bell = Bell::recall(&mut self.port);
-        // A read that a driver has overtaken shows nothing.
-        if bell.latest.is_empty() || bell == self.bell {
-            return;
-        }
-        let mut unnamed = bell.falls.saturating_sub(self.bell.falls);
-        for &(place, time) in bell.latest.iter().filter(|fall| !self.bell.latest.contains(fall)) {
-            let Some(stream) = self.streams.get(place).map(|it| it.name.clone()) else { continue };
-            let boot_ms = time.as_millis() as u64;
-            note(boot_ms, Fact::Fell { node: node.into(), stream, boot_ms });
-            unnamed = unnamed.saturating_sub(1);
-        }
-        if unnamed > 0 {
-            note(now, Fact::FellUnnamed { node: node.into(), count: unnamed });
-        }
-        self.bell = bell;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use deploy::events::Awaited;
-    use machine::program::BufferRef;
-    use protocol::health::{BufferHealth, StreamHealth, Wait};
+    use protocol::health::{BufferHealth, StreamHealth};
 
     const TERM: Term = Term { plan: 0, epoch: [0; 2] };
 
@@ -230,24 +236,9 @@ mod tests {
         }
     }
 
-    fn facts(reports: &[Health]) -> Vec<(u64, Fact)> {
-        let mut all = all_facts(reports);
-        all.retain(|it| !matches!(it.1, Fact::Leading { .. }));
-        all
-    }
-
-    #[test]
-    fn an_instance_tells_when_it_runs_after_a_start_and_after_it_has_stood_by() {
-        let reports = [idle(1, false), leading(2, 0), leading(3, 0), idle(4, true), leading(5, 0)];
-        let leads = || Fact::Leading { node: "c3".into(), term: TERM, streams: 1 };
-        let deposed = Fact::Deposed { node: "c3".into(), failing: None };
-        assert_eq!(all_facts(&reports), [(4000, leads()), (8000, deposed), (10_000, leads())]);
-    }
-
     /// With a look every two seconds.
-    fn all_facts(reports: &[Health]) -> Vec<(u64, Fact)> {
-        let mut instance =
-            Instance { node: "c3".into(), stalls: Stalls::new(0, 20.0), ..Instance::default() };
+    fn facts(reports: &[Health]) -> Vec<(u64, Fact)> {
+        let mut instance = Instance { node: "c3".into(), trigger_ms: 20.0, ..Instance::default() };
         let (inputs, mut facts) = (BTreeMap::from([(4, "track".into())]), Vec::new());
         for (now, report) in (1..).map(|it| 2000 * it).zip(reports) {
             instance.look(now, report, &inputs, &mut |time, fact| facts.push((time, fact)));
@@ -255,40 +246,8 @@ mod tests {
         facts
     }
 
-    fn stalled(spell: u32, awaited: Awaited) -> Fact {
-        Fact::Stalled { node: "c3".into(), term: TERM, streams: 1, spell, awaited: Some(awaited) }
-    }
-
-    fn moved(spell: u32) -> Fact {
-        Fact::Moved { node: "c3".into(), spell }
-    }
-
-    #[test]
-    fn a_later_stall_of_another_stream_has_its_own_span_and_names_what_it_waits_for() {
-        let report = |(triggers, [first, second]): (u64, [u32; 2])| {
-            let row =
-                |controller, buffer| Wait::Row { from: BufferRef { controller, buffer }, row: 9 };
-            let waits = [(first, Wait::Driver(4)), (second, row(0, 2)), (second, row(7, 0))];
-            let buffer = |(buffer, (idle, wait))| BufferHealth {
-                buffer,
-                tick: 9,
-                idle,
-                wait,
-                substituted: None,
-            };
-            let stream = |it| StreamHealth { output: it, buffer: it, stopped: None };
-            let (buffers, streams) =
-                ((0..).zip(waits).map(buffer).collect(), [0, 1].map(stream).into());
-            Health { buffers, streams, ..leading(triggers, 0) }
-        };
-        let reports = [(1, [60, 0]), (2, [160, 70]), (3, [260, 0]), (4, [0, 0])].map(report);
-        let expected = [
-            (800, stalled(0, Awaited::Input("track".into()))),
-            (2600, stalled(1, Awaited::Controller(7))),
-            (6000, moved(1)),
-            (8000, moved(0)),
-        ];
-        assert_eq!(facts(&reports), expected);
+    fn waits(awaited: Awaited) -> Fact {
+        Fact::Waits { node: "c3".into(), awaited: vec![awaited] }
     }
 
     #[test]
@@ -307,50 +266,33 @@ mod tests {
     }
 
     #[test]
-    fn a_stall_is_dated_from_its_start_whether_the_instance_waits_or_has_stopped() {
-        let reports =
-            [(1, 0), (2, 60), (3, 0), (4, 0), (4, 0), (4, 0)].map(|it| leading(it.0, it.1));
-        let (waits, stops) = (stalled(0, Awaited::Recorders), stalled(1, Awaited::Itself));
-        assert_eq!(facts(&reports), [(2800, waits), (6000, moved(0)), (8000, stops)]);
+    fn each_wait_is_told_once_and_dated_from_its_start() {
+        let mut reports =
+            [(1, 0), (2, 60), (3, 160), (4, 70), (5, 0)].map(|it| leading(it.0, it.1));
+        reports[3].buffers[0].wait = Wait::Driver(4);
+        reports[4].summary.at_ms = Some(8_100);
+        let track = Awaited::Input("track".into());
+        let expected = [(2_800, Awaited::Recorders), (6_600, track), (8_100, Awaited::Itself)];
+        assert_eq!(facts(&reports), expected.map(|(time, it)| (time, waits(it))));
     }
 
     #[test]
-    fn a_time_in_which_nothing_ran_is_one_stall_whether_or_not_a_look_has_seen_it() {
-        let thawed = |triggers, stood_still_ms| {
-            let mut health = leading(triggers, 0);
-            health.summary.stood_still_ms = Some(stood_still_ms);
-            health
-        };
-        let (stalled, moved) = (|| stalled(0, Awaited::Itself), || moved(0));
-        let unseen = [leading(1, 0), thawed(2, [2100, 3900]), thawed(3, [2100, 3900])];
-        assert_eq!(facts(&unseen), [(2100, stalled()), (3900, moved())]);
-        let seen = [leading(1, 0), leading(1, 0), thawed(2, [2100, 5900])];
-        assert_eq!(facts(&seen), [(2000, stalled()), (6000, moved())]);
+    fn a_time_in_which_nothing_ran_is_told_although_no_look_has_seen_it() {
+        let mut reports = [1, 2, 3].map(|it| leading(it, 0));
+        reports[1..].iter_mut().for_each(|it| it.summary.stood_still_ms = Some([2100, 3900]));
+        assert_eq!(facts(&reports), [(2100, waits(Awaited::Itself))]);
     }
 
     #[test]
-    fn a_last_report_that_is_found_late_is_a_stall_from_its_own_time() {
-        let mut last = leading(2, 0);
-        last.summary.at_ms = Some(2100);
-        assert_eq!(facts(&[leading(1, 0), last]), [(2100, stalled(0, Awaited::Itself))]);
-    }
-
-    #[test]
-    fn a_standstill_before_a_takeover_is_of_the_earlier_term() {
-        let mut thawed = leading(2, 0);
-        thawed.summary.latest = quorum::Epoch { counter: 9, nonce: 0 };
-        (thawed.summary.stood_still_ms, thawed.summary.took_over_ms) =
-            (Some([2100, 3800]), Some(3900));
-        assert_eq!(facts(&[leading(1, 0), thawed])[0], (2100, stalled(0, Awaited::Itself)));
-    }
-
-    #[test]
-    fn a_boot_that_waits_for_its_log_stalls_only_if_the_instance_has_led_and_is_not_deposed() {
-        assert_eq!(facts(&[idle(1, false), idle(2, false), idle(3, true), idle(3, true)]), []);
-        let reports =
-            [leading(9, 0), idle(1, false), idle(2, true), idle(1, false), idle(2, false)];
-        let deposed = Fact::Deposed { node: "c3".into(), failing: None };
-        assert_eq!(facts(&reports), [(2000, stalled(0, Awaited::Itself)), (6000, deposed)]);
+    fn a_lead_that_follows_the_other_instances_is_a_takeover_even_if_it_was_not_taken() {
+        let epoch = |nonce| quorum::Epoch { counter: 1, nonce };
+        let other = epoch(u64::MAX);
+        for (latest, count) in [(other, 1), (epoch(0), 0)] {
+            let mut reports = [idle(1, true), leading(2, 0), leading(3, 0)];
+            reports[0].summary.latest = latest;
+            let told = vec![(4000, Fact::Takeover { node: "c3".into(), term: TERM }); count];
+            assert_eq!(facts(&reports), told);
+        }
     }
 
     #[test]

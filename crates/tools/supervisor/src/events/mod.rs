@@ -6,11 +6,12 @@ mod ages;
 mod clock;
 mod copies;
 mod findings;
+mod flow;
+mod lamps;
 mod latest;
 mod lookout;
 mod silences;
-mod stalls;
-mod unsaved;
+mod witness;
 
 use super::Host;
 use crate::claims::Refusal;
@@ -23,17 +24,18 @@ pub use copies::{copy, hand_over, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
 use deploy::events::{
-    Excerpts, Fact, Logbook, Notice, Observation, Page, Placement, Recent, STALL_MS, Stamp,
+    Excerpts, Fact, Index, Logbook, Notice, Observation, Page, Placement, Recent, STALL_MS, Stamp,
 };
 use deploy::share::{self, Member};
 use latest::Latest;
 use lookout::Lookout;
 use silences::Silences;
+use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tokio::task::spawn_blocking;
-pub use unsaved::keep_witnessing;
+pub use witness::keep_witnessing;
 
 /// Between two looks at the controllers' health.
 pub const PERIOD: Duration = Duration::from_millis(500);
@@ -50,6 +52,8 @@ pub struct EventLog {
     latest: Mutex<Latest>,
     lookout: Mutex<Lookout>,
     silences: Mutex<Silences>,
+    /// When a zone with a recorder here last saved anything. The next plan's streams stand still from then on.
+    last_saved: Mutex<Option<u64>>,
     pub copies: Copies,
 }
 
@@ -107,6 +111,7 @@ impl EventLog {
             latest: Latest::new().into(),
             lookout: Mutex::default(),
             silences: Mutex::default(),
+            last_saved: Mutex::default(),
         });
         let last = log.logbook.last_of(&log.host);
         log.note(Fact::Started {
@@ -120,10 +125,12 @@ impl EventLog {
         log.take_up(bundle);
         let (inherited, room) = (bundle.inherited_logbook(), lock(&log.latest).room());
         let work = move || {
-            let pages = inherited.iter().flat_map(|it| it.since(0, u64::MAX));
+            let pages = inherited.iter().flat_map(Logbook::read_all);
             // The next start tries again.
             let _ = log.logbook.merge_all(&pages.collect());
-            log.logbook.latest(room).into_iter().for_each(|it| lock(&log.latest).add_copy(it));
+            let earlier = log.logbook.latest(room);
+            (earlier.len() >= room).then(|| lock(&log.latest).lack_earlier());
+            earlier.into_iter().for_each(|it| lock(&log.latest).add_copy(it));
             log.keep_writing(&inbox)
         };
         std::thread::Builder::new().name("events".into()).spawn(work)?;
@@ -195,6 +202,7 @@ impl EventLog {
 
     /// Nothing is written down after this.
     pub fn stop(&self) {
+        lock(&self.lookout).tally.tell(u64::MAX, &mut |time, fact| self.note_at(time, fact));
         self.note(Fact::Stopped)
     }
 
@@ -208,7 +216,7 @@ impl EventLog {
     /// From now on, reports are of new instances, whose ports are in `memory`.
     pub fn follow(&self, memory: &std::path::Path) {
         let mut lookout = lock(&self.lookout);
-        let next = lookout.next(memory, now_ms());
+        let next = lookout.next(memory);
         crate::discard(std::mem::replace(&mut *lookout, next));
     }
 
@@ -294,11 +302,12 @@ pub async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
 
 pub fn routes(host: Arc<Host>) -> Router {
     type Log = State<&'static EventLog>;
-    let pages = async |State(log): Log, Path(day): Path<u64>| {
+    let pages = async |State(log): Log, Path(names): Path<String>| {
         let read = move || {
-            let (unwritten, mut all) = (log.flush(), log.logbook.since(day, api::LOGBOOK_BYTES));
-            // The asker goes on from the day of the last.
-            all.splice(..0, unwritten.into_iter().filter(|it| it.0.day >= day));
+            let (wanted, mut all) =
+                (BTreeSet::from_iter(names.split(',').filter_map(Page::parse)), log.flush());
+            all.retain(|it| wanted.contains(&it.0));
+            all.extend(wanted.into_iter().map(|page| (page, log.logbook.read(page))));
             net::Packed(all).bytes()
         };
         spawn_blocking(read).await.or(Err(StatusCode::GONE))
@@ -311,12 +320,13 @@ pub fn routes(host: Arc<Host>) -> Router {
             for (page, lines) in unwritten {
                 *pages.entry(page).or_default() += lines.len() as u64;
             }
-            net::Packed((log.boot, pages)).bytes()
+            let silent = lock(&log.silences).suspects();
+            net::Packed(Index { boot: log.boot, pages, silent }).bytes()
         };
         spawn_blocking(read).await.or(Err(StatusCode::GONE))
     };
     Router::new()
-        .route(&format!("{}/{{day}}", api::LOGBOOK), get(pages))
+        .route(&format!("{}/{{names}}", api::LOGBOOK), get(pages))
         .route(api::LOGBOOK, get(index))
         .route(api::CLOCK, get(async || Json(deploy::events::unix_ms())))
         .route(

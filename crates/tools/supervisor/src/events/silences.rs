@@ -3,7 +3,7 @@
 use super::Host;
 use deploy::Role;
 use deploy::events::{Fact, STALL_MS};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// No working link waits so long for a receipt.
 const SUSPICIOUS_MS: u64 = 300;
@@ -50,9 +50,9 @@ impl Silences {
         self.unheard.retain(|_, &mut (_, is_noted)| is_noted);
     }
 
-    /// Since when each neighbour that was not heard at the last look has been silent.
-    pub fn suspects(&self) -> BTreeMap<String, u64> {
-        self.unheard.iter().map(|(host, it)| (host.clone(), it.0)).collect()
+    /// The neighbours that were not heard at the last look.
+    pub fn suspects(&self) -> BTreeSet<String> {
+        self.unheard.keys().cloned().collect()
     }
 
     pub fn look(&mut self, now: u64, waits: Option<Waits>, mut note: impl FnMut(u64, Fact)) {

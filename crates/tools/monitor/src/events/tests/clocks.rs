@@ -9,11 +9,13 @@ fn lines(running: &[&str], observations: &[Observation]) -> Vec<String> {
 }
 
 fn incident() -> [Vec<Observation>; 2] {
+    let controllers = vec![deploy::events::Standing(0, false, vec![0])];
     let east = [
         (10_000, mishap("c0", Mishap::Paused)),
-        (10_010, waits("c0", 1, Awaited::Itself)),
+        (10_010, Fact::StreamsStood { plan: 0, controllers, unheard: Vec::new() }),
         (13_000, Fact::ClockCompared { since: 0 }),
         (20_000, recovered("c0", Mishap::Paused)),
+        (20_050, Fact::StreamsMoved { streams: vec![0] }),
         (20_100, Fact::Deposed { node: "c0".into(), failing: None }),
         (30_000, started()),
         (33_000, Fact::ClockCompared { since: 0 }),
@@ -26,7 +28,7 @@ fn incident() -> [Vec<Observation>; 2] {
 proptest! {
     #[test]
     fn one_hosts_events_keep_their_order_and_lengths_whatever_its_clock_does(
-        days in prop::collection::vec(-2..3_i64, 9),
+        days in prop::collection::vec(-2..3_i64, 10),
     ) {
         let [mut east, _] = incident();
         let expected = lines(&[], &east);
