@@ -113,6 +113,7 @@ outdated, with the test that keeps its scenario.
 | [time-outs](time-outs.md) | How long may a leader be silent, on machines that stall? |
 | [hosts-time-out-together](hosts-time-out-together.md) | Which silences mean a death, by the recorded stalls of real machines? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
+| [deadlines-for-cells](deadlines-for-cells.md) | Which cells can wait for another frame, and what does that save? |
 | [leaving-a-strained-host](leaving-a-strained-host.md) | How is a late host or a bad link measured, and when do leads leave it? |
 | [takeovers-of-real-processes](takeovers-of-real-processes.md) | Where does a real takeover spend its time? |
 | [going-home](going-home.md) | When does a lead return to its home? |

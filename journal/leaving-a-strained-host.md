@@ -45,6 +45,28 @@ Real processes, 48 controllers of `junctions` on six hosts, on a debug build and
 
 The slow medium's host left after 0.94 s. In the simulator, four cuts left gaps of 320 to 383 ms, with the order to resign after 220 to 290 ms.
 
+The recorded stalls of 63 rented machines under the product's load, replayed with the real protocol, 640 controllers and narrow windows. Each row is 25 s after 10 s of settling:
+`deployment KIND three-sites.toml --stalls FOLDER stalls-product.gz --seconds 25 --settle 10 --seed N`, with and without `--no-stewards`.
+
+| | Hz | Falls | Age p99, ms | Departures in the 25 s |
+|---|---|---|---|---|
+| `junctions`, seed 1, no stewards | 45.4 | 9,363 | 644 | |
+| with the first measure, and a margin of 1.5 ms | 46.6, against 46.3 on that build | 3,806, against 5,276 | 669 | 2 |
+| with the kept measure | 48.6 | 13 | 442 | 3 |
+| `junctions`, seed 2, no stewards | 44.7 | 9,640 | 697 | |
+| with stewards | 48.7 | 2 | 441 | 3 |
+| `stations`, seed 1, with stewards | 47.8 | 1,904 | 547 | 3 |
+
+The measure was tuned on seed 1. Two runs without stewards on slightly different builds gave 45.4 and 46.3 Hz, so one run is good to about 1 Hz. With seed 1, nine hosts left in 36 s, each once.
+A replayed machine does not get later when it takes guests, so real machines will gain less.
+
+## Naming the cause
+
+`status` and `why` list what is late from the same measure, which replaced a count of late refreshes. We did not make every late host a fault: on rented machines one in six is, all the time, at no cost once it has left.
+So it is a fault only while streams are slow or lamps have just fallen. Disks were judged by their last eight commits, and streams by five seconds, so disks that stalled once in a hundred commits were mostly not named. A recorder now also reports its longest recent commit.
+
+`switch --home` could bounce in two ways. The usual strain outlasts its cause by up to half a minute, so a host ignores it for ten minutes after a `switch`. A gross fault that still stands is a refusal.
+
 ## What went wrong
 
 - The seven bytes of a bulletin made `a_queue_that_other_traffic_has_filled_does_not_feed_itself` fail with 47 Hz. The fault was old. A receipt goes on showing a queue's losses after the link has stopped pausing,

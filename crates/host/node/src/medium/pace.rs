@@ -44,6 +44,8 @@ struct Trial {
     quickest_ns: u64,
     /// The most by which a round trip has been quicker than the one before. A growing queue has none of that.
     jitter_ns: u64,
+    /// For how many round trips in a row the delay has looked like a growing queue. Jitter can, for one or two.
+    grown: usize,
 }
 
 impl Default for Pace {
@@ -75,16 +77,15 @@ impl Pace {
         if let Some(trial) = &mut self.trial {
             let fall_ns = self.latest[1].length_ns.saturating_sub(self.latest[0].length_ns);
             trial.jitter_ns = trial.jitter_ns.max(fall_ns);
+            let has_grown = standing_ns > trial.quickest_ns + TOLERATED_NS + trial.jitter_ns;
+            trial.grown = if has_grown { trial.grown + 1 } else { 0 };
         }
         match &mut self.trial {
             _ if !is_delayed => self.trial = None,
-            Some(trial)
-                if overflows
-                    || standing_ns > trial.quickest_ns + TOLERATED_NS + trial.jitter_ns =>
-            {
+            Some(trial) if overflows || trial.grown >= ROUND_TRIPS => {
                 (self.trial, self.queued_until_ns) = (None, now_ns + SPAN_NS)
             }
-            Some(trial) if now_ns >= trial.ends_ns => {
+            Some(trial) if now_ns >= trial.ends_ns && trial.grown == 0 => {
                 (self.quickest_ns, self.trial) = ([trial.quickest_ns.min(standing_ns); 2], None)
             }
             Some(trial) => trial.quickest_ns = trial.quickest_ns.min(standing_ns),
@@ -94,6 +95,7 @@ impl Pace {
                     ends_ns: now_ns + TRIAL_NS,
                     quickest_ns: standing_ns,
                     jitter_ns: 0,
+                    grown: 0,
                 })
             }
             None => {}

@@ -8,6 +8,7 @@ use super::link::{Context, Link};
 use super::lookout;
 use super::packer::Packer;
 use super::panel::Display;
+use super::patience::Patience;
 use super::rest::{Rest, Sleeper};
 use super::session::{Boot, Identity, Refusal};
 use super::strain::{HostMeter, LinkMeter};
@@ -16,7 +17,7 @@ use crate::Error;
 use rustc_hash::FxHashMap;
 
 /// Every cell is carried again this often, a few at each refresh, which heals a damaged port.
-const SWEEP_NS: u64 = 10_000 * MILLISECOND_NS;
+const SWEEP_NS: u64 = 9_000 * MILLISECOND_NS;
 /// Each takes about 0.15 ms, and a junction has 1,000 to make while it carries cells.
 const INITIATIONS_PER_REFRESH: usize = 8;
 const DOUBTFUL_PER_REFRESH: usize = 2;
@@ -166,8 +167,8 @@ impl Medium {
             cells.iter().for_each(|cell| self.links[cell.link as usize].warm(cell.slot));
             for cell in cells {
                 let link = &mut self.links[cell.link as usize];
-                link.outbox.enqueue(cell.slot, written_ns);
-                if cell.is_prompt {
+                link.outbox.enqueue(cell.slot, written_ns + cell.patience.wait_ns());
+                if cell.patience == Patience::Prompt {
                     self.context.packers[link.courier.first.packer].hurry();
                 }
             }

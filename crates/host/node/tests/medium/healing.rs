@@ -1,5 +1,5 @@
 //! The last value written arrives, although its writer never writes again. The medium's slow sweep
-//! takes 10 s, so it cannot be what passes these tests.
+//! takes 9 s, so it cannot be what passes these tests.
 
 use crate::world::{Conditions, MS, World};
 use node::clock::{Clock, Schedule};

@@ -2,6 +2,7 @@
 
 mod crowding;
 mod healing;
+mod patience;
 mod relays;
 mod rest;
 mod trust;
