@@ -160,7 +160,8 @@ fn await_health(site: &Sandbox) {
             println!("{summary}");
         }
         let causes = status["causes"].as_array()?;
-        let is_only_busy = !causes.is_empty() && causes.iter().all(|it| it["kind"] == "busy_host");
+        let is_only_busy = !causes.is_empty()
+            && causes.iter().all(|it| it["kind"] == "busy_host" || it["kind"] == "late_host");
         let is_only_busy = is_only_busy && status["alarms"].as_array()?.is_empty();
         (status["state"] == "healthy" || status["state"] == "degraded" && is_only_busy)
             .then_some(())

@@ -241,6 +241,9 @@ pub struct Disk {
     /// How long a commit has lately taken, its fsync included.
     #[serde(default)]
     pub commit_ms: u32,
+    /// The longest of the last 8 to 16 s.
+    #[serde(default)]
+    pub longest_commit_ms: u32,
     /// What it has yet to get from its peers, as a sentence.
     pub lacks: Option<String>,
 }

@@ -171,8 +171,9 @@ pub struct MediumReport {
     pub silent_ms: BTreeMap<u32, Option<u64>>,
     /// For the same segments, how well cells get there.
     pub links: BTreeMap<u32, node::medium::Quality>,
-    /// Of its recent refreshes, those that came over half a period late.
-    pub late_percent: u8,
+    pub strain: node::medium::Strain,
+    /// The segments whose links are later than the strain of their ends explains.
+    pub faults: BTreeMap<u32, node::medium::LinkFault>,
 }
 
 /// What a client has found of a host, by asking all hosts.

@@ -1,7 +1,7 @@
 //! The whole cluster at one moment. It serializes as `status --json`, and displays as `status`.
 
 use crate::Event;
-use crate::diagnosis::{Diagnosis, StreamState, Verdict};
+use crate::diagnosis::{Described, Diagnosis, StreamState, Verdict};
 use crate::links::{LinkCounts, LinkStatus};
 use crate::survey::{HostSurvey, recorder_name};
 use deploy::Role;
@@ -25,6 +25,8 @@ pub struct Status<'a> {
     streams: Vec<Stream<'a>>,
     /// Those whose inputs are here.
     links: Vec<LinkStatus>,
+    /// The hosts, links and disks that are late, the worst first.
+    late: Vec<Described>,
     /// The latest first.
     incidents: Vec<&'a Event>,
     /// The inputs whose safe value stands in for a reading.
@@ -140,6 +142,7 @@ impl<'a> Status<'a> {
             nodes: nodes.collect(),
             streams: streams.collect(),
             links: survey.link_statuses(),
+            late: diagnosis.late.iter().map(|it| it.describe(survey)).collect(),
             incidents: survey.events.latest_first().collect(),
             substituted: survey
                 .substituted()
@@ -239,6 +242,7 @@ impl fmt::Display for Status<'_> {
             _ => finding.to_string(),
         });
         list(out, "fault", causes)?;
+        list(out, "late", self.late.iter().map(|it| it.text.clone()))?;
         let silent =
             |(why, hosts): (_, &Vec<_>)| format!("{}: {why}", crate::events::first_and_more(hosts));
         list(out, "silent", self.silent.iter().map(silent))?;

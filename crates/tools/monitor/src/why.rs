@@ -22,6 +22,8 @@ pub struct Why<'a> {
     /// From the stream's own stage to the last one that waits. Empty unless the stream waits.
     chain: Vec<Step<'a>>,
     cause: Option<Described>,
+    /// The hosts, links and disks of the stream's region that are late, the worst first.
+    late: Vec<Described>,
     /// Of the stream's region.
     critical_cycle: Option<Cycle<'a>>,
     /// If the stream's controller has a standby.
@@ -149,6 +151,7 @@ impl<'a> Why<'a> {
             summary,
             chain,
             cause: root,
+            late: diagnosis.late_for(stream).map(|it| it.describe(survey)).collect(),
             critical_cycle,
         }
     }
@@ -199,6 +202,7 @@ impl fmt::Display for Why<'_> {
             let detail = detail.as_ref().map(|detail| format!(": {detail}"));
             writeln!(out, "  {text}{}", detail.unwrap_or_default())?;
         }
+        crate::status::list(out, "late", self.late.iter().map(|it| it.text.clone()))?;
         if let Some(Lead { text, last_takeover }) = &self.lead {
             writeln!(out, "{text}")?;
             last_takeover.iter().try_for_each(|it| writeln!(out, "last takeover: {it}"))?;

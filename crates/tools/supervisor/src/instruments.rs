@@ -85,8 +85,9 @@ impl Instruments {
                 |it: &&LinkReport| it.is_next_hop || it.waiting_since_ns.is_some() || !it.is_heard;
             let silent_ms = report.links.iter().filter(is_tried).map(silence).collect();
             let links = report.links.iter().map(|link| (link.peer.segment, link.quality)).collect();
-            let (counts, late_percent) = (report.counts, report.late_percent);
-            MediumReport { segment, counts, silent_ms, links, late_percent }
+            let faults = report.links.iter().filter_map(|it| Some((it.peer.segment, it.fault?)));
+            let (counts, strain, faults) = (report.counts, report.strain, faults.collect());
+            MediumReport { segment, counts, silent_ms, links, strain, faults }
         };
         self.media.iter().map(report).collect()
     }

@@ -1,4 +1,4 @@
-//! How well a link carries its cells and a medium keeps its times, for those who ask why a run is slow.
+//! How well a link carries its cells, for those who ask why a run is slow.
 
 use super::MILLISECOND_NS;
 use super::pace::RoundTrip;
@@ -85,33 +85,6 @@ impl Gauge {
             round_trip_ms: self.round_trips_ms.into_iter().min().unwrap_or(0),
             lost_percent: self.receipt.lost_percent(),
         }
-    }
-}
-
-/// Which of a medium's recent refreshes came over half a period late.
-pub struct Lateness {
-    longest_gap_ns: u64,
-    refreshed_ns: u64,
-    late: u128,
-}
-
-impl Lateness {
-    pub fn new(period: std::time::Duration) -> Self {
-        Self { longest_gap_ns: period.as_nanos() as u64 * 3 / 2, refreshed_ns: 0, late: 0 }
-    }
-
-    pub fn note_refresh(&mut self, now_ns: u64) {
-        let last_ns = std::mem::replace(&mut self.refreshed_ns, now_ns);
-        self.late = self.late << 1 | u128::from(now_ns > last_ns + self.longest_gap_ns);
-    }
-
-    /// The refreshes before this time are skipped on purpose.
-    pub fn excuse(&mut self, until_ns: u64) {
-        self.refreshed_ns = self.refreshed_ns.max(until_ns);
-    }
-
-    pub fn percent(&self) -> u8 {
-        percent(self.late)
     }
 }
 

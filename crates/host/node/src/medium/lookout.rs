@@ -2,7 +2,7 @@
 
 use super::bulletin::{Bulletin, MOST_QUESTIONS, Relation};
 use super::link::Link;
-use super::strain::HostMeter;
+use super::strain::{FEWEST_LINKS, HostMeter};
 use super::{Config, MILLISECOND_NS, Peer};
 use port::NodeId;
 use rustc_hash::FxHashMap;
@@ -31,12 +31,13 @@ pub fn measure(
     alarms_ns: impl Iterator<Item = u64>,
 ) {
     let Some(length_ns) = meter.take_span(now_ns) else { return };
-    let is_networked = links.iter().any(|it| it.is_remote);
+    let is_networked = links.iter().filter(|it| it.is_remote).count() >= FEWEST_LINKS;
     let averages = links.iter_mut().filter_map(|link| {
         let rests_ns = meter.rest_ns() + link.exchange.rest_ns();
         link.meter.end_span(length_ns, rests_ns).filter(|_| link.is_remote || !is_networked)
     });
     let averages = averages.collect();
+    let averages = if links.len() < FEWEST_LINKS { meter.own_delays_ns() } else { averages };
     if meter.judge(now_ns, averages, alarms_ns)
         && links.iter().any(|it| it.relation == Relation::Partner)
     {

@@ -75,8 +75,6 @@ pub struct Report {
     pub counts: Counts,
     /// Set when the directory has said that this host is replaced. The medium then exits.
     pub replaced_by: Option<Station>,
-    /// Of its recent refreshes, those that came over half a period late.
-    pub late_percent: u8,
     pub strain: Strain,
     /// The time of its last refresh, by [`crate::clock::now_ns`].
     pub at_ns: u64,
@@ -99,7 +97,7 @@ pub struct Cuts {
     pub nodes: BTreeMap<NodeId, Cut>,
 }
 
-pub(super) type Summary = (Counts, Option<Station>, u8, Strain, u64);
+pub(super) type Summary = (Counts, Option<Station>, Strain, u64);
 
 /// The supervisor's end. It works whether or not the medium is running.
 pub struct Panel {
@@ -124,10 +122,10 @@ impl Panel {
 
     pub fn report(&self) -> Report {
         let summary = decode::<Summary>(|into| self.observer.read(SUMMARY, into));
-        let (counts, replaced_by, late_percent, strain, at_ns) = summary.unwrap_or_default();
+        let (counts, replaced_by, strain, at_ns) = summary.unwrap_or_default();
         let cells = FIRST_LINK..self.layout.outgoing.len();
         let links = cells.filter_map(|cell| decode(|into| self.observer.read(cell, into)));
-        Report { counts, replaced_by, late_percent, strain, at_ns, links: links.collect() }
+        Report { counts, replaced_by, strain, at_ns, links: links.collect() }
     }
 
     /// Replaces all cuts, from the medium's next refresh on.

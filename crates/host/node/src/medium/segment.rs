@@ -3,7 +3,6 @@
 use super::courier::{Courier, Route};
 use super::fabric::{Fabric, Shared};
 use super::frame::{Contents, Envelope, Frame, MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
-use super::gauge::Lateness;
 use super::inspection::{Finding, Inspection, finding};
 use super::link::{Context, Link};
 use super::lookout;
@@ -35,7 +34,6 @@ pub struct Medium {
     cut: Cut,
     replaced_by: Option<Station>,
     sleeper: Sleeper,
-    lateness: Lateness,
     meter: HostMeter,
     /// Its outgoing cells, and how many of them are due to be swept.
     cells: u32,
@@ -76,7 +74,6 @@ impl Medium {
             cut: Cut::default(),
             replaced_by: None,
             sleeper: Sleeper::new(config.clock.period),
-            lateness: Lateness::new(config.clock.period),
             meter: HostMeter::new(config.clock.period),
             cells: cells as u32,
             refreshed_ns: None,
@@ -160,7 +157,6 @@ impl Medium {
         }
         let turns = self.inspection.take_turns(now_ns);
         self.inspection.judge(turns, |part| self.inspect(part, now_ns))?;
-        self.lateness.note_refresh(now_ns);
         let written_ns = self.meter.note_refresh(now_ns);
         let elapsed_ns = self.refreshed_ns.replace(now_ns).map_or(0, |last_ns| now_ns - last_ns);
         self.sweep_owed += self.cells as f64 * (elapsed_ns as f64 / SWEEP_NS as f64);
@@ -203,14 +199,7 @@ impl Medium {
         if std::mem::take(&mut context.must_confer) || is_due {
             lookout::confer(now_ns, meter, links, &self.link_of_segment);
         }
-        let late_percent = self.lateness.percent();
-        display.show_summary((
-            context.counts,
-            self.replaced_by,
-            late_percent,
-            meter.strain(),
-            now_ns,
-        ));
+        display.show_summary((context.counts, self.replaced_by, meter.strain(), now_ns));
     }
 
     /// Has the links that leave by a packer make their frames, if it is that one's turn.
@@ -252,7 +241,6 @@ impl Medium {
         if rest.until_ns > now_ns && has_work() {
             rest.until_ns = 0;
         }
-        self.lateness.excuse(rest.until_ns);
         self.meter.note_rest(now_ns, rest.until_ns);
         rest
     }

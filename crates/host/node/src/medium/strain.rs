@@ -24,7 +24,7 @@ const RELAY_NS: u64 = COVERED_NS;
 /// A controller whose trigger is overdue by this much is down, and not late.
 const DOWN_NS: u64 = 1_000 * MILLISECOND_NS;
 /// With fewer links in a span, one late peer would pass for the host's own strain.
-const FEWEST_LINKS: usize = 2;
+pub const FEWEST_LINKS: usize = 2;
 
 /// The average delay beyond what is tolerated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,19 @@ pub struct Strain {
 }
 
 impl Strain {
+    /// A usual strain that is worth a handover.
+    pub const NOTABLE_US: u32 = 1_000;
+    /// A recent strain that is.
+    const GROSS_US: u32 = 15_000;
+
+    pub fn is_gross(self) -> bool {
+        self.recent_us >= Self::GROSS_US
+    }
+
+    pub fn is_grossly_over(self, other: Self) -> bool {
+        self.recent_us > 2 * other.recent_us + Self::GROSS_US
+    }
+
     pub fn max(self, other: Self) -> Self {
         Self {
             recent_us: self.recent_us.max(other.recent_us),
@@ -126,6 +139,8 @@ pub struct HostMeter {
     span_began_ns: u64,
     /// When the last span that counted ended.
     counted_ns: u64,
+    /// The longest by which a refresh of this span was late.
+    longest_ns: u64,
     /// The longest rest in this span, and in the one before.
     rests_ns: [u64; 2],
 }
@@ -138,6 +153,7 @@ impl HostMeter {
             expected_ns: u64::MAX,
             span_began_ns: 0,
             counted_ns: 0,
+            longest_ns: 0,
             rests_ns: [0; 2],
         }
     }
@@ -149,7 +165,9 @@ impl HostMeter {
     /// At each refresh. Gives the time at which its cells count as written: in the middle of any delay.
     pub fn note_refresh(&mut self, now_ns: u64) -> u64 {
         let expected_ns = std::mem::replace(&mut self.expected_ns, now_ns + self.period_ns);
-        now_ns - now_ns.saturating_sub(expected_ns) / 2
+        let late_ns = now_ns.saturating_sub(expected_ns);
+        self.longest_ns = self.longest_ns.max(late_ns);
+        now_ns - late_ns / 2
     }
 
     /// The refreshes before `until_ns` are skipped on purpose.
@@ -161,6 +179,11 @@ impl HostMeter {
     /// How long a datagram may wait for this medium although nothing is wrong.
     pub fn rest_ns(&self) -> u64 {
         self.rests_ns[0].max(self.rests_ns[1]) + self.period_ns
+    }
+
+    /// What a medium with too few links can tell by itself, in place of theirs.
+    pub fn own_delays_ns(&self) -> Vec<u64> {
+        vec![self.longest_ns.saturating_sub(TOLERATED_NS) / 2; FEWEST_LINKS]
     }
 
     /// Gives the length of the span, if that ends now.
@@ -178,6 +201,7 @@ impl HostMeter {
         mut links_ns: Vec<u64>,
         alarms_ns: impl Iterator<Item = u64>,
     ) -> bool {
+        self.longest_ns = 0;
         let overdue = alarms_ns.map(|at_ns| now_ns.saturating_sub(at_ns));
         let triggers_ns = median(&mut Vec::from_iter(overdue.filter(|&it| it < DOWN_NS)));
         let are_few = links_ns.len() <= FEWEST_LINKS;

@@ -362,6 +362,7 @@ impl api::History for Reader {
         drop(mirror);
         let disk = Disk {
             commit_ms: self.stopwatch.read().as_millis() as u32,
+            longest_commit_ms: self.stopwatch.longest().as_millis() as u32,
             lacks: self.repair.trouble(),
             ..self.usage.disk(&self.dir).at(&self.dir)?
         };

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 /// The mean is over about this many commits.
 const MEMORY: u32 = 8;
+/// The longest commit is that of the last one or two such spans.
+const SPAN: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct Stopwatch(Mutex<Times>);
@@ -13,6 +15,9 @@ pub struct Stopwatch(Mutex<Times>);
 struct Times {
     mean: Duration,
     running_since: Option<Instant>,
+    /// In the span that began then, and in the one before.
+    longest: [Duration; 2],
+    span_began: Option<Instant>,
 }
 
 impl Stopwatch {
@@ -22,6 +27,10 @@ impl Stopwatch {
         let outcome = commit();
         let took = began.elapsed();
         self.with(|times| {
+            if times.span_began.is_none_or(|it| began >= it + SPAN) {
+                (times.longest, times.span_began) = ([took, times.longest[0]], Some(began));
+            }
+            times.longest[0] = times.longest[0].max(took);
             (times.mean, times.running_since) = ((times.mean * (MEMORY - 1) + took) / MEMORY, None)
         });
         outcome
@@ -29,8 +38,12 @@ impl Stopwatch {
 
     /// The recent mean, or what the present commit has taken if that is more.
     pub fn read(&self) -> Duration {
-        let Times { mean, running_since } = self.with(|times| *times);
+        let Times { mean, running_since, .. } = self.with(|times| *times);
         running_since.map_or(mean, |began| mean.max(began.elapsed()))
+    }
+
+    pub fn longest(&self) -> Duration {
+        self.with(|times| times.longest[0].max(times.longest[1]))
     }
 
     fn with<T>(&self, visit: impl FnOnce(&mut Times) -> T) -> T {
@@ -50,5 +63,7 @@ mod tests {
             assert!(stopwatch.read() >= hang);
         });
         assert!(stopwatch.read() >= hang / MEMORY);
+        (0..100).for_each(|_| stopwatch.time(|| ()));
+        assert!(stopwatch.longest() >= hang);
     }
 }

@@ -29,9 +29,6 @@ use view::View;
 /// The time between two looks.
 pub const PERIOD: Duration = Duration::from_millis(50);
 
-/// By so much a host's strain must exceed twice its partner's.
-const USUAL_MARGIN_US: u32 = 1_000;
-pub const GROSS_US: u32 = 15_000;
 /// How long a gross strain or a fault must last.
 const TURN: Duration = Duration::from_secs(1);
 /// A fault that has not shown for so long has ended.
@@ -159,17 +156,17 @@ impl Look<'_> {
 }
 
 fn is_usually_worse([own, other]: [Strain; 2]) -> bool {
-    own.usual_us > 2 * other.usual_us + USUAL_MARGIN_US
-        && other.recent_us < own.recent_us.max(GROSS_US)
+    own.usual_us > 2 * other.usual_us + Strain::NOTABLE_US
+        && (!other.is_gross() || other.recent_us < own.recent_us)
 }
 
 impl Standing {
     fn observe(&mut self, look @ &Look { now, view, partner, .. }: &Look) {
         let strains = look.strains();
-        let is_gross = strains.is_some_and(|[own, it]| own.recent_us > 2 * it.recent_us + GROSS_US);
+        let is_gross = strains.is_some_and(|[own, it]| own.is_grossly_over(it));
         self.gross_since = is_gross.then(|| self.gross_since.unwrap_or(now));
         if let Some([own, other]) = strains {
-            let is_still_worse = own.usual_us > other.usual_us + USUAL_MARGIN_US / 2;
+            let is_still_worse = own.usual_us > other.usual_us + Strain::NOTABLE_US / 2;
             self.is_worse = is_usually_worse([own, other])
                 || self.is_gross(now)
                 || self.is_worse && is_still_worse;

@@ -72,7 +72,28 @@ pub enum Cause {
         to: usize,
         link: Quality,
     },
-    /// Its controllers miss triggers, or its medium refreshes late.
+    /// With the longest of their recent commits.
+    StallingDisks {
+        zone: u32,
+        ms: u32,
+    },
+    /// With its usual strain.
+    LateHost {
+        host: u32,
+        us: u32,
+    },
+    /// They have two recorders of that zone, or else both instances of a controller.
+    LateHosts {
+        hosts: [u32; 2],
+        zone: Option<u32>,
+    },
+    /// Between two media, with the recent delay of its cells.
+    LateLink {
+        ends: [usize; 2],
+        ms: u32,
+        lost_percent: u8,
+    },
+    /// Its controllers miss triggers.
     BusyHost(u32),
     /// With the share of its triggers that it has.
     SlowController {
@@ -261,6 +282,31 @@ impl Cause {
                 );
                 ("slow_link", text)
             }
+            Self::StallingDisks { zone, ms } => {
+                ("slow_disk", format!("the disks of zone {zone} stall, for up to {ms} ms"))
+            }
+            &Self::LateHost { host, us } => {
+                let (host, ms) = (&survey.hosts[host as usize].host.name, f64::from(us) / 1e3);
+                ("late_host", format!("host {host} is late, by {ms:.1} ms on average"))
+            }
+            Self::LateHosts { hosts, zone } => {
+                let [one, other] = hosts.map(|it| &survey.hosts[it as usize].host.name);
+                let share = match zone {
+                    Some(zone) => format!("have two recorders of zone {zone}"),
+                    None => "have both instances of some controllers".into(),
+                };
+                ("late_host", format!("hosts {one} and {other} are both late, and {share}"))
+            }
+            Self::LateLink { ends, ms, lost_percent } => {
+                let [one, other] = ends.map(|it| {
+                    let host = &survey.hosts[survey.manifest.nodes[it].host as usize].host.name;
+                    if survey.hosts.len() > 1 { format!("host {host}") } else { name(&it).into() }
+                });
+                let text = format!(
+                    "the link between {one} and {other} is late, by {ms} ms, and loses {lost_percent}%"
+                );
+                ("slow_link", text)
+            }
             &Self::BusyHost(host) => {
                 let host = &survey.hosts[host as usize].host.name;
                 ("busy_host", format!("host {host} is short of CPU"))
@@ -303,7 +349,11 @@ impl Cause {
                 let stream = survey.plan_info.streams.iter().position(|it| it.region == region);
                 Vec::from_iter(stream.map(|it| survey.manifest.streams[it].controller as usize))
             }
-            &Self::HostSilent(host) | &Self::BusyHost(host) => {
+            Self::LateLink { ends, .. } => ends.to_vec(),
+            Self::LateHosts { hosts, .. } => {
+                all.filter(|it| hosts.contains(&it.1.host)).map(|it| it.0).collect()
+            }
+            &Self::HostSilent(host) | &Self::BusyHost(host) | &Self::LateHost { host, .. } => {
                 all.filter(|it| it.1.host == host).map(|it| it.0).collect()
             }
             &Self::Down(node)
@@ -323,7 +373,9 @@ impl Cause {
             | &Self::SlowLink { from, to, .. }
             | &Self::Undelivered { from, to } => vec![from, to],
             Self::NoQuorum { zone, because } if because.is_empty() => survey.recorders_of(*zone),
-            Self::SlowDisks { zone, .. } => survey.recorders_of(*zone),
+            Self::SlowDisks { zone, .. } | Self::StallingDisks { zone, .. } => {
+                survey.recorders_of(*zone)
+            }
             Self::NoQuorum { because, .. } => {
                 because.iter().flat_map(|cause| cause.nodes(survey)).collect()
             }

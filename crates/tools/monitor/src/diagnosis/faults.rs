@@ -2,7 +2,7 @@
 //!
 //! A path is blamed whichever way it is broken: values need it one way, acknowledgements the other.
 
-use super::slowness::{busy_host, has_hung_disk, slow_disks};
+use super::slowness::{has_hung_disk, slow_disks};
 use super::{Cause, LONG_WAIT};
 use crate::survey::Survey;
 use deploy::Role;
@@ -99,8 +99,9 @@ impl<'a> Faults<'a> {
             }
         }
         for (segment, nodes) in hung.into_iter().filter(|it| it.1.len() > 1) {
-            if let Some(cause) = busy_host(self.survey, &BTreeSet::from([segment])) {
-                nodes.into_iter().for_each(|node| self.own[node] = Some(cause.clone()));
+            if super::slowness::is_late(self.survey, segment) {
+                let host = self.survey.manifest.nodes[nodes[0]].host;
+                nodes.into_iter().for_each(|node| self.own[node] = Some(Cause::BusyHost(host)));
             }
         }
     }

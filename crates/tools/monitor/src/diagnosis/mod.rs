@@ -4,6 +4,7 @@ mod cause;
 mod chains;
 pub(crate) mod checks;
 mod faults;
+pub(crate) mod lateness;
 pub(crate) mod machines;
 mod redundancy;
 mod remedies;
@@ -82,6 +83,9 @@ pub(crate) struct Finding {
     /// False if streams whose state is unknown may wait on it too.
     #[serde(skip)]
     is_complete: bool,
+    /// Whether lamps have just fallen, and this is late.
+    #[serde(skip)]
+    has_felled_lamps: bool,
 }
 
 /// Something that needs a person, and that no restart mends.
@@ -110,6 +114,8 @@ pub struct Diagnosis<'a> {
     pub(crate) stream_states: Vec<StreamState>,
     /// By stream, for those that move.
     pub(crate) slow: Vec<Option<Slow>>,
+    /// The hosts, links and disks that are late, the worst first.
+    pub(crate) late: Vec<Cause>,
 }
 
 impl<'a> Diagnosis<'a> {
@@ -128,11 +134,19 @@ impl<'a> Diagnosis<'a> {
         let is_calm = !stream_states
             .iter()
             .any(|stream_state| matches!(stream_state, StreamState::Waiting { .. }));
-        let slow = slowness::slow_streams(survey).into_iter().zip(&stream_states);
+        let late = if survey.stopped { Vec::new() } else { lateness::all(survey) };
+        let slow = slowness::slow_streams(survey, &late).into_iter().zip(&stream_states);
         let slow = slow.map(|(slow, stream_state)| {
             slow.filter(|_| is_calm && *stream_state == StreamState::Moving)
         });
-        Self { survey, chains, slow: slow.collect(), stream_states }
+        Self { survey, chains, slow: slow.collect(), stream_states, late }
+    }
+
+    /// Those of `late` that a stream's region uses.
+    pub(crate) fn late_for(&self, stream: usize) -> impl Iterator<Item = &Cause> {
+        let region = self.survey.plan_info.streams[stream].region;
+        let segments = slowness::segments_of(self.survey, region);
+        self.late.iter().filter(move |it| lateness::touches(self.survey, it, &segments))
     }
 
     /// Whether some stream has stood still for a while though its chain ends at nothing wrong.
@@ -199,6 +213,10 @@ impl<'a> Diagnosis<'a> {
         }
         let lost = if self.survey.is_unanswered() { Vec::new() } else { self.lost_standbys() };
         counts.extend(lost.iter().map(|cause| (cause, [0, 0])));
+        // A fault that is known accounts for the falls, and for the lateness around it.
+        if counts.is_empty() {
+            counts.extend(lateness::faults(self.survey, &self.late).map(|cause| (cause, [0, 0])));
+        }
         let mut slowed: BTreeMap<&Cause, Vec<&Slow>> = BTreeMap::new();
         for slow in self.slow.iter().flatten() {
             slowed.entry(&slow.cause).or_default().push(slow);
@@ -214,6 +232,7 @@ impl<'a> Diagnosis<'a> {
                         cause,
                         Cause::StandbysLost { .. } | Cause::Substituted | Cause::LinksFallen
                     ),
+                has_felled_lamps: self.survey.has_fresh_falls && self.late.first() == Some(cause),
                 streams_waiting: waiting,
                 streams_held_back: held_back,
                 streams_slowed: slowed.clone().count(),
@@ -346,6 +365,7 @@ impl std::fmt::Display for Finding {
             return write!(out, "it slows {} to {slowest}", counted(self.streams_slowed, "stream"));
         }
         match (self.streams_waiting, self.streams_held_back) {
+            (0, 0) if self.has_felled_lamps => write!(out, "lamps have just fallen"),
             (0, 0) if !self.is_complete => write!(out, "whether streams wait on it is unknown"),
             (0, 0) => write!(out, "no stream waits on it"),
             (0, held) => write!(out, "{} on it by back-pressure", wait(held)),

@@ -32,6 +32,7 @@ pub fn of(kind: &str) -> Option<&'static str> {
         }
         "slow_controller" => "Place less work on it, and look at its clock.",
         "busy_host" => "Place fewer controllers there, or give it more cores.",
+        "late_host" => "Look at the load of its processors, its hypervisor and its network.",
         "slow_disk" => "Move the recorders to quicker disks.",
         "slow_link" => "Mend the network, or plan again with --network-ms.",
         "slow" => "Keep the output of lockstep status --json and lockstep plan --json.",

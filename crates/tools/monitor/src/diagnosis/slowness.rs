@@ -3,15 +3,16 @@
 //! A delay that costs no rate is no fault, so nothing here is blamed unless a stream is slow. What
 //! cannot be hidden comes first, and then what only may matter.
 
-use super::{Cause, source};
+use super::{Cause, lateness, source};
 use crate::survey::Survey;
+use node::medium::Strain;
 use protocol::health::Speed;
 use std::collections::{BTreeMap, BTreeSet};
 use trace::{TICK_HZ, TICK_MS};
 
 /// Of the planned rate. It leaves room for the prediction's error, and for a lead being given back.
 const SLOW: f64 = 0.9;
-/// Of a medium's refreshes, or of a link's datagrams.
+/// Of a link's datagrams.
 const NOTICEABLE_PERCENT: u8 = 10;
 /// So many in a few seconds are over, and more are a way of being slow.
 const FEW_FAULTS: std::ops::RangeInclusive<usize> = 1..=2;
@@ -30,15 +31,16 @@ impl std::fmt::Display for Slow {
     }
 }
 
-/// For each stream, whether it is slow and why.
-pub fn slow_streams(survey: &Survey) -> Vec<Option<Slow>> {
+/// For each stream, whether it is slow and why. `late` is from [`lateness::all`].
+pub fn slow_streams(survey: &Survey, late: &[Cause]) -> Vec<Option<Slow>> {
     let mut suspects = BTreeMap::new();
     let slow = |(stream, it): (usize, &deploy::plan_info::Stream)| {
         let at = source(survey, stream);
         let speed = speed(survey, at.controller as usize, Some(at.buffer))?;
         let planned_hz = survey.plan_info.predicted_hz[it.region as usize] * survey.slowest_clock;
         (speed.hertz() < SLOW * planned_hz).then_some(())?;
-        let suspects = suspects.entry(it.region).or_insert_with(|| Suspects::of(survey, it.region));
+        let suspects =
+            suspects.entry(it.region).or_insert_with(|| Suspects::of(survey, it.region, late));
         // A stall or a fault that has just ended is cause enough, and above the rate that its cycles
         // allow, a region may only be short of lucky phases.
         let cycle = survey.plan_info.cycles[it.region as usize].as_ref();
@@ -85,26 +87,23 @@ struct Suspects {
     triggers: Option<Cause>,
     slow_disks: Option<Cause>,
     link: Option<Cause>,
-    /// A link or disks that lag where no host is busy, which a busy host does not explain.
+    /// A link or disks that lag where no host is late, which a late host does not explain.
     elsewhere: Option<Cause>,
-    busy_host: Option<Cause>,
+    late: Option<Cause>,
     lagging_link: Option<Cause>,
     lagging_disks: Option<Cause>,
     region: u32,
 }
 
 impl Suspects {
-    fn of(survey: &Survey, region: u32) -> Self {
+    fn of(survey: &Survey, region: u32, late: &[Cause]) -> Self {
         let nodes = &survey.manifest.nodes;
         let controllers = controllers_of(survey, region);
         let zones = BTreeSet::from_iter(controllers.iter().filter_map(|&it| nodes[it].zone));
-        let recorders = zones.iter().flat_map(|&zone| survey.recorders_of(zone));
-        let users = controllers.iter().copied().chain(recorders);
-        let segments = BTreeSet::from_iter(users.map(|node| nodes[node].segment));
-        let busy_host = busy_host(survey, &segments);
+        let segments = segments_of(survey, region);
         let worst = zones.iter().map(|&zone| (quorum_commit_ms(survey, zone), zone)).max();
         let (ms, zone) = worst.unwrap_or_default();
-        let is_calm = |segment: &u32| self::busy_host(survey, &[*segment].into()).is_none();
+        let is_calm = |segment: &u32| !is_late(survey, *segment);
         let seats = survey.recorders_of(zone);
         let lagging = survey.saved.recorders.iter().filter(|it| {
             it.zone == zone
@@ -120,7 +119,7 @@ impl Suspects {
             // A medium that rests may keep a datagram waiting for a tick, each way.
             link: slow_link(survey, &segments, 2.0 * TICK_MS),
             lagging_link: slow_link(survey, &segments, TICK_MS / 2.0),
-            busy_host,
+            late: late.iter().find(|it| lateness::touches(survey, it, &segments)).cloned(),
             lagging_disks: (f64::from(ms) > TICK_MS).then_some(Cause::SlowDisks { zone, ms }),
             region,
         }
@@ -131,12 +130,20 @@ impl Suspects {
     }
 
     fn likely(&self) -> Cause {
-        let found = [&self.elsewhere, &self.busy_host, &self.lagging_link, &self.lagging_disks]
+        let found = [&self.elsewhere, &self.late, &self.lagging_link, &self.lagging_disks]
             .into_iter()
             .flatten()
             .next();
         found.cloned().unwrap_or(Cause::SlowRegion(self.region))
     }
+}
+
+/// Those of the region's leaders, and of their recorders.
+pub fn segments_of(survey: &Survey, region: u32) -> BTreeSet<u32> {
+    let (nodes, controllers) = (&survey.manifest.nodes, controllers_of(survey, region));
+    let zones = BTreeSet::from_iter(controllers.iter().filter_map(|&it| nodes[it].zone));
+    let recorders = zones.into_iter().flat_map(|zone| survey.recorders_of(zone));
+    controllers.into_iter().chain(recorders).map(|node| nodes[node].segment).collect()
 }
 
 /// Those with a stream in the region, and all that they hear, however indirectly.
@@ -175,12 +182,8 @@ fn missed_triggers(survey: &Survey, controllers: &BTreeSet<usize>) -> Option<Cau
     })
 }
 
-/// The host of the medium that is most often late.
-pub fn busy_host(survey: &Survey, segments: &BTreeSet<u32>) -> Option<Cause> {
-    let media = segments.iter().filter_map(|segment| survey.media.get(segment));
-    let latest = media.max_by_key(|it| it.late_percent)?;
-    let host = survey.manifest.nodes[survey.medium_of(latest.segment)].host;
-    (latest.late_percent >= NOTICEABLE_PERCENT).then_some(Cause::BusyHost(host))
+pub fn is_late(survey: &Survey, segment: u32) -> bool {
+    survey.media.get(&segment).is_some_and(|it| it.strain.usual_us >= Strain::NOTABLE_US)
 }
 
 /// A link that is full, loses much, or takes `excess_ms` longer than planned. Within a host that

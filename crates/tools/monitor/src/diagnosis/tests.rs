@@ -1,5 +1,6 @@
 //! Surveys made by hand, for what real processes cannot be made to do.
 
+mod lateness;
 mod silences;
 pub(crate) mod standbys;
 
@@ -93,7 +94,8 @@ pub(super) fn healthy() -> Survey {
                 segment,
                 counts,
                 silent_ms: silent_ms.collect(),
-                late_percent: 0,
+                strain: Default::default(),
+                faults: Default::default(),
                 links: Default::default(),
             },
         )
@@ -104,6 +106,7 @@ pub(super) fn healthy() -> Survey {
         checkers: Vec::new(),
         keep_ticks: None,
         links: Default::default(),
+        has_fresh_falls: false,
         recovered: Vec::new(),
         stopped: false,
         tick_limit: None,
@@ -328,8 +331,8 @@ fn streams_under_the_planned_rate_are_blamed_on_what_is_slow() {
     is(slow().running_at(30, [40, 50, 30, 40, 40, 50]), &format!("host {host} is short of CPU"));
     let mut survey = slow().committing_in([1, 1, 300]);
     is(survey.clone(), "a part of the model lags, though no disk, link or host does");
-    survey.media.get_mut(&1).unwrap().late_percent = 40;
-    is(survey.clone(), &format!("host {host} is short of CPU"));
+    survey.media.get_mut(&1).unwrap().strain.usual_us = 4_000;
+    is(survey.clone(), &format!("host {host} is late, by 4.0 ms on average"));
     let link = node::medium::Quality { full_percent: 80, round_trip_ms: 3, lost_percent: 0 };
     survey.media.get_mut(&1).unwrap().links.insert(2, link);
     is(
@@ -362,13 +365,13 @@ fn a_recorder_that_runs_and_has_not_answered_is_not_taken_for_sound() {
 #[test]
 fn a_busy_host_is_not_blamed_for_a_link_or_disks_that_lag_elsewhere() {
     let with_busy = |segment, mut survey: Survey| {
-        survey.media.get_mut(&segment).unwrap().late_percent = 40;
+        survey.media.get_mut(&segment).unwrap().strain.usual_us = 4_000;
         survey.summary()
     };
     let mut survey = healthy().running_at(30, [50; 6]);
     let disks = || survey.clone().committing_in([1, 40, 40]);
     assert!(with_busy(0, disks()).starts_with("the disks of zone 0 take 40 ms"));
-    assert!(with_busy(1, disks()).contains("is short of CPU"));
+    assert!(with_busy(1, disks()).contains("is late"));
     let medium = survey.node_named("med-2");
     std::sync::Arc::make_mut(&mut survey.manifest).nodes[medium].host = 1;
     std::sync::Arc::make_mut(&mut survey.manifest).hosts = 2;
@@ -376,7 +379,7 @@ fn a_busy_host_is_not_blamed_for_a_link_or_disks_that_lag_elsewhere() {
     let link = node::medium::Quality { full_percent: 0, round_trip_ms: 20, lost_percent: 0 };
     survey.media.get_mut(&1).unwrap().links.insert(2, link);
     assert!(with_busy(0, survey.clone()).starts_with("the link from med-1 to med-2 is slow"));
-    assert!(with_busy(2, survey).contains("is short of CPU"));
+    assert!(with_busy(2, survey).contains("is late"));
 }
 
 #[test]
@@ -405,6 +408,6 @@ fn controllers_that_stop_triggering_beside_a_late_medium_are_put_down_to_their_h
     let mut survey = healthy();
     (survey.hung[0], survey.hung[3]) = (true, true);
     assert!(survey.summary().starts_with("c0 has stopped triggering"));
-    survey.media.get_mut(&0).unwrap().late_percent = 60;
+    survey.media.get_mut(&0).unwrap().strain.usual_us = 6_000;
     assert!(survey.summary().ends_with("is short of CPU; 2 streams wait on it"));
 }

@@ -25,6 +25,8 @@ use std::time::{Duration, Instant};
 
 /// A look takes a second sample only if it can have that by then.
 const SECOND_SAMPLE_BY: Duration = Duration::from_millis(500);
+/// As long as a slow second counts towards a stream's rate.
+const FRESH_MS: u64 = 5_000;
 /// How many times as long a [patient](Surveyor::patient) survey waits.
 const PATIENT: u32 = 8;
 
@@ -50,6 +52,8 @@ pub struct Survey {
     pub(crate) saved: Saved,
     /// The latest.
     pub(crate) events: Arc<Events>,
+    /// Whether a lamp has fallen in the last [`FRESH_MS`].
+    pub(crate) has_fresh_falls: bool,
     /// As in [`Recent::recovered`].
     pub(crate) recovered: Vec<String>,
     /// The controllers that their standbys lead.
@@ -268,6 +272,7 @@ impl Surveyor {
             keep_ticks: self.cluster.settings.keep_ticks(),
             links: self.cluster.settings.field.links.clone(),
             recovered,
+            has_fresh_falls: self.history.has_falls_within(FRESH_MS),
             away: BTreeSet::new(),
             unknown_leads: BTreeSet::new(),
         };

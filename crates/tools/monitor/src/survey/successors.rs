@@ -1,7 +1,7 @@
 //! What an instance needs around it in order to take the lead with no gap.
 
 use super::{Survey, Surveyor};
-use crate::diagnosis::{Cause, Faults};
+use crate::diagnosis::{Cause, Faults, lateness};
 use deploy::api::Away;
 use deploy::{FieldSettings, Instance, Manifest};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +42,8 @@ impl Survey {
         goals: &BTreeMap<u32, Instance>,
     ) -> BTreeMap<u32, &'static str> {
         let faults = Faults::new(self);
+        let strains = lateness::strains(self);
+        let strains = |host| strains.get(&host).copied().unwrap_or_default();
         let flags = BTreeSet::from_iter(field.valid.values());
         let fed = manifest
             .inputs
@@ -74,6 +76,21 @@ impl Survey {
                 let feeder = &manifest.feeders[[of_home, standby.feeder][goal as usize] as usize];
                 faults.of_node(self.node_named(&feeder.name)).is_some()
             };
+            let [(segment, host), (leaders_segment, leaders_host)] = [successor, leader]
+                .map(|it| (self.manifest.nodes[it].segment, self.manifest.nodes[it].host));
+            let has_fault =
+                |from, to| self.media.get(&from).is_some_and(|it| it.faults.contains_key(&to));
+            let lags = |&it: &usize| {
+                let to = self.manifest.nodes[it].segment;
+                !goals.contains_key(&(it as u32))
+                    && has_fault(segment, to)
+                    && !has_fault(leaders_segment, to)
+            };
+            // Its host would hand the lead straight back. A home that is left is kept away, so a standby's cannot.
+            let would_bounce = || {
+                strains(host).is_grossly_over(strains(leaders_host))
+                    || neighbours.get(&leader).is_some_and(|it| it.iter().any(lags))
+            };
             Some(if is_faulty(goal) && !is_faulty(goal.other()) {
                 "is on a faulty host, until `lockstep clear`"
             } else if faults.is_cut_off(successor)
@@ -85,6 +102,8 @@ impl Survey {
                 "has no link to the leader"
             } else if neighbours.get(&leader).is_some_and(|it| it.iter().any(loses)) {
                 "has no link to a controller that it exchanges values with"
+            } else if goal == Instance::Home && would_bounce() {
+                "is on a host that is late or has a bad link, which `lockstep status` names"
             } else {
                 feeders
                     .get(&standby.controller)
