@@ -2,6 +2,7 @@
 
 use super::gatekeeper::Gatekeeper;
 use super::inspection::{Finding, finding};
+use super::patience::Patience;
 use super::{Attached, Config, Cut, Cuts};
 use crate::Error;
 use cells::{MediumSide, Place};
@@ -52,7 +53,7 @@ enum Kind {
 pub struct Remote {
     pub link: u32,
     pub slot: u32,
-    pub is_prompt: bool,
+    pub patience: Patience,
 }
 
 #[derive(Clone, Copy, Hash)]
@@ -92,6 +93,8 @@ pub struct Fabric {
     pub clock: fn(u64) -> Duration,
     pub now_ns: u64,
     written: Vec<Number>,
+    /// Those that [`Self::sweep`] has come to.
+    stale: Vec<Number>,
     remote: Vec<Remote>,
     /// The next cell for [`Self::sweep`].
     swept: Number,
@@ -167,7 +170,13 @@ impl Fabric {
             } else {
                 let link = peer(&reader)?;
                 let is_prompt = config.peers[link].prompt.binary_search(&(writer, reader)).is_ok();
-                let remote = |slot| Route::Remote(Remote { link: link as u32, slot, is_prompt });
+                let is_twin = writer.controller().is_some_and(|it| reader.controller() == Some(it));
+                let patience = match (is_prompt, is_twin) {
+                    (true, _) => Patience::Prompt,
+                    (false, true) => Patience::Twin,
+                    (false, false) => Patience::Usual,
+                };
+                let remote = |slot| Route::Remote(Remote { link: link as u32, slot, patience });
                 let slots = &mut shared[link].outgoing;
                 let slot = push(slots, from);
                 if is_gated {
@@ -204,6 +213,7 @@ impl Fabric {
             clock: |_| crate::clock::since_boot(),
             now_ns: 0,
             written: Vec::new(),
+            stale: Vec::new(),
             remote: Vec::new(),
             swept: Number { port: 0, cell: 0 },
             first_port: 0,
@@ -240,14 +250,14 @@ impl Fabric {
         controllers.filter_map(|it| it.side.alarm())
     }
 
-    /// Treats the next `cells` outgoing cells, in rotation, as written.
+    /// Carries the next `cells` outgoing cells again, in rotation.
     pub fn sweep(&mut self, cells: usize) {
         for _ in 0..cells {
             while self.swept.cell as usize == self.ports[self.swept.port as usize].routes.len() {
                 self.swept =
                     Number { port: (self.swept.port + 1) % self.ports.len() as u32, cell: 0 };
             }
-            self.written.push(self.swept);
+            self.stale.push(self.swept);
             self.swept.cell += 1;
         }
     }
@@ -271,6 +281,11 @@ impl Fabric {
         self.copy(&mut written, &mut remote);
         self.written = written;
         // Receipts that have arrived since the last refresh may have left announcements.
+        let fresh = self.remote.len();
+        let mut stale = std::mem::take(&mut self.stale);
+        stale.drain(..).for_each(|from| self.carry(from));
+        self.stale = stale;
+        self.remote[fresh..].iter_mut().for_each(|it| it.patience = Patience::Swept);
         remote(&self.remote);
         self.remote.clear();
     }
@@ -298,17 +313,20 @@ impl Fabric {
                 let length = self.read(from).len();
                 self.deliver_sample(to, length, None);
             }
-            Route::Remote(to) => {
-                self.remote.push(to);
+            Route::Remote(mut to) => {
                 if let Kind::Link { keeper, cell } = from.kind {
                     let awaited = Awaited::by(self.read(from)).flatten();
                     let keeper = &mut self.keepers[keeper as usize];
+                    if awaited.is_some() && to.patience == Patience::Usual {
+                        to.patience = Patience::Unproved;
+                    }
                     if keeper.note(cell, awaited)
                         && let Route::Remote(announcement) = keeper.routes[cell as usize]
                     {
                         self.remote.push(announcement);
                     }
                 }
+                self.remote.push(to);
             }
         }
     }

@@ -16,6 +16,7 @@ use super::inspection::{Finding, finding};
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::packer::Packer;
+use super::rest::LONGEST_NS as LONGEST_REST_NS;
 use super::session::{Boot, Identity, Refusal, Sessions};
 use super::strain::LinkMeter;
 use super::{Counts, LinkFault, LinkReport, MILLISECOND_NS, Station, Strain};
@@ -225,7 +226,7 @@ impl Link {
             && self.greet_at_ns <= now_ns + HEARTBEAT_NS
             && self.patience_ns <= SILENCE_NS
             && self.asked.max(self.receipted) <= self.number
-            && self.outbox.is_consistent()
+            && self.outbox.is_consistent(now_ns)
             && self.sessions.is_consistent(now_ns);
         let place = (self.courier.renewed(), self.relation, self.is_remote);
         finding(is_possible, (&self.outgoing, self.inbox.inspect()?, place))
@@ -241,7 +242,7 @@ impl Link {
 
     /// Whether its next turn has something to send, even if nothing is written.
     pub fn has_work(&self, now_ns: u64) -> bool {
-        let is_queued = self.outbox.front().is_some() || !self.repeats.is_empty();
+        let is_queued = self.outbox.is_due(now_ns + LONGEST_REST_NS) || !self.repeats.is_empty();
         is_queued && self.sessions.adopted().is_some() && !self.has_waited(now_ns, STALLED_NS)
     }
 
@@ -288,7 +289,8 @@ impl Link {
             self.outbox.pop(None);
         }
         let has_cells = self.outbox.front().is_some();
-        let is_busy = !is_stalled && (has_cells || rested && !self.repeats.is_empty());
+        let is_due = self.outbox.is_due(now_ns);
+        let is_busy = !is_stalled && (is_due || rested && !self.repeats.is_empty());
         if is_heartbeat {
             self.repeats.clear();
             self.repeats.extend(self.outbox.unreceipted());

@@ -28,6 +28,7 @@ mod outlets;
 mod pace;
 mod packer;
 mod panel;
+mod patience;
 mod process;
 mod rest;
 mod segment;

@@ -6,6 +6,7 @@
 //!
 //! One slot more than the link has cells is its *probe*, which has no contents but is timed like any cell.
 
+use super::patience::Patience;
 use super::window::Receipt;
 use port::cache::warm_at;
 use rustc_hash::FxHashMap;
@@ -21,6 +22,8 @@ pub struct Outbox {
     /// For each slot: `QUEUED`, or the last frame that carried it.
     carriers: Vec<u64>,
     queue: VecDeque<Write>,
+    /// When the first of those must leave.
+    due_ns: u64,
     /// With their frames, oldest first. An entry is sent again only while it matches `carriers`.
     in_flight: VecDeque<(u64, Write)>,
     /// By slot, the time of a write that was lost, until a later carrier arrives.
@@ -37,14 +40,14 @@ impl Outbox {
     pub fn new(slots: usize) -> Self {
         let carriers = vec![NO_CARRIER; slots + 1];
         let (queue, in_flight, lost) = Default::default();
-        Self { carriers, queue, in_flight, lost }
+        Self { carriers, queue, due_ns: 0, in_flight, lost }
     }
 
-    /// Whether the queue has just the cells that count as queued.
-    pub fn is_consistent(&self) -> bool {
+    /// Whether the queue has just the cells that count as queued, and they will leave.
+    pub fn is_consistent(&self, now_ns: u64) -> bool {
         let queued = (0..).zip(&self.carriers).filter(|it| *it.1 == QUEUED).map(|it| it.0);
         let weight = |slot: u32| u64::from(slot) + 1;
-        queued.map(weight).sum::<u64>() == self.queue.iter().map(|it| weight(it.slot)).sum::<u64>()
+        self.due_ns <= now_ns + Patience::Swept.wait_ns() && queued.map(weight).sum::<u64>() == self.queue.iter().map(|it| weight(it.slot)).sum::<u64>()
     }
 
     #[inline]
@@ -52,8 +55,10 @@ impl Outbox {
         warm_at(&self.carriers, slot as usize);
     }
 
+    /// The cell is to leave at `at_ns`, and is timed from then.
     #[inline]
     pub fn enqueue(&mut self, slot: u32, at_ns: u64) {
+        self.due_ns = if self.queue.is_empty() { at_ns } else { self.due_ns.min(at_ns) };
         if std::mem::replace(&mut self.carriers[slot as usize], QUEUED) != QUEUED {
             self.queue.push_back(Write { slot, at_ns });
         }
@@ -69,6 +74,10 @@ impl Outbox {
         self.queue.iter_mut().for_each(|it| it.at_ns = now_ns);
         self.in_flight.clear();
         self.lost.clear();
+    }
+
+    pub fn is_due(&self, now_ns: u64) -> bool {
+        !self.queue.is_empty() && self.due_ns <= now_ns
     }
 
     #[inline]
@@ -109,6 +118,7 @@ impl Outbox {
             self.lost.entry(slot).or_insert(at_ns);
             if self.carriers[slot as usize] == number {
                 self.enqueue(slot, at_ns);
+                self.due_ns = 0;
                 resent += u64::from(slot as usize + 1 < self.carriers.len());
             }
         }

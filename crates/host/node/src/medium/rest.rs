@@ -17,7 +17,7 @@ use std::time::Duration;
 /// arrivals; journal/small-hosts.md has the rates and the CPU for other margins.
 const MARGIN_NS: u64 = 5 * MILLISECOND_NS / 2;
 /// The longest sleep, which keeps heartbeats and handshakes near their times.
-const LONGEST_NS: u64 = 25 * MILLISECOND_NS;
+pub const LONGEST_NS: u64 = 25 * MILLISECOND_NS;
 /// What may gather in the socket: half of the smallest buffer that Linux grants by default.
 const BACKLOG_BYTES: u64 = 200 << 10;
 /// What the kernel charges for a datagram besides its length.

@@ -8,6 +8,7 @@ use super::link::{Context, Link};
 use super::lookout;
 use super::packer::Packer;
 use super::panel::Display;
+use super::patience::Patience;
 use super::rest::{Rest, Sleeper};
 use super::session::{Boot, Identity, Refusal};
 use super::strain::{HostMeter, LinkMeter};
@@ -166,8 +167,8 @@ impl Medium {
             cells.iter().for_each(|cell| self.links[cell.link as usize].warm(cell.slot));
             for cell in cells {
                 let link = &mut self.links[cell.link as usize];
-                link.outbox.enqueue(cell.slot, written_ns);
-                if cell.is_prompt {
+                link.outbox.enqueue(cell.slot, written_ns + cell.patience.wait_ns());
+                if cell.patience == Patience::Prompt {
                     self.context.packers[link.courier.first.packer].hurry();
                 }
             }
