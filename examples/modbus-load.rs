@@ -1,7 +1,8 @@
 //! Plays the remote I/O of a generated `telemetry` railway, and times a gateway from the devices' side.
 //! `scripts/bench-modbus` runs it.
 //!
-//! Each section has 16 inputs and 5 coils. Trains come and go on all tracks, and the coil for
+//! Each section has 16 inputs and 5 coils, on a port of its own, since a unit has the lamps of one controller.
+//! Trains come and go on all tracks, and the coil for
 //! `occupied_N` shows how long that takes to come back.
 
 use anyhow::{Result, ensure};
@@ -37,13 +38,14 @@ fn main() -> Result<()> {
     let each = args.sections / args.devices;
     ensure!(each * args.devices == args.sections, "the devices must share the sections evenly");
     let mut map =
-        "device,signal,table,address,type,order,on,answer_ms,timeout_ms,watchdog_ms\n".to_string();
+        "device,signal,table,address,type,order,on,answer_ms,timeout_ms,watchdog_ms,route\n"
+            .to_string();
     let mut devices = Vec::new();
     for first in (0..args.sections).step_by(each) {
         let device = Device::new(Limits::default())?;
-        let address = device.listen(0)?;
-        writeln!(map, "{address},,,,,,,1,100,200")?;
         for (place, n) in (first..first + each).enumerate() {
+            let address = device.listen(0)?;
+            writeln!(map, "{address},,,,,,,1,100,200,direct")?;
             let (register, coil) = (place * REGISTERS, place * COILS);
             writeln!(map, "{address},track_{n},discrete,{place}")?;
             writeln!(map, "{address},speed_{n},input,{register}")?;
@@ -61,14 +63,18 @@ fn main() -> Result<()> {
     std::fs::write(&draft, &map)?;
     std::fs::rename(draft, &args.map)?;
 
+    while devices[0].take_record().is_empty() {
+        sleep(Duration::from_millis(1));
+    }
     let began = since_boot();
     for device in &devices {
         while device.take_record().is_empty() {
             sleep(Duration::from_millis(1));
         }
     }
-    let (points, waited) = (map.lines().count() - 1, (since_boot() - began).as_millis());
-    println!("{points} points on {} devices: all were asked within {waited} ms", devices.len());
+    let (points, waited) =
+        (map.lines().count() - 1 - args.sections, (since_boot() - began).as_millis());
+    println!("{points} points on {} servers: all were asked within {waited} ms", devices.len());
     sleep(4 * HALF_ROUND);
 
     let (mut reactions, mut gaps, mut missed) = (Vec::new(), Vec::new(), 0);

@@ -90,6 +90,7 @@ outdated, with the test that keeps its scenario.
 | [modbus-vouching](modbus-vouching.md) | How does a gateway say that it has lost one unit? |
 | [modbus-second-death](modbus-second-death.md) | What keeps a shared unit's lamps in time if both gateways die? |
 | [modbus-kernel-queues](modbus-kernel-queues.md) | How is a write recalled from this host's kernel? |
+| [modbus-one-write](modbus-one-write.md) | Why does every write set all of a unit's lamps, and what keeps a write from coming late? |
 | [modbus-one-view](modbus-one-view.md) | Why do a gateway's two channels share their drivers? |
 | [ages](ages.md) | How old is a value, when no two clocks are compared? |
 | [gate](gate.md), [gate-trial](gate-trial.md) | How is a value used as soon as it is committed, and what did a trial of that find? |

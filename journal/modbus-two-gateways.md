@@ -4,7 +4,7 @@
 
 Three faults were left after [the fixed cycle](modbus-cycle.md). [One gateway's writes kept a dead gateway's Green lit](bugs/n-split-leads-feed-one-watchdog.md).
 [Two gateways wrote one lamp in turn](bugs/n-two-gateways-write-in-turn.md). And a gateway checked its deadlines only at its start. In all three, a gateway acted on something that it had once known.
-[The internals](../docs/internals/modbus.md#two-gateways) have the rules that we chose.
+[One write for all lamps](modbus-one-write.md) has since replaced the rules that we chose.
 
 ## How a gateway knows that the other lives
 

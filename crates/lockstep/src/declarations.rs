@@ -39,6 +39,9 @@ pub struct FieldArgs {
     /// Inputs that follow outputs, and fall to their safe values rather than wait: a CSV file with the header `output,input`.
     #[arg(long, help_heading = FIELD, value_name = "CSV")]
     pub links: Option<PathBuf>,
+    /// Which bit or register of which Modbus device each signal is: a CSV file, as `lockstep modbus --help` shows.
+    #[arg(long, help_heading = FIELD, value_name = "CSV")]
+    pub modbus: Option<PathBuf>,
     #[arg(skip)]
     pub surroundings: Surroundings,
 }
@@ -95,6 +98,12 @@ impl FieldArgs {
         for (controller, inputs) in placement.controllers.iter().zip(driven) {
             check_driven(&settings, controller, &inputs)?;
         }
+        crate::remote_io::amend(
+            &mut settings,
+            self.modbus.as_deref(),
+            (graph, placement),
+            &elsewhere,
+        )?;
         Ok(settings)
     }
 

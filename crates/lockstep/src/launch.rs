@@ -171,7 +171,7 @@ pub fn plan_ages(
     run_options: &mut RunOptions,
     Planned { graph, options, plan, .. }: &Planned,
 ) -> Result<()> {
-    if !run_options.field.safe.is_empty() || !run_options.field.links.by_input.is_empty() {
+    if run_options.field.needs_ages() {
         run_options.ages_ms =
             declarations::ages_ms(&mut run_options.field, graph, plan, &options.conditions)?;
     }

@@ -16,6 +16,7 @@ mod progress;
 mod protection;
 mod reading;
 mod rehearsal;
+mod remote_io;
 mod renames;
 mod takeover;
 mod verdicts;

@@ -114,7 +114,6 @@ pub fn blame(error: service::Error) -> anyhow::Error {
                     | service::Error::EndsStreams(_)
                     | service::Error::NameInUse { .. }
                     | service::Error::StateAhead { .. }
-                    | service::Error::Unfit { .. }
             ) =>
         {
             crate::exit::Refusal(error.into()).into()

@@ -62,12 +62,6 @@ pub enum Timing {
 }
 
 impl Note {
-    /// Recorders pass a heartbeat on at different times, so they need not agree on it.
-    #[inline]
-    pub(crate) fn without_heartbeat(self) -> Self {
-        Self { lamps: Lamps { heartbeat: 0, ..self.lamps }, ..self }
-    }
-
     /// Whether this instance would lead better than the other.
     pub(crate) fn outdoes(&self, other: &Self) -> bool {
         let is_sounder = other.timing == Timing::Faulty && self.timing != Timing::Faulty;
@@ -89,17 +83,12 @@ pub struct Lamps {
     pub streams: u64,
     /// A digest of all the lamps that the drivers have, written or not.
     pub wiring: u64,
-    /// It advances while drivers vouch for their lamps, and is 0 while none does.
-    pub heartbeat: u8,
-    /// The union of the marks of the units for which the heartbeat does not count.
-    pub doubts: u16,
 }
 
 impl Lamps {
     /// What a status has room for.
     pub const LAST_EPOCH: u64 = (1 << 28) - 1;
     pub const WIRING_BITS: u32 = 35;
-    pub const DOUBT_BITS: u32 = 14;
     /// Any more streams share their bits with these.
     pub const BITS: usize = u64::BITS as usize;
 

@@ -43,9 +43,8 @@ pub struct Catalogue {
     /// The names of the other inputs.
     pub fed: Vec<String>,
     pub streams: Vec<Signal>,
-    /// Whether those are known to be all that the model has.
-    #[serde(default)]
-    pub has_all_streams: bool,
+    /// Each Modbus device that has a signal on this host, as JSON for its gateway.
+    pub modbus: Vec<String>,
     /// One for each instance of a controller.
     pub ports: Vec<Port>,
     /// None if no link has an end on this host.
@@ -118,8 +117,6 @@ pub struct Port {
     pub steps: Vec<Option<u32>>,
     /// The same for each of those inputs.
     pub input_steps: Vec<u32>,
-    /// Each stream's planned age, or 0 if that is not known.
-    pub ages_ms: Vec<u64>,
     /// The places of the streams that links carry, in order.
     pub linked: Vec<usize>,
 }
@@ -127,15 +124,6 @@ pub struct Port {
 impl Catalogue {
     pub(crate) fn link_source(&self, input: &str) -> Option<&LinkSource> {
         self.links.as_ref()?.sources.get(input)
-    }
-
-    /// Whether drivers of this `instance` lack a stream that another host's may have.
-    pub fn may_be_elsewhere(&self, stream: &str, instance: Option<Instance>) -> bool {
-        let Some(position) = self.streams.iter().position(|it| it.column.name == stream) else {
-            return !self.has_all_streams;
-        };
-        let mut own = self.ports.iter().filter(|it| instance.is_none_or(|own| own == it.instance));
-        !own.any(|port| port.streams.contains(&position))
     }
 
     /// Whether its start has ended, or its ports have been deleted.

@@ -102,9 +102,9 @@ impl Driver {
         (dir, instance)
     }
 
-    /// That of the plan that it has joined, as one channel has it.
-    pub fn catalogue(&self) -> &crate::catalogue::Catalogue {
-        self.a.catalogue()
+    /// That of the plan that it has joined, as each channel has it.
+    pub fn catalogues(&self) -> [&crate::catalogue::Catalogue; 2] {
+        [self.a.catalogue(), self.b.catalogue()]
     }
 
     pub(crate) fn new([a, b]: [Scope; 2]) -> Result<Self, Error> {
@@ -135,16 +135,6 @@ impl Driver {
     /// As [`Self::input_signal`].
     pub fn stream_signal(&self, stream: Stream) -> &Signal {
         self.same(self.names().map(|it| it.stream_signal(stream)))
-    }
-
-    /// The controller that latches it, unless a change has dropped it.
-    pub fn controller(&self, input: Input) -> Option<&str> {
-        self.a.controller(input)
-    }
-
-    /// Whether no other host has an instance that latches it.
-    pub fn is_sole_source(&self, input: Input) -> bool {
-        self.a.is_sole_source(input) && self.b.is_sole_source(input)
     }
 
     /// Whether a change of model has dropped it, so that its readings are ignored, whatever they are.

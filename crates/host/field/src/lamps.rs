@@ -5,7 +5,6 @@
 use crate::catalogue::Signal;
 use crate::driver::{both, each};
 use crate::{Driver, Error, Tenure};
-use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::time::Duration;
 
@@ -49,11 +48,6 @@ impl Driver {
         self.a.has_stream(name)
     }
 
-    /// The stream that a misspelt name may have meant.
-    pub fn nearest_stream(&self, name: &str) -> trace::Hint {
-        self.a.nearest_stream(name)
-    }
-
     /// Starts to follow the stream with exactly this name.
     pub fn listen(&mut self, name: &str) -> Result<Stream, Error> {
         both!(self.listen(name))
@@ -72,17 +66,7 @@ impl Driver {
     /// Names one of the places that show the stream. Only drivers that name the same places take its lamp over.
     /// Beside one instance of a pair, a lamp needs a name before it is first sampled.
     pub fn wire(&mut self, stream: Stream, place: impl Hash) -> Result<(), Error> {
-        both!(self.wire(stream, None, &place))
-    }
-
-    /// The same for a place on a `unit` that has one watchdog for all its lamps.
-    pub fn wire_to_unit(
-        &mut self,
-        stream: Stream,
-        unit: u8,
-        place: impl Hash,
-    ) -> Result<(), Error> {
-        both!(self.wire(stream, Some(unit), &place))
+        both!(self.wire(stream, &place))
     }
 
     /// For the parts of one lamp. A tick of any of these streams is then taken in only with that tick of
@@ -101,25 +85,9 @@ impl Driver {
         each!(self.is_held_by_tie(stream)).contains(&true)
     }
 
-    /// Whether no driver but this one takes turns at the stream's lamp, as far as this host can tell.
-    /// A stream that a change has dropped may have moved to another host.
-    pub fn is_sole(&self, stream: Stream) -> bool {
-        self.a.is_sole(stream) && self.b.is_sole(stream)
-    }
-
-    /// The controller that saves it, unless a change has dropped it.
-    pub fn stream_controller(&self, stream: Stream) -> Option<&str> {
-        self.a.stream_controller(stream)
-    }
-
     /// The run's `--max-age-ms`.
     pub fn max_age(&self) -> Duration {
         self.a.max_age().min(self.b.max_age())
-    }
-
-    /// How old the stream's latest value gets in calm running, by the plan. Zero if that is not known.
-    pub fn planned_age(&self, stream: Stream) -> Duration {
-        self.a.planned_age(stream)
     }
 
     /// Takes in what the controllers have saved.
@@ -136,61 +104,14 @@ impl Driver {
             .unwrap_or_else(|_| outputs[0].or(outputs[1]).map(|_| self.fallback(stream)))
     }
 
-    /// The same for the [parts](Self::tie) of one lamp, all of which are due if any is. A part that
-    /// `is_owed` a write although it was acknowledged stays due, until it is another host's.
-    pub fn due_together(
-        &mut self,
-        streams: &[Stream],
-        margin: Duration,
-        is_owed: bool,
-    ) -> Option<Vec<Output>> {
-        let outputs = each!(self.due_together(streams, margin, is_owed));
-        let is_due = outputs != [None, None];
-        let fallbacks = || streams.iter().map(|&it| self.fallback(it)).collect();
-        self.agreed(outputs.map(Ok)).unwrap_or_else(|_| is_due.then(fallbacks))
-    }
-
-    /// For a lamp of several parts, of which one may fail while the others have what is [due](Self::due).
+    /// For a device with a watchdog, which only the leader's host writes.
     pub fn tenure(&self, stream: Stream) -> Tenure {
         let [a, b] = each!(self.tenure(stream));
         self.note_agreement(a == b);
         a
     }
 
-    /// For a device with one watchdog for several lamps, which either host's writes feed. It tells the other
-    /// host the last `time` at which this driver was able to put out all that it has lit. Give zero before
-    /// the first sample, and None once there is no more need. The `doubted` [units](Self::wire_to_unit) are left out.
-    pub fn vouch(&mut self, time: Option<Duration>, doubted: &BTreeSet<u8>) {
-        each!(self.vouch(time, doubted));
-    }
-
-    /// While it is shut out of a device that the other host reaches, its instances lack these lamps, and so lose their leads.
-    pub fn set_shut_out(&mut self, is_shut_out: bool) {
-        each!(self.set_shut_out(is_shut_out));
-    }
-
-    /// Whether this host has no signal of that name, while another host may have one.
-    pub fn may_come(&self, name: &str) -> bool {
-        each!(self.may_come(name)) == [true; 2]
-    }
-
-    /// Renews [`Self::other_vouched`] alone, for a driver that has [ended](Self::put_out) and takes no more samples.
-    pub fn hear_other(&mut self) {
-        each!(self.hear_other());
-    }
-
-    /// When the other host's driver of the same lamps last [vouched](Self::vouch), as far as the stream's controller
-    /// has heard. None if it then doubted this `unit`.
-    pub fn other_vouched(&self, stream: Stream, unit: u8) -> Option<Duration> {
-        self.a.other_vouched(stream, unit).min(self.b.other_vouched(stream, unit))
-    }
-
-    /// Whether a change may have moved the stream to another host.
-    pub fn may_be_elsewhere(&self, stream: Stream) -> bool {
-        self.a.may_be_elsewhere(stream) || self.b.may_be_elsewhere(stream)
-    }
-
-    /// How many starts of the controllers it has joined. Each may alter the age limit, and a stream's controller and planned age.
+    /// How many starts of the controllers it has joined. Each may alter the age limit, and bring or take signals.
     pub fn starts(&self) -> u64 {
         self.a.starts().max(self.b.starts())
     }

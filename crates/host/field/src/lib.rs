@@ -43,7 +43,7 @@ pub use driver::{Driver, Input, Scan};
 pub use lamps::{Output, Stream};
 pub use linker::{LinkCell, LinkHosts};
 pub use protocol::Instance;
-pub use protocol::field::{LEASE, MAX_DRIVERS, Tenure, UNITS_TOLD_APART, longest_gap};
+pub use protocol::field::{LEASE, MAX_DRIVERS, Tenure, longest_gap};
 
 use std::io;
 use std::path::PathBuf;

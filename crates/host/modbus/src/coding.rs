@@ -1,42 +1,40 @@
 //! A signal's value as one bit, or as registers.
 
-use crate::map::{Row, Spelling, number};
-use serde::{Deserialize, Serialize};
+use crate::map::{Duty, Row, Spelling, number};
 use std::ops::RangeInclusive;
 use trace::{Kind, excerpt};
 
 /// A value on the wire. A bit counts as a word that is 0 or 1, and unused words are 0.
 pub type Words = [u16; 4];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Coding {
-    /// It is on for one value. A constructor past those that the map was `written_for` has no meaning.
+    /// It is on for one value.
     Bit {
         on: u64,
-        written_for: usize,
     },
     Number(Format, Order),
     /// Each value with the device's code for it.
     Coded(Format, Order, Vec<(u64, i128)>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     Integer { is_signed: bool, words: usize },
     Float { words: usize },
 }
 
 /// The default is `ABCD`: the most significant byte comes first.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Order {
     pub reverses_words: bool,
     pub swaps_bytes: bool,
 }
 
 impl Coding {
-    /// `is_input` if it is to be decoded, and not encoded.
-    pub fn new(row: &Row, kind: &Kind, is_input: bool) -> Result<Self, String> {
-        let coding = match row.place.table.has_bits() {
+    pub fn new(row: &Row) -> Result<Self, String> {
+        let (kind, is_input) = (&row.kind, row.duty == Duty::Input);
+        let coding = match row.place.table.has_bits() && !matches!(row.duty, Duty::Spare(_)) {
             true => Self::bit(&row.spelling, kind, is_input),
             false => Self::registers(&row.spelling, kind, is_input),
         };
@@ -61,7 +59,7 @@ impl Coding {
             }
             (_, on) => kind.parse(on).map_err(|cause| format!("column `on`: {cause}")),
         };
-        Ok(Self::Bit { on: on?, written_for: values(kind) })
+        Ok(Self::Bit { on: on? })
     }
 
     fn registers(spelling: &Spelling, kind: &Kind, is_input: bool) -> Result<Self, String> {
@@ -94,7 +92,7 @@ impl Coding {
     /// For a coil: the values for which it is on, in their order.
     pub fn on_values(&self) -> Vec<u64> {
         let mut values = match self {
-            Self::Bit { on, .. } => vec![*on],
+            Self::Bit { on } => vec![*on],
             Self::Coded(.., codes) => codes.iter().filter(|it| it.1 != 0).map(|it| it.0).collect(),
             Self::Number(..) => Vec::new(),
         };
@@ -102,10 +100,10 @@ impl Coding {
         values
     }
 
-    /// None if it is no value of the signal's present type.
+    /// None if it is no value of the signal's type.
     pub fn decode(&self, words: &[u16], kind: &Kind) -> Option<u64> {
         let bits = match *self {
-            Self::Bit { on, .. } => u64::from(u64::from(words[0]) == on),
+            Self::Bit { on } => u64::from(u64::from(words[0]) == on),
             Self::Number(Format::Float { words: 2 }, order) => {
                 f64::from(f32::from_bits(order.join(words) as u32)).to_bits()
             }
@@ -122,13 +120,10 @@ impl Coding {
         kind.contains(bits).then_some(bits)
     }
 
-    /// None if the value does not fit, or the map does not know it.
+    /// None if the value does not fit.
     pub fn encode(&self, bits: u64, kind: &Kind) -> Option<Words> {
         match *self {
-            Self::Bit { on, written_for } => {
-                let is_known = values(kind) == 0 || bits < written_for as u64;
-                is_known.then_some([(bits == on).into(), 0, 0, 0])
-            }
+            Self::Bit { on } => Some([(bits == on).into(), 0, 0, 0]),
             Self::Number(Format::Float { words: 2 }, order) => {
                 let single = Some(f64::from_bits(bits) as f32).filter(|it| it.is_finite())?;
                 Some(order.split(single.to_bits().into(), 2))
@@ -352,17 +347,6 @@ mod tests {
                 ["Normal", "Reverse", "Reverse"]
             );
             assert_eq!(read(0), None);
-        }
-    }
-
-    #[test]
-    fn a_constructor_that_a_change_adds_has_no_code_and_no_coil() {
-        let (before, after) = (enumeration("Red Green"), enumeration("Red Green Yellow"));
-        let on = Spelling { on: "Red".into(), ..Spelling::default() };
-        let coil = Coding::bit(&on, &before, false).unwrap();
-        for coding in [coil, coding("", "", "Red=1 Green=0", &before)] {
-            let words = [0, 1, 2].map(|bits| coding.encode(bits, &after).map(|words| words[0]));
-            assert_eq!(words, [Some(1), Some(0), None]);
         }
     }
 }

@@ -2,9 +2,9 @@
 
 use crate::cycle::{HEADER, Timing};
 use cells::punctual::{Outbox, resend_after};
-use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::net::sockopt::{set_ipv6_unicast_hops, set_tcp_user_timeout};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::time::Duration;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
@@ -40,6 +40,18 @@ impl Connection {
         // Nor while this process is paused, and so cannot reset the connection.
         set_tcp_user_timeout(&socket, timing.timeout.as_millis() as u32)?;
         Ok(Self { socket, timeout: timing.timeout, inboxes: Default::default() })
+    }
+
+    /// Why its route does not look direct, unless it does. No router then passes its packets on, even if the route changes.
+    pub fn keep_direct(&self) -> io::Result<Option<String>> {
+        let device = self.socket.peer_addr()?;
+        let detour = crate::route::detour(self.socket.local_addr()?, device);
+        match device.ip().to_canonical() {
+            _ if detour.is_some() => {}
+            IpAddr::V4(_) => self.socket.set_ttl(1)?,
+            IpAddr::V6(_) => set_ipv6_unicast_hops(&self.socket, Some(1))?,
+        }
+        Ok(detour)
     }
 
     pub fn address(&self) -> Option<SocketAddr> {

@@ -3,6 +3,7 @@
 use crate::Error;
 use crate::connection::{self, Connection};
 use crate::cycle::{Action, Cycle, Event};
+use crate::faults::Report;
 use crate::image::Cells;
 use cells::punctual::Outbox;
 use field::since_boot;
@@ -17,13 +18,16 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 
 /// The least time for which a gateway that ends goes on trying to leave its lamps safe.
-pub const FAREWELL: Duration = Duration::from_secs(3);
+const FAREWELL: Duration = Duration::from_secs(3);
 
 pub struct Device {
     cycle: Cycle,
     cells: Cells,
     socket: Socket,
-    /// None for a device with no outputs.
+    /// Where this host reaches it.
+    server: String,
+    report: Report,
+    /// None unless it has outputs and a direct route.
     outbox: Option<Outbox>,
     /// The address of the last connection, so that a new one needs no look-up.
     address: Option<SocketAddr>,
@@ -38,14 +42,15 @@ enum Socket {
 }
 
 impl Device {
-    pub fn new(cycle: Cycle, cells: Cells) -> Result<Self, Error> {
-        let has_outputs = !cells.channel.outputs.heads.is_empty();
-        let outbox = has_outputs.then(|| connection::outbox(cycle.timing()));
+    pub fn new(cycle: Cycle, cells: Cells, server: String) -> Result<Self, Error> {
+        let is_direct = cycle.timing().writes > 0 && cycle.timing().idle.is_none();
+        let outbox = is_direct.then(|| connection::outbox(cycle.timing()));
         let outbox = outbox.transpose().map_err(Error::NoRecall)?;
-        let (socket, address) = (Socket::Closed, None);
-        Ok(Self { cycle, cells, socket, outbox, address, is_second_try: false })
+        let (socket, report, address) = (Socket::Closed, Report::default(), None);
+        Ok(Self { cycle, cells, socket, server, report, outbox, address, is_second_try: false })
     }
 
+    /// Until the gateway ends, or a plan has the device otherwise.
     pub async fn serve(mut self, stop: Arc<AtomicBool>) -> Result<(), Error> {
         let (mut next_review, mut give_up) = (Duration::ZERO, Duration::MAX);
         loop {
@@ -53,10 +58,16 @@ impl Device {
             if now >= next_review {
                 next_review = now + timing.period;
                 if !self.cells.is_ending && self.review(&stop) {
-                    give_up = now + FAREWELL.max(2 * timing.margin());
+                    give_up = now
+                        + FAREWELL.max(
+                            2 * (timing.write_gap() + timing.under_way() + timing.connecting()),
+                        );
                 }
             }
             let now = self.catch_up().await;
+            if self.cells.is_outdated && self.cycle.is_idle() {
+                return self.cells.into_error().map_or(Ok(()), Err);
+            }
             match self.cycle.poll(now, &mut self.cells) {
                 Action::End => return self.cells.into_error().map_or(Ok(()), Err),
                 _ if now >= give_up => {
@@ -64,11 +75,8 @@ impl Device {
                     return Err(self.cells.into_error().unwrap_or(Error::NotLeftSafe));
                 }
                 Action::Connect => {
-                    if self.cycle.is_unreachable() {
-                        self.cells.monitor.note_break();
-                    }
-                    let server = self.cells.troubles.server.clone();
-                    let opening = Connection::open(server, self.address.take(), timing);
+                    let opening =
+                        Connection::open(self.server.clone(), self.address.take(), timing);
                     self.socket = Socket::Opening(Box::pin(opening));
                 }
                 Action::Close => self.socket = Socket::Closed,
@@ -77,8 +85,8 @@ impl Device {
                         unreachable!("the cycle sends only on an open connection")
                     };
                     let was_second_try = std::mem::take(&mut self.is_second_try);
-                    let Cells { monitor, channel, .. } = &mut self.cells;
-                    let outcome = match monitor.check_request(frame, &channel.outputs.driver) {
+                    let Cells { monitor, outputs, .. } = &mut self.cells;
+                    let outcome = match monitor.check_request(frame, &outputs.driver) {
                         Ok(other) => connection
                             .send(
                                 frame,
@@ -113,20 +121,30 @@ impl Device {
     /// Returns whether the gateway has begun to end.
     fn review(&mut self, stop: &AtomicBool) -> bool {
         self.cells.review();
-        if let Some((timing, blocks)) = self.cells.refit() {
-            self.cycle.regroup(timing, blocks);
+        let Cells { outputs, troubles, detour, .. } = &mut self.cells;
+        if let Some(cause) = detour {
+            let what = "its route is not direct, so it is written only safe values";
+            troubles.note(
+                None,
+                what,
+                &format!("{cause}; wire it to this host's network, or give it `idle_ms`"),
+            );
         }
-        let Cells { channel, troubles, .. } = &mut self.cells;
-        channel.outputs.review_reach(self.cycle.is_unreachable(), troubles);
+        for (block, points) in outputs.blocks.iter().enumerate() {
+            if (detour.is_some() || self.cycle.is_failing(block))
+                && since_boot() < outputs.leads_until(block)
+            {
+                troubles.note_unwritten(points[0].place.unit);
+            }
+        }
         troubles.tell_ended();
+        let memory = outputs.driver.catalogues()[0].ports.first().and_then(|it| it.path.parent());
+        self.report.update(memory, troubles.faults());
         if self.cycle.timing() != self.cells.monitor.timing {
             self.cells.note_fault(None);
-        } else if let Some(place) = self.cells.monitor.find_forgotten() {
-            self.cells.note_fault(Some(place));
         }
         if self.cells.error.is_some() || stop.load(Ordering::Relaxed) {
             stop.store(true, Ordering::Relaxed);
-            self.cells.channel.outputs.driver.put_out();
             self.cells.is_ending = true;
             self.cycle.end();
         }
@@ -154,15 +172,18 @@ impl Device {
         match &mut self.socket {
             Socket::Closed => pending().await,
             Socket::Opening(opening) => {
-                let outcome = opening.await.map(|connection| {
+                let outcome = opening.await.and_then(|connection| {
+                    if self.outbox.is_some() {
+                        self.cells.detour = connection.keep_direct()?;
+                    }
                     (self.address, self.socket) = (connection.address(), Socket::Open(connection));
-                    Event::Connected
+                    Ok(Event::Connected)
                 });
                 self.handle(outcome);
             }
             Socket::Open(connection) => match connection.receive().await {
                 Ok([first, second]) => {
-                    self.cells.monitor.hear(&second, since_boot());
+                    self.cells.monitor.hear(&second);
                     self.handle(Ok(Event::Received(&first)));
                 }
                 Err(cause) => self.handle(Err(cause)),
@@ -171,9 +192,6 @@ impl Device {
     }
 
     fn handle(&mut self, outcome: io::Result<Event>) {
-        if let Ok(Event::Sent) = outcome {
-            self.cells.monitor.note_sent();
-        }
         match outcome {
             Ok(event) => self.cycle.handle(event, since_boot(), &mut self.cells),
             Err(cause) => {

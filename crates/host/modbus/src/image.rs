@@ -1,38 +1,42 @@
 //! The cycle's process image, on the controllers' cells. Nothing passes unless both channels agree.
 
 use crate::Error;
-use crate::channel::Channel;
-use crate::cycle::{Block, Image, Order, Timing};
-use crate::deadlines;
-use crate::inputs::Reading;
-use crate::map::Place;
+use crate::cycle::{Head, Image, Order, Plan};
+use crate::inputs::{Inputs, Reading};
+use crate::layout::{Layout, Point, Span};
+use crate::map::{Mapped, Place};
 use crate::monitor::{Monitor, Veto};
-use crate::needs::Needs;
-use crate::requests::Span;
+use crate::outputs::Outputs;
 use crate::troubles::Troubles;
-use field::{LEASE, since_boot};
-use std::collections::{BTreeSet, HashMap};
+use field::{Driver, LEASE, since_boot};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+/// Writes that follow each other within this time are made from one sample of the cells.
+const RESAMPLE: Duration = Duration::from_millis(1);
 /// One veto may be a passing upset, or that of a scan in the middle of which the plan has changed.
 /// The channels are at fault if they keep differing about one place for this long, and this often.
 const DISPUTE: (Duration, u32) = (Duration::from_millis(500), 10);
 
 pub struct Cells {
-    pub channel: Channel,
+    pub outputs: Outputs,
+    units: BTreeMap<u8, Inputs>,
     pub monitor: Monitor,
     pub troubles: Troubles,
     /// What ends the gateway.
     pub error: Option<Error>,
-    /// From then on it takes no value and gives no scan.
+    /// From then on it gives no scan.
     pub is_ending: bool,
-    /// Each channel's.
-    pub needs: [Needs; 2],
-    /// How many starts of the controllers it had joined when the map was last checked.
-    starts: Option<u64>,
-    /// Why the map would be refused under the present plan.
-    misfit: Option<String>,
-    may_get_strays: bool,
+    /// The device as the catalogue has it, and whether a later plan has had it otherwise. Nothing more passes then.
+    text: String,
+    pub is_outdated: bool,
+    /// How many starts of the controllers the driver of the outputs, and that of each unit, has been brought up to.
+    starts: HashMap<Option<u8>, u64>,
+    /// Why the connection's route does not look as direct as it is declared.
+    pub detour: Option<String>,
+    /// Whether a live value is sent with a deadline, which takes a timer.
+    needs_timer: bool,
+    sampled: Duration,
     reading: Option<Reading>,
     /// When each unit's last scan began, unless one has failed since.
     scanned: HashMap<u8, Duration>,
@@ -47,59 +51,92 @@ struct Dispute {
 }
 
 impl Cells {
-    pub fn new(channel: Channel, monitor: Monitor, needs: [Needs; 2], troubles: Troubles) -> Self {
-        let (error, is_ending, reading, scanned, last_began, disputes) = Default::default();
-        Self {
-            channel,
-            monitor,
-            troubles,
+    /// `texts` has each channel's copy of the device. Each unit's inputs get [another](Driver::another) driver like `first`,
+    /// and so a lease of their own.
+    pub fn new(texts: [&str; 2], first: &Driver, tell: fn(String)) -> Result<(Self, Plan), Error> {
+        let read = |text| {
+            let device: Mapped = serde_json::from_str(text).ok()?;
+            Some((Layout::new(&device).ok()?, device))
+        };
+        let [Some((Layout { reads, writes, timing }, device)), Some((second, _))] = texts.map(read)
+        else {
+            return Err(Error::ChannelsDiffer("the map".into()));
+        };
+        let another = |requests: &[Vec<Point>]| {
+            first.another(requests.iter().flatten().map(|it| it.signal.clone()))
+        };
+        let plan = Plan {
+            timing,
+            blocks: writes.iter().map(|it| it[0].place.unit).collect(),
+            scans: reads.keys().copied().collect(),
+            has_single_writes: device.limits.has_single_writes == Some(true),
+        };
+        let units = reads.into_iter().map(|(unit, it)| Ok((unit, Inputs::new(another(&it)?, it))));
+        let (error, is_ending, is_outdated, starts, detour) = Default::default();
+        let (sampled, reading, scanned, last_began, disputes) = Default::default();
+        let cells = Self {
+            units: units.collect::<Result<_, Error>>()?,
+            outputs: Outputs::new(another(&writes)?, writes, &timing),
+            monitor: Monitor::new(second),
+            troubles: Troubles::new(&device.server, tell),
             error,
             is_ending,
-            needs,
-            starts: None,
-            misfit: None,
-            may_get_strays: true,
+            text: texts[0].into(),
+            is_outdated,
+            starts,
+            detour,
+            needs_timer: timing.idle.is_none(),
+            sampled,
             reading,
             scanned,
             last_began,
             disputes,
-        }
+        };
+        Ok((cells, plan))
     }
 
     /// A change of model waits for each driver to join it, and the controllers take a driver that
     /// stops looking for a dead one. So call this also while the device is silent.
     pub fn review(&mut self) {
-        let outcome = self.channel.review().map(|notices| {
-            notices.iter().for_each(|notice| self.troubles.say(None, &notice.to_string()));
-        });
-        self.keep(outcome);
+        for unit in Vec::from_iter(self.units.keys().copied()) {
+            let driver = &mut self.units.get_mut(&unit).expect("it is a key").driver;
+            match driver.sample() {
+                // Other drivers have all the seats. The unit's next scan says so.
+                Err(field::Error::Crowded(_)) => {}
+                outcome => self.keep(outcome),
+            }
+            self.follow_plan(Some(unit));
+        }
+        self.sample();
     }
 
-    /// Checks the map again once the controllers have started again, perhaps with another plan. Gives the
-    /// cycle's timing and blocks under that plan.
-    pub fn refit(&mut self) -> Option<(Timing, Vec<Block>)> {
-        if let Some(misfit) = &self.misfit {
-            self.troubles.note(None, misfit, "");
+    fn sample(&mut self) {
+        self.sampled = since_boot();
+        let outcome = self.outputs.driver.sample();
+        self.keep(outcome);
+        self.follow_plan(None);
+    }
+
+    /// A start of the controllers may alter the map, or bring some of the device's signals to this host.
+    fn follow_plan(&mut self, unit: Option<u8>) {
+        let mut inputs = unit.and_then(|it| self.units.get_mut(&it));
+        let driver = inputs.as_mut().map_or(&mut self.outputs.driver, |it| &mut it.driver);
+        // The gateway's own driver tells of all that matters here.
+        driver.take_notices();
+        if self.starts.insert(unit, driver.starts()) == Some(driver.starts()) {
+            return;
         }
-        let starts = Some(self.channel.starts());
-        if starts == self.starts {
-            return None;
+        self.is_outdated |= !driver.catalogues()[0].modbus.contains(&self.text);
+        if let Some((unit, inputs)) = unit.zip(inputs) {
+            inputs.join();
+            self.monitor.join_inputs(unit, &inputs.driver);
+            self.reading = None;
+        } else if !self.is_outdated {
+            let outcome = self.outputs.join(&self.troubles.server);
+            let outcome =
+                outcome.and_then(|()| self.monitor.join_outputs(&mut self.outputs.driver));
+            self.keep(outcome);
         }
-        let [mut first, second] = self.needs.each_ref().map(|needs| self.channel.fit(needs));
-        let outputs = &mut self.channel.outputs;
-        outputs.adopt(&first);
-        let effect = match outputs.unguarded.union(&outputs.barred).count() {
-            0 => String::new(),
-            count => format!(", so it keeps {} at the safe value", trace::counted(count, "head")),
-        };
-        // The gateways that scanned slowly may be gone. If they are not, the cycle finds the lamps late.
-        first.slow_scans = Duration::ZERO;
-        self.misfit = deadlines::check(&first).err().map(|(line, cause)| {
-            format!("the map no longer fits the controllers' plan{effect}: line {line}: {cause}")
-        });
-        self.may_get_strays = first.may_get_strays || second.may_get_strays;
-        (self.starts, self.monitor.timing) = (starts, second.timing);
-        Some((first.timing, first.blocks))
     }
 
     fn keep(&mut self, outcome: Result<(), field::Error>) {
@@ -107,7 +144,10 @@ impl Cells {
     }
 
     pub fn note_veto(&mut self, Veto(place): Veto) {
-        let (now, calm) = (since_boot(), self.monitor.timing.margin().max(DISPUTE.0 / 2));
+        let (now, calm) = (
+            since_boot(),
+            self.monitor.timing.unattended().max(DISPUTE.0 / 2) + self.monitor.timing.silence(),
+        );
         self.disputes.retain(|_, it| now < it.last + calm);
         let dispute =
             self.disputes.entry(place).or_insert(Dispute { first: now, last: now, count: 0 });
@@ -118,7 +158,7 @@ impl Cells {
     }
 
     pub fn note_fault(&mut self, place: Option<Place>) {
-        let about = place.map(|it| format!("{} {} of unit {} at ", it.table, it.address, it.unit));
+        let about = place.map(|it| format!("{it} at "));
         let about = about.unwrap_or_default() + &self.troubles.server;
         self.error.get_or_insert(Error::ChannelsDiffer(about));
     }
@@ -126,17 +166,17 @@ impl Cells {
     /// What has ended the gateway, once its lamps are out.
     pub fn into_error(self) -> Option<Error> {
         if let Some(Error::ChannelsDiffer(_)) = self.error {
-            self.channel.outputs.driver.report_fault();
+            self.outputs.driver.report_fault();
         }
         self.error
     }
 
     /// Gives the controllers a scan, all of whose requests have been read.
     fn finish(&mut self, unit: u8, reading: Reading) {
-        let driver = &mut self.channel.units.get_mut(&unit).expect("it has a scan").driver;
+        let driver = &mut self.units.get_mut(&unit).expect("it has a scan").driver;
         let name = |input| driver.input_signal(input).column.name.as_str();
         let values = reading.values.iter().map(|&(input, bits)| (name(input), bits));
-        if let Err(veto) = self.monitor.check_scan(unit, driver, values) {
+        if let Err(veto) = self.monitor.check_scan(unit, values) {
             return self.note_veto(veto);
         }
         match driver.write(&reading.scan) {
@@ -158,50 +198,50 @@ impl Cells {
 }
 
 impl Image for Cells {
-    fn sample(&mut self) {
-        if self.is_ending {
-            return self.channel.outputs.hear_other();
+    fn order(&mut self, block: usize) -> Order {
+        if since_boot() >= self.sampled + RESAMPLE {
+            self.sample();
         }
-        let outcome = self.channel.outputs.sample();
-        self.keep(outcome);
-    }
-
-    fn order(&mut self, head: usize, margin: Duration) -> Order {
-        let mut order = self.channel.outputs.order(head, margin, &mut self.troubles);
-        let until = self.monitor.follow(head, &self.channel.outputs.driver);
-        if let Some(live) = order.live.as_mut().filter(|live| live.words != order.safe) {
-            // A lamp falls in time if either channel says so.
-            live.until = live.until.min(until.unwrap_or(live.until));
-            if let Err(cause) = cells::punctual::prepare() {
-                let what =
-                    "cannot make the timer that lamps need, so they stay at their safe values";
-                self.troubles.note(None, what, &format!("{cause}; see `ulimit -i`"));
-                order.live = None;
-            }
+        let mut order = self.outputs.order(block, self.is_ending, &mut self.troubles);
+        let is_lit =
+            |it: &Head| it.live.as_ref().is_some_and(|live| it.safe.as_ref() != Some(&live.words));
+        let mut is_barred = self.detour.is_some();
+        if self.is_outdated {
+            order.leads_until = Duration::ZERO;
+        } else if self.needs_timer
+            && order.heads.iter().any(is_lit)
+            && let Err(cause) = cells::punctual::prepare()
+        {
+            let what = "cannot make the timer that lamps need, so they stay at their safe values";
+            self.troubles.note(None, what, &format!("{cause}; see `ulimit -i`"));
+            self.troubles.note_unwritten(order.heads[0].span.first.unit);
+            is_barred = true;
         }
+        order.heads.iter_mut().filter(|it| is_barred && is_lit(it)).for_each(|it| it.live = None);
         order
     }
 
-    fn note_shown(&mut self, head: usize, is_live: bool) {
-        let outcome = self.channel.outputs.note_shown(head, is_live);
+    fn note_shown(&mut self, block: usize, are_live: &[Option<bool>]) {
+        let outcome = self.outputs.note_shown(block, are_live);
         self.keep(outcome);
     }
 
-    fn vouch(&mut self, now: Duration, doubted: &BTreeSet<u8>) {
-        self.channel.outputs.vouch(now, doubted);
+    fn has_inputs(&self) -> bool {
+        self.units.values().any(Inputs::is_here)
     }
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
-        let (reading, spans) = self.channel.units[&unit].begin(self.may_get_strays);
+        let (reading, spans) = self.units[&unit].begin();
         (self.reading, self.last_began) = (Some(reading), self.scanned.remove(&unit));
         self.monitor.begin_scan();
         spans
     }
 
     fn take(&mut self, span: Span, words: &[u16]) {
-        let (unit, reading) = (span.first.unit, self.reading.take().filter(|_| !self.is_ending));
-        match reading.and_then(|it| self.channel.units[&unit].take(it, words, &mut self.troubles)) {
-            Some(whole) if whole.rest.is_empty() => self.finish(unit, whole),
+        let (unit, is_over) = (span.first.unit, self.is_ending || self.is_outdated);
+        let reading = self.reading.take().filter(|_| !is_over);
+        match reading.and_then(|it| self.units[&unit].take(it, words, &mut self.troubles)) {
+            Some(whole) if self.units[&unit].is_whole(&whole) => self.finish(unit, whole),
             reading => self.reading = reading,
         }
     }

@@ -1,18 +1,17 @@
 //! One unit's inputs, which are read as one scan and have one lease.
+//!
+//! Every host that has one of them makes all of the unit's reads, so the plan knows what each may be answered.
 
-use crate::coding::Coding;
-use crate::map::Row;
-use crate::requests::{self, Point, Span};
+use crate::layout::{Point, Span};
 use crate::troubles::Troubles;
 use field::{Driver, Input, Scan, since_boot};
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
-use trace::record_of;
 
 pub struct Inputs {
     pub driver: Driver,
-    pub requests: Vec<Vec<Point<Input>>>,
+    reads: Vec<Vec<Point>>,
+    /// For each point of each read, its input if this host has that.
+    inputs: Vec<Vec<Option<Input>>>,
 }
 
 /// A scan that is being read.
@@ -20,62 +19,37 @@ pub struct Reading {
     pub scan: Scan,
     pub began: Duration,
     pub values: Vec<(Input, u64)>,
-    /// The reads that are still to come, each as a request and some of its points.
-    pub rest: VecDeque<(usize, Range<usize>)>,
+    /// How many reads it has had.
+    done: usize,
+}
+
+/// None unless this host has it.
+pub fn find(driver: &Driver, point: &Point) -> Option<Input> {
+    driver.input(&point.signal).ok().filter(|&it| !driver.is_dropped(it))
 }
 
 impl Inputs {
-    pub fn new(driver: Driver) -> Self {
-        Self { driver, requests: Vec::new() }
+    pub fn new(driver: Driver, reads: Vec<Vec<Point>>) -> Self {
+        Self { driver, reads, inputs: Vec::new() }
     }
 
-    /// Rows come in the order of their places.
-    pub fn add(&mut self, row: &Row, most: usize) -> Result<Span, String> {
-        let point = self.point(row)?;
-        let span = point.span();
-        requests::add(&mut self.requests, point, most);
-        Ok(span)
+    /// Finds out which inputs this host has.
+    pub fn join(&mut self) {
+        let of_read = |read: &Vec<Point>| read.iter().map(|it| find(&self.driver, it)).collect();
+        self.inputs = self.reads.iter().map(of_read).collect();
     }
 
-    pub fn point(&self, row: &Row) -> Result<Point<Input>, String> {
-        if row.holds.is_some() {
-            return Err(format!("`{}` is an input, so it takes no `fallback`", row.signal));
-        }
-        let input = self.driver.input(&row.signal).map_err(|cause| cause.to_string())?;
-        let coding = Coding::new(row, &self.driver.input_signal(input).column.kind, true)?;
-        Ok(Point::new(row, coding, input))
+    pub fn is_here(&self) -> bool {
+        self.inputs.iter().flatten().any(Option::is_some)
     }
 
-    /// A gateway that `may_get_strays` makes no reads that are [twins](requests::twins). If leaving out dropped inputs
-    /// would give some, it reads those inputs too. If the whole requests have some, it reads nothing.
-    pub fn begin(&self, may_get_strays: bool) -> (Reading, Vec<Span>) {
-        let span = |(it, run): &(usize, Range<usize>)| Span::of(&self.requests[*it][run.clone()]);
-        let runs = |request| self.runs(request).into_iter().map(move |run| (request, run));
-        let cut = VecDeque::from_iter((0..self.requests.len()).flat_map(runs));
-        let whole = self.requests.iter().map(|it| 0..it.len()).enumerate().collect();
-        let is_sure = |reads: &VecDeque<_>| {
-            !may_get_strays || requests::twins(reads.iter().map(span)).is_none()
-        };
-        let rest = [cut, whole].into_iter().find(is_sure).unwrap_or_default();
-        let spans = rest.iter().map(span).collect();
-        (Reading { scan: Scan::begin(), began: since_boot(), values: Vec::new(), rest }, spans)
+    pub fn begin(&self) -> (Reading, Vec<Span>) {
+        let spans = self.reads.iter().filter(|_| self.is_here()).map(|it| Span::of(it)).collect();
+        (Reading { scan: Scan::begin(), began: since_boot(), values: Vec::new(), done: 0 }, spans)
     }
 
-    /// The parts of a request to read. What a change of model has dropped may have been unplugged, so
-    /// it is left out, unless that would part a record.
-    fn runs(&self, request: usize) -> Vec<Range<usize>> {
-        let (mut runs, mut firsts) = (Vec::<Range<usize>>::new(), BTreeMap::new());
-        for (at, point) in self.requests[request].iter().enumerate() {
-            if !self.driver.is_dropped(point.state) {
-                let mut start =
-                    record_of(&point.name).map_or(at, |it| *firsts.entry(it).or_insert(at));
-                while let Some(run) = runs.pop_if(|run| run.end >= start) {
-                    start = start.min(run.start);
-                }
-                runs.push(start..at + 1);
-            }
-        }
-        runs
+    pub fn is_whole(&self, reading: &Reading) -> bool {
+        reading.done == self.reads.len()
     }
 
     /// Adds the answer to a scan's next read. None if that spoils the scan.
@@ -85,21 +59,19 @@ impl Inputs {
         mut answer: &[u16],
         troubles: &mut Troubles,
     ) -> Option<Reading> {
-        let (request, run) = reading.rest.pop_front()?;
-        for Point { place, coding, state: input, .. } in &self.requests[request][run] {
-            let words = answer.split_off(..coding.words())?;
-            if self.driver.is_dropped(*input) {
-                continue;
-            }
-            let trace::Column { name, kind } = &self.driver.input_signal(*input).column;
-            let Some(bits) = coding.decode(words, kind) else {
-                let what = format!("refused its scan: `{name}` is outside its type or codes");
-                troubles.note(Some(place.unit), &what, &format!("it read {words:?}"));
+        for (point, input) in self.reads.get(reading.done)?.iter().zip(&self.inputs[reading.done]) {
+            let words = answer.split_off(..point.coding.words())?;
+            let Some(input) = *input else { continue };
+            let Some(bits) = point.coding.decode(words, &point.kind) else {
+                let what =
+                    format!("refused its scan: `{}` is outside its type or codes", point.signal);
+                troubles.note(Some(point.place.unit), &what, &format!("it read {words:?}"));
                 return None;
             };
-            reading.scan.set(*input, bits);
-            reading.values.push((*input, bits));
+            reading.scan.set(input, bits);
+            reading.values.push((input, bits));
         }
+        reading.done += 1;
         Some(reading)
     }
 }

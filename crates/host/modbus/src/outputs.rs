@@ -1,343 +1,195 @@
 //! One device's outputs: their streams, and the words that stand for each stream's value.
 
-use crate::coding::Coding;
-use crate::cycle::{Duty, Live, Order, Sharing};
-use crate::layout::{Fault, Layout, check_unnamed};
-use crate::map::{Row, Table};
-use crate::needs::{Fit, Placed, Whereabouts, ms};
-use crate::requests::{self, Point, Span};
+use crate::cycle::{Head, Live, Order, Timing};
+use crate::layout::{Point, Span, heads};
+use crate::map::Duty;
 use crate::troubles::Troubles;
-use crate::vouching::Vouching;
-use crate::{deadlines, feeders};
-use field::{Driver, Output, Stream, Tenure, since_boot};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::ops::Range;
+use field::{Driver, Output, Stream, since_boot};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
-use trace::record_of;
 
 /// A stream that is live for this long, and never shown, is reported.
 const UNSHOWN: Duration = Duration::from_secs(1);
 
 pub struct Outputs {
     pub driver: Driver,
-    requests: Vec<Vec<Point<Source>>>,
-    /// In the order of their places.
-    pub heads: Vec<Head>,
+    pub blocks: Vec<Vec<Point>>,
+    /// For each block, the lamp of each head. A spare address has none.
+    lamp_of: Vec<Vec<Option<usize>>>,
     lamps: Vec<Lamp>,
-    /// What the present plan makes of the heads. Those that are unguarded are never lit.
-    lives: HashMap<usize, Duration>,
-    watchdog: Duration,
-    unattended: Duration,
-    pub unguarded: HashSet<usize>,
-    /// These are left safe, and then alone.
-    pub barred: HashSet<usize>,
-    split_units: BTreeSet<u8>,
-    vouching: Vouching,
-}
-
-/// What one point shows.
-pub struct Source {
-    pub stream: Stream,
-    /// The last safe value that the map could express. None if the output holds its last value.
-    pub safe: Option<u64>,
-}
-
-pub struct Head {
-    pub span: Span,
-    pub request: usize,
-    points: Range<usize>,
-    lamp: usize,
-    /// The epoch of its last order, and the values for which that was made.
-    epoch: u64,
-    ordered: Vec<Output>,
-    /// Whether what the device last acknowledged in that epoch was live.
-    shown: Option<bool>,
+    /// How long before the age limit a lamp may fall.
+    margin: Duration,
 }
 
 /// An output, or a record whose fields show one tick together.
+#[derive(Default)]
 struct Lamp {
     name: String,
-    streams: Vec<Stream>,
-    heads: Vec<usize>,
+    /// Each is None until this host has had it.
+    streams: BTreeMap<String, Option<Stream>>,
+    /// The values of its last order, if all its streams had one.
+    ordered: Vec<Output>,
+    /// For each block that has acknowledged it under this lead, whether that was its live value.
+    shown: BTreeMap<usize, bool>,
     /// When it was last shown as its streams have it.
     kept_up: Duration,
 }
 
-pub fn lamp_name<T>(point: &Point<T>) -> &str {
-    record_of(&point.name).unwrap_or(&point.name)
-}
-
 impl Outputs {
-    pub fn new(driver: Driver) -> Self {
-        let (requests, heads, lamps, lives, unguarded) = Default::default();
-        let (barred, split_units, vouching, watchdog, unattended) = Default::default();
-        Self {
-            driver,
-            requests,
-            heads,
-            lamps,
-            lives,
-            watchdog,
-            unattended,
-            unguarded,
-            barred,
-            split_units,
-            vouching,
-        }
+    pub fn new(driver: Driver, blocks: Vec<Vec<Point>>, timing: &Timing) -> Self {
+        let (mut numbers, mut lamps) = (HashMap::new(), Vec::new());
+        let mut number = |head: &[Point]| {
+            let name = head[0].duty.has_stream().then(|| head[0].lamp().to_owned())?;
+            let number = *numbers.entry(name.clone()).or_insert_with(|| {
+                lamps.push(Lamp { name, ..Lamp::default() });
+                lamps.len() - 1
+            });
+            lamps[number].streams.extend(head.iter().map(|it| (it.signal.clone(), None)));
+            Some(number)
+        };
+        let lamp_of = blocks.iter().map(|it| heads(it).map(&mut number).collect()).collect();
+        Self { driver, blocks, lamp_of, lamps, margin: timing.delivery() + timing.next_chance() }
     }
 
-    /// Rows come in the order of their places.
-    pub fn add(&mut self, row: &Row, stream: Stream, most: usize) -> Result<Span, String> {
-        let point = self.point(row, stream)?;
-        let span = point.span();
-        requests::add(&mut self.requests, point, most);
-        Ok(span)
-    }
-
-    pub fn point(&self, row: &Row, stream: Stream) -> Result<Point<Source>, String> {
-        let (signal, name) = (self.driver.stream_signal(stream), &row.signal);
-        let holds = row.holds == Some(true);
-        if !row.place.table.is_writable() {
-            return Err(format!("`{name}` is an output, so it needs a coil or a holding register"));
-        } else if !holds && signal.safe.is_none() {
-            return Err(format!(
-                "`{name}` has no safe value to write during a stall: give it one with --safe, or \
-                 write hold under `fallback` if it is to keep its last value"
-            ));
-        }
-        let (coding, safe) =
-            (Coding::new(row, &signal.column.kind, false)?, signal.safe.filter(|_| !holds));
-        if safe.is_some_and(|safe| coding.encode(safe, &signal.column.kind).is_none()) {
-            return Err(format!("the safe value of `{name}` does not fit its register"));
-        }
-        Ok(Point::new(row, coding, Source { stream, safe }))
-    }
-
-    /// Finds the heads, once all rows have been added. `mapped` has the signals of all devices.
-    pub fn arrange(&mut self, layout: &mut Layout, mapped: &HashSet<String>) -> Result<(), Fault> {
-        let (mut numbers, mut coils) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for (request, all) in self.requests.iter().enumerate() {
-            let mut first = 0;
-            for points in all.chunk_by(|a, b| lamp_name(a) == lamp_name(b)) {
-                layout.add_head(points);
-                let name = lamp_name(&points[0]);
-                let lamp = *numbers.entry(name).or_insert_with(|| {
-                    let (name, (streams, heads)) = (name.into(), Default::default());
-                    self.lamps.push(Lamp { name, streams, heads, kept_up: since_boot() });
-                    self.lamps.len() - 1
-                });
-                self.lamps[lamp].heads.push(self.heads.len());
-                self.lamps[lamp].streams.extend(points.iter().map(|it| it.state.stream));
-                let (span, points) = (Span::of(points), first..first + points.len());
-                first = points.end;
-                let (epoch, ordered, shown) = Default::default();
-                self.heads.push(Head { span, request, points, lamp, epoch, ordered, shown });
-            }
-            for coil in all.iter().filter(|it| it.place.table == Table::Coil) {
-                coils.entry(coil.state.stream).or_default().push(coil);
-            }
-        }
-        for (stream, coils) in coils {
-            check_unnamed(self.driver.stream_signal(stream), &coils)?;
-        }
-        for lamp in 0..self.lamps.len() {
-            let line = self.points(self.lamps[lamp].heads[0])[0].line;
-            let streams = &mut self.lamps[lamp].streams;
-            streams.sort_unstable();
-            streams.dedup();
-            if streams.len() > 1 {
-                let remedy = "compute them on one controller from a signal that they share, or from \
-                              an input record that this map reads, or make them variables of their own";
-                let refuse = |cause| (line, format!("{cause}: {remedy}"));
-                self.driver.tie(streams, |input| mapped.contains(input)).map_err(refuse)?;
+    /// Begins to follow the streams that have come to this host.
+    pub fn join(&mut self, server: &str) -> Result<(), field::Error> {
+        let driver = &mut self.driver;
+        for Lamp { streams, .. } in &mut self.lamps {
+            if streams.iter().all(|(name, it)| it.is_none() && driver.has_stream(name)) {
+                for (name, stream) in &mut *streams {
+                    let new = *stream.insert(driver.listen(name)?);
+                    driver.wire(new, server)?;
+                }
+                if streams.len() > 1 {
+                    // The plan has checked that they keep step.
+                    driver.tie(&Vec::from_iter(streams.values().flatten().copied()), |_| true)?;
+                }
             }
         }
         Ok(())
     }
 
-    pub fn points(&self, head: usize) -> &[Point<Source>] {
-        let Head { request, points, .. } = &self.heads[head];
-        &self.requests[*request][points.clone()]
+    /// Until when this host is known to lead any of a block's streams.
+    pub fn leads_until(&self, block: usize) -> Duration {
+        let lamps = self.lamp_of[block].iter().flatten().map(|&it| &self.lamps[it]);
+        let firsts = lamps.filter_map(|lamp| *lamp.streams.values().next()?);
+        firsts.map(|it| self.driver.tenure(it).leads_until).max().unwrap_or_default()
     }
 
-    pub fn holds(&self, head: usize) -> bool {
-        self.points(head)[0].state.safe.is_none()
-    }
-
-    /// Which value a head has while it has no live one.
-    fn kept(&self, head: usize) -> &'static str {
-        if self.holds(head) { "last" } else { "safe" }
-    }
-
-    /// Where the plan that the driver has joined has each row's stream.
-    pub fn whereabouts(&self) -> impl Iterator<Item = Whereabouts> {
-        self.requests.iter().flatten().map(|point| {
-            let (driver, stream) = (&self.driver, point.state.stream);
-            let (is_sole, age) = (driver.is_sole(stream), driver.planned_age(stream));
-            let placed = driver.stream_controller(stream).map(|it| Placed {
-                controller: it.into(),
-                is_sole,
-                age,
-                signal: driver.stream_signal(stream).clone(),
-            });
-            Whereabouts::new(placed, || driver.may_be_elsewhere(stream))
-        })
-    }
-
-    pub fn adopt(&mut self, fit: &Fit) {
-        (self.lives, self.unguarded) = (fit.lives(), deadlines::unguarded(fit));
-        self.watchdog = ms(fit.needs.watchdog_ms.unwrap_or(0));
-        self.unattended = fit.timing.unattended(self.watchdog);
-        (self.barred, self.split_units) = (feeders::barred(fit), fit.split_units.clone());
-        let paired = fit.outputs.iter().filter(|it| !it.1.is_sole).map(|it| &it.1.controller);
-        // A device with inputs takes a connection from each host.
-        let may_be_contended = fit.timing.scans == 0 && HashSet::<_>::from_iter(paired).len() > 1;
-        let points = self.requests.iter().flatten();
-        let points = points.filter(|_| may_be_contended || !self.lives.is_empty());
-        self.vouching.regroup(&mut self.driver, points.map(|it| (it.place.unit, it.state.stream)));
-    }
-
-    pub fn review_reach(&mut self, is_unreachable: bool, troubles: &mut Troubles) {
-        if self.vouching.review(&mut self.driver, is_unreachable, since_boot()) {
-            let detail = "this host's controllers give their leads up";
-            troubles.note(None, "only the other host's gateway reaches it", detail);
-        }
-    }
-
-    pub fn sample(&mut self) -> Result<(), field::Error> {
-        self.driver.sample().map(|()| self.vouching.listen(&self.driver))
-    }
-
-    /// Takes in the other gateway's heartbeat, and nothing else.
-    pub fn hear_other(&mut self) {
-        self.driver.hear_other();
-        self.vouching.listen(&self.driver);
-    }
-
-    pub fn vouch(&mut self, now: Duration, doubted: &BTreeSet<u8>) {
-        self.vouching.vouch(&mut self.driver, now, doubted);
-    }
-
-    pub fn order(&mut self, number: usize, margin: Duration, troubles: &mut Troubles) -> Order {
-        let (kept, holds) = (self.kept(number), self.holds(number));
-        let head = &mut self.heads[number];
-        renew_safe(&mut self.requests[head.request][head.points.clone()], &self.driver);
-        let Lamp { name, streams, kept_up, .. } = &mut self.lamps[head.lamp];
-        let Tenure { epoch, leads_until, is_undecided, .. } = self.driver.tenure(streams[0]);
-        let (unit, is_barred) = (head.span.first.unit, self.barred.contains(&number));
-        let duty = match self.driver.due_together(streams, margin, false) {
-            Some(_) if !is_barred && streams.iter().all(|&it| self.driver.tenure(it).repeats) => {
-                Duty::Lead
-            }
-            Some(_) => Duty::Answer { is_due: true },
-            None if self.driver.due_together(streams, margin, true).is_some() => {
-                Duty::Answer { is_due: false }
-            }
-            None => Duty::Leave,
-        };
-        // With one controller to a unit, the other host's lamps lie beside this one's only as it takes them over.
-        let is_exposed = self.split_units.contains(&unit) || !matches!(duty, Duty::Answer { .. });
-        let life = self.lives.get(&number).copied().filter(|_| is_exposed);
-        let sharing = (!self.driver.is_sole(streams[0])).then(|| Sharing {
-            leads_until,
-            is_undecided,
-            vouched: self.vouching.heard(unit),
-            life,
-        });
-        if std::mem::replace(&mut head.epoch, epoch) != epoch || duty == Duty::Leave {
-            head.shown = None;
-        }
-        head.ordered.clear();
-        head.ordered.extend(streams.iter().map(|&it| self.driver.output(it)));
-        let until = head.ordered.iter().map(|&it| until(it)).min().flatten();
-        let (now, is_tied) = (since_boot(), self.driver.is_held_by_tie(streams[0]));
-        let needed = if holds { margin } else { margin.max(self.unattended) };
-        let is_short = until.is_some_and(|until| until <= now + needed + crate::cycle::HYSTERESIS);
-        if duty != Duty::Lead || head.shown == Some(true) || !is_tied && !is_short {
-            *kept_up = now;
-        } else if now > *kept_up + UNSHOWN {
-            let cause = match is_tied {
-                true => "its fields have no young tick in common".into(),
-                false if needed > margin => format!(
-                    "its values come too old: one stays lit for {} ms if this gateway dies, so raise \
-                     --max-age-ms or shorten the watchdog",
-                    needed.as_millis()
-                ),
-                false => format!(
-                    "its values come too old: it can take {} ms to replace one, so raise --max-age-ms",
-                    margin.as_millis()
-                ),
+    pub fn order(&mut self, block: usize, is_ending: bool, troubles: &mut Troubles) -> Order {
+        let mut all = Vec::new();
+        for (points, &lamp) in heads(&self.blocks[block]).zip(&self.lamp_of[block]) {
+            let safe = encode(points, |point| point.duty.safe()).ok();
+            let live = match lamp.map(|it| &mut self.lamps[it]) {
+                None => safe.clone().map(|words| Live { words, until: Duration::MAX }),
+                Some(lamp) => {
+                    lamp.follow(&mut self.driver, self.margin);
+                    if !is_ending {
+                        lamp.review(&self.driver, points[0].duty, troubles);
+                    }
+                    lamp.live(points, troubles)
+                }
             };
-            troubles.note(None, &format!("`{name}` is held at its {kept} value"), &cause);
+            all.push(Head { span: Span::of(points), live, safe });
         }
-        let until = until.filter(|_| !is_barred && !self.unguarded.contains(&number));
-        let live =
-            until.and_then(|until| Some(Live { words: self.live(number, troubles)?, until }));
-        let safe = self.encode(number, |source| source.safe).unwrap_or_default();
-        Order { duty, epoch, sharing, live, safe, watchdog: self.watchdog }
+        Order { leads_until: self.leads_until(block), heads: all }
     }
 
-    /// The words for the values of a head's last order, if the map can express them.
-    fn live(&self, number: usize, troubles: &mut Troubles) -> Option<Vec<u16>> {
-        let Head { lamp, ordered, .. } = &self.heads[number];
-        let streams = &self.lamps[*lamp].streams;
-        let bits = |source: &Source| ordered[streams.binary_search(&source.stream).ok()?].bits();
-        let tell = |point: &Point<Source>| {
-            let kind = &self.driver.stream_signal(point.state.stream).column.kind;
-            let value = bits(&point.state).map(|it| kind.format(it)).unwrap_or_default();
-            let kept = self.kept(number);
-            let what = format!("`{}` is held at its {kept} value", point.name);
-            troubles.note(None, &what, &format!("the map has no way to write {value}"));
-        };
-        self.encode(number, bits).map_err(tell).ok()
-    }
-
-    /// The error is a point that has no value, or no words for it.
-    fn encode(
-        &self,
-        head: usize,
-        bits: impl Fn(&Source) -> Option<u64>,
-    ) -> Result<Vec<u16>, &Point<Source>> {
-        let mut all = Vec::with_capacity(self.heads[head].span.count);
-        for point @ Point { coding, state, .. } in self.points(head) {
-            let kind = &self.driver.stream_signal(state.stream).column.kind;
-            let words = bits(state).and_then(|bits| coding.encode(bits, kind)).ok_or(point)?;
-            all.extend(&words[..coding.words()]);
-        }
-        Ok(all)
-    }
-
-    /// Tells the driver of a lamp whose heads have all been written.
-    pub fn note_shown(&mut self, number: usize, is_live: bool) -> Result<(), field::Error> {
-        self.heads[number].shown = Some(is_live);
-        let head = &self.heads[number];
-        let Lamp { streams, heads, .. } = &self.lamps[head.lamp];
-        let epoch = self.driver.tenure(streams[0]).epoch;
-        let shown = heads.iter().map(|&it| &self.heads[it]);
-        let Some(Some(is_live)) = shown.map(|it| it.shown.filter(|_| it.epoch == epoch)).min()
-        else {
-            return Ok(());
-        };
-        for (&stream, &ordered) in streams.iter().zip(&head.ordered) {
-            let safe = self.driver.stream_signal(stream).safe.map_or(Output::Stale, Output::Safe);
-            self.driver.acknowledge(stream, if is_live { ordered } else { safe })?;
+    /// Tells the driver what the device shows, so that it can report a fall.
+    pub fn note_shown(
+        &mut self,
+        block: usize,
+        are_live: &[Option<bool>],
+    ) -> Result<(), field::Error> {
+        for (lamp, is_live) in self.lamp_of[block].iter().zip(are_live) {
+            let (&Some(lamp), &Some(is_live)) = (lamp, is_live) else { continue };
+            let Lamp { streams, ordered, shown, kept_up, .. } = &mut self.lamps[lamp];
+            shown.insert(block, is_live);
+            let is_live = shown.values().all(|&it| it);
+            if is_live {
+                *kept_up = since_boot();
+            }
+            for (at, &stream) in streams.values().flatten().enumerate() {
+                let safe =
+                    self.driver.stream_signal(stream).safe.map_or(Output::Stale, Output::Safe);
+                let output = ordered.get(at).filter(|_| is_live).map_or(safe, |&it| it);
+                self.driver.acknowledge(stream, output)?;
+            }
         }
         Ok(())
     }
 }
 
-/// Takes the safe values that a change has given a head's points, if the map can express them all.
-pub fn renew_safe(points: &mut [Point<Source>], driver: &Driver) {
-    let new = |point: &Point<Source>| {
-        let signal = driver.stream_signal(point.state.stream);
-        let fits = |&bits: &u64| point.coding.encode(bits, &signal.column.kind).is_some();
-        point.state.safe.and_then(|old| signal.safe.filter(|new| *new == old || fits(new)))
-    };
-    if points.iter().all(|point| new(point).is_some()) {
-        points.iter_mut().for_each(|point| point.state.safe = new(point));
+impl Lamp {
+    fn follow(&mut self, driver: &mut Driver, margin: Duration) {
+        self.ordered.clear();
+        for &stream in self.streams.values().flatten() {
+            let (due, tenure) = (driver.due(stream, margin), driver.tenure(stream));
+            self.ordered.extend(live(driver, stream));
+            if since_boot() >= tenure.leads_until {
+                self.shown.clear();
+                // No other host is known to have written it, so the watchdog has put it out.
+                if let Some(safe @ Output::Safe(_)) = due {
+                    let _ = driver.acknowledge(stream, safe);
+                }
+            }
+        }
+        if self.ordered.len() < self.streams.len() {
+            self.ordered.clear();
+        }
     }
+
+    /// Reports a lamp that has values, and is not shown them.
+    fn review(&mut self, driver: &Driver, duty: Duty, troubles: &mut Troubles) {
+        let is_tied = self.streams.values().flatten().any(|&it| driver.is_held_by_tie(it));
+        let now = since_boot();
+        if self.ordered.is_empty() && !is_tied || self.kept_up.is_zero() {
+            self.kept_up = now;
+        } else if now > self.kept_up + UNSHOWN && troubles.are_writes_sound() {
+            let cause = match duty {
+                _ if is_tied => "its fields have no young tick in common",
+                Duty::Hold => {
+                    "its values come too old, or an output that holds and has none lies between it and the lamps"
+                }
+                _ => {
+                    "its values come too old for the watchdog, so raise --max-age-ms or shorten that"
+                }
+            };
+            troubles.note_held(&self.name, duty, cause);
+        }
+    }
+
+    fn live(&self, head: &[Point], troubles: &mut Troubles) -> Option<Live> {
+        let until = self.ordered.iter().filter_map(|&it| until(it)).min()?;
+        let bits = |point: &Point| {
+            self.ordered[self.streams.keys().position(|it| *it == point.signal)?].bits()
+        };
+        let tell = |point: &Point| {
+            let value = bits(point).map(|it| point.kind.format(it)).unwrap_or_default();
+            troubles.note_held(
+                &point.signal,
+                point.duty,
+                &format!("the map has no way to write {value}"),
+            );
+        };
+        Some(Live { words: encode(head, bits).map_err(tell).ok()?, until })
+    }
+}
+
+/// A stream's value, if it has come under the present lead. After a doubt, another host may have written later ticks.
+pub fn live(driver: &Driver, stream: Stream) -> Option<Output> {
+    Some(driver.output(stream)).filter(|&it| until(it).is_some() && driver.tenure(stream).repeats)
 }
 
 pub fn until(output: Output) -> Option<Duration> {
     if let Output::Live { until, .. } = output { Some(until) } else { None }
+}
+
+/// The error is a point that has no value, or no words for it.
+fn encode(head: &[Point], bits: impl Fn(&Point) -> Option<u64>) -> Result<Vec<u16>, &Point> {
+    let mut words = Vec::new();
+    for point in head {
+        words.extend(bits(point).and_then(|bits| point.encode(bits)).ok_or(point)?);
+    }
+    Ok(words)
 }

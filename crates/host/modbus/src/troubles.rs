@@ -1,34 +1,93 @@
 //! What is wrong with one device. Each trouble is told when it begins and when it has ended.
 
+use crate::faults::DeviceFault;
+use crate::map::Duty;
 use field::since_boot;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A trouble that comes back within this time is the same one.
 const CALM: Duration = Duration::from_secs(2);
+/// Writes that have failed over so long a time are a fault. One that times out and is sent again is none.
+const FAULT: Duration = Duration::from_millis(250);
 
 pub struct Troubles {
     pub server: String,
     tell: fn(String),
-    /// When each was last seen, by its unit if it has one.
-    seen: BTreeMap<(Option<u8>, String), Duration>,
+    /// By its unit if it has one, and what tells it from others.
+    seen: BTreeMap<(Option<u8>, String), Trouble>,
+    /// For each unit whose writes fail: when that was first and last seen.
+    unwritten: BTreeMap<u8, [Duration; 2]>,
+}
+
+struct Trouble {
+    text: String,
+    last: Duration,
+    /// Whether it is one lamp's, and not the device's.
+    is_of_lamp: bool,
 }
 
 impl Troubles {
     pub fn new(server: &str, tell: fn(String)) -> Self {
-        Self { server: server.into(), tell, seen: BTreeMap::new() }
+        Self { server: server.into(), tell, seen: BTreeMap::new(), unwritten: BTreeMap::new() }
     }
 
     /// `what` tells it from others. Only its first `detail` is told.
     pub fn note(&mut self, unit: Option<u8>, what: &str, detail: &str) {
-        if self.seen.insert((unit, what.into()), since_boot()).is_none() {
-            self.say(unit, &[what, detail].join(if detail.is_empty() { "" } else { ": " }));
+        self.add((unit, what.into()), detail, false);
+    }
+
+    /// For an output that is not written the values that it has.
+    pub fn note_held(&mut self, name: &str, duty: Duty, cause: &str) {
+        let kept = if duty == Duty::Hold { "last" } else { "safe" };
+        self.add((None, format!("`{name}` is held at its {kept} value")), cause, true);
+    }
+
+    fn add(&mut self, key: (Option<u8>, String), detail: &str, is_of_lamp: bool) {
+        if let Some(known) = self.seen.get_mut(&key) {
+            known.last = since_boot();
+            return;
         }
+        let text = [&key.1, detail].join(if detail.is_empty() { "" } else { ": " });
+        self.say(key.0, &text);
+        self.seen.insert(key, Trouble { text, last: since_boot(), is_of_lamp });
+    }
+
+    /// Whether nothing about the device explains a lamp that is held.
+    pub fn are_writes_sound(&self) -> bool {
+        self.unwritten.is_empty()
+    }
+
+    /// For a unit that this gateway leads, and whose writes fail. What is known of the cause does not end meanwhile.
+    pub fn note_unwritten(&mut self, unit: u8) {
+        let now = since_boot();
+        self.unwritten.entry(unit).or_insert([now; 2])[1] = now;
+        if let Some(key) = self.cause(unit).map(|it| it.0.clone()) {
+            self.add(key, "", false);
+        }
+    }
+
+    fn cause(&self, unit: u8) -> Option<(&(Option<u8>, String), &Trouble)> {
+        let own = self
+            .seen
+            .iter()
+            .filter(|(key, it)| key.0.is_none_or(|it| it == unit) && !it.is_of_lamp);
+        own.max_by_key(|it| it.1.last)
+    }
+
+    pub fn faults(&self) -> Vec<DeviceFault> {
+        let lasting = self.unwritten.iter().filter(|(_, [first, last])| *last >= *first + FAULT);
+        let fault = |(&unit, _)| {
+            let cause = self.cause(unit).map_or("its writes fail", |it| &it.1.text).into();
+            DeviceFault { device: self.server.clone(), unit, cause }
+        };
+        lasting.map(fault).collect()
     }
 
     pub fn tell_ended(&mut self) {
         let now = since_boot();
-        let ended = Vec::from_iter(self.seen.extract_if(.., |_, seen| now > *seen + CALM));
+        self.unwritten.retain(|_, [_, last]| now <= *last + CALM);
+        let ended = Vec::from_iter(self.seen.extract_if(.., |_, it| now > it.last + CALM));
         for ((unit, what), _) in ended {
             self.say(unit, &format!("well again, after \"{what}\""));
         }

@@ -57,6 +57,11 @@ pub fn run(Args { launch, hosts, out, from, area }: Args) -> Result<()> {
     let mut listing = String::new();
     if is_new_railway {
         settle_links(&mut drafts)?;
+    }
+    for Draft { area, planned, run_options, .. } in &drafts {
+        area.explain(crate::remote_io::check_planned(run_options, planned, false))?;
+    }
+    if is_new_railway {
         bundles::write_whole(&out, |railway| {
             provision::areas::found(railway)?;
             join(railway, &mut drafts)?;

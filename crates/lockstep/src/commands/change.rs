@@ -249,6 +249,8 @@ fn run_options(launch: &LaunchArgs, cluster: &Cluster, planned: &Planned) -> Res
     let random_inputs = launch.random_inputs || old.inputs == InputMode::Random;
     let given =
         LaunchArgs { random_inputs, ..launch.clone() }.run_options(old.field.clone(), planned)?;
+    let has_standbys = cluster.manifest.local && !cluster.manifest.standbys.is_empty();
+    crate::remote_io::check_planned(&given, planned, has_standbys)?;
     let file_ticks =
         if let InputMode::File { ticks, .. } = old.inputs { Some(ticks) } else { None };
     Ok(RunOptions {

@@ -128,7 +128,7 @@ pub fn run(args: Args) -> Result<()> {
                 deploy::Cluster::open(dir)?;
                 chaos::observe(&options, dir)?
             }
-            None => chaos::torment(&options, &args.launch(&options, run.how)?, &campaign)?,
+            None => chaos::torment(&options, &args.launch(&options, run)?, &campaign)?,
         }
         eprintln!("checking");
     }
@@ -161,7 +161,7 @@ impl Args {
         Ok(Campaign { kinds, is_chosen, rounds, outage, faults })
     }
 
-    fn launch(&self, options: &Options, how: ReadingArgs) -> Result<Launch> {
+    fn launch(&self, options: &Options, run: RunOptions) -> Result<Launch> {
         let (model, placement) = self.files(&options.out, options.seed)?;
         let mut arguments = vec![OsString::from(&model)];
         arguments
@@ -172,9 +172,10 @@ impl Args {
         let plan_arguments =
             arguments.iter().filter(|&it| it != "--random-inputs").cloned().collect();
         arguments.push(format!("--seed={}", options.seed).into());
-        let graph = placement.flatten(&ModelArgs { model, how }.load()?, &[])?;
+        let graph = placement.flatten(&ModelArgs { model, how: run.how }.load()?, &[])?;
         let placement_rows = placement.rows()?.to_vec();
-        let placement = plan::place(&graph, &placement).bad_input()?.of_block;
+        let placed = plan::place(&graph, &placement).bad_input()?;
+        let placement = placed.of_block.clone();
         arguments.extend(self.standby.then(|| "--standby".into()));
         let driven = Driven::default();
         let mut launch =
@@ -182,6 +183,15 @@ impl Args {
         launch.drive(self.drive.max(self.trains), self.trains > 0, options)?;
         if self.trains > 0 && !launch.driven.has_trains {
             refuse!("--trains needs a model with a boolean input");
+        } else if self.trains > 0 {
+            let (graph, mut field) = (&launch.graph, deploy::FieldSettings::default());
+            field.inputs.extend(
+                launch.driven.inputs.iter().map(|&it| graph.inputs[it].column.name.clone()),
+            );
+            let (planned, plan) = plan::plan(graph, &placed, &run.timing, None)?;
+            let ages_ms =
+                crate::declarations::planned_ms(&field, graph, &plan, &planned.conditions);
+            launch.wire(&ages_ms, run.max_age_ms.unwrap_or(field.max_age_ms), options)?;
         }
         Ok(launch)
     }

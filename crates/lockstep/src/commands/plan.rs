@@ -142,6 +142,8 @@ fn report<'a>(drafts: &'a [Draft], down: Option<&'a str>) -> Result<RailwayRepor
     for draft @ Draft { graph, plan, options, .. } in drafts {
         let mut field = draft.field.clone();
         let ages = declarations::ages(&mut field, graph, plan, &options.conditions)?;
+        let ages_ms = Vec::from_iter(ages.iter().map(|it| it.age_ms));
+        crate::remote_io::check((&field, &ages_ms), (graph, &draft.placement, plan), false)?;
         let inputs = graph
             .inputs
             .iter()

@@ -138,7 +138,7 @@ impl Service<'_> {
 
     fn repair(&mut self, cluster: &Cluster, repair: &Repair) {
         repair.moves.iter().for_each(|it| self.say(&format!("moving {it}")));
-        let outcome = change(self.root, cluster, repair, false);
+        let outcome = change(self.root, cluster, repair);
         let rest = self.warden.note_outcome(outcome.is_ok(), self.began.elapsed()).as_secs();
         match outcome {
             Ok(tick) => {
@@ -180,8 +180,7 @@ fn culprit(error: &anyhow::Error) -> Option<&String> {
 fn change(
     root: &Path,
     cluster: &Cluster,
-    repair @ Repair { arrangement, spares, .. }: &Repair,
-    keeps_link_ages: bool,
+    Repair { arrangement, spares, .. }: &Repair,
 ) -> Result<u64> {
     let (text, settings) = (cluster.model()?, &cluster.settings);
     ensure!(
@@ -206,9 +205,7 @@ fn change(
         let (graph, conditions) = (&planned.graph, &planned.options.conditions);
         let (field, plan) = (&mut run_options.field, &planned.plan);
         // It refuses nothing, since the railway runs with these links and limits already.
-        if !keeps_link_ages {
-            timing::work_out(&mut [timing::Part { field, graph, plan, conditions }]);
-        }
+        timing::work_out(&mut [timing::Part { field, graph, plan, conditions }]);
         run_options.ages_ms = planned_ms(field, graph, plan, conditions);
     }
     let mut next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
@@ -217,15 +214,6 @@ fn change(
     match change.make((&planned, &rows), next, &tell) {
         // The service goes on looking whether it takes effect.
         Err(service::Error::NotTakenUp { tick, .. }) => Ok(tick),
-        // An earlier release may have given the links lower ages, by which a gateway has accepted its map.
-        Err(service::Error::Abandoned(cause))
-            if matches!(*cause, service::Error::Unfit { .. })
-                && !keeps_link_ages
-                && run_options.field.links != settings.field.links =>
-        {
-            tell(&format!("keeping the links' planned ages, since {cause}"), 0, 0);
-            self::change(root, cluster, repair, true)
-        }
         outcome => outcome.map_err(blame),
     }
 }

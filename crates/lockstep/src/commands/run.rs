@@ -3,9 +3,10 @@ use crate::commands::plan;
 use crate::exit::refuse;
 use crate::launch::LaunchArgs;
 use crate::progress::{Summary, Tracker};
+use crate::remote_io;
 use crate::{declarations, notice, takeover};
 use anyhow::{Result, ensure};
-use deploy::{Cluster, HostBundle, ModelText, Settings};
+use deploy::{Cluster, HostBundle, ModelText};
 use flatten::Graph;
 use planner::Conditions;
 use provision::{Origin, RunDir, RunOptions};
@@ -129,6 +130,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
         None => {
             let planned = launch.plan(model, None, None)?;
             let run_options = launch.run_options(Default::default(), &planned)?;
+            remote_io::check_planned(&run_options, &planned, args.standby)?;
             let bundle = dir.create(
                 &planned,
                 automatic,
@@ -142,6 +144,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
             let (planned, handover, ended) = takeover::plan(launch, &cluster, None)?;
             let field = cluster.settings.field.clone();
             let run_options = launch.run_options(field, &planned)?;
+            remote_io::check_planned(&run_options, &planned, args.standby)?;
             let mut run_options = RunOptions { standby: args.standby, ..run_options };
             service::tie_to_restore(&ended, &planned, &mut run_options.field)
                 .map_err(takeover::blame)?;
@@ -171,8 +174,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
             }
             let links = (&run_options.field.links.by_input, &model.1);
             launch.field.check_echoes(links, &[&cluster.settings.field], false)?;
-            run_options.ages_ms =
-                ages_ms(&cluster.settings, (&origin, &model.1), &mut run_options)?;
+            run_options.ages_ms = ages_ms(&cluster, (&origin, &model.1), &mut run_options)?;
             service::tie_to_resume(&cluster, &mut run_options.field).map_err(takeover::blame)?;
             let tick = || {
                 let saved = monitor::Saved::read(&cluster);
@@ -193,14 +195,14 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
 
 /// The plan has to be made again for that, so it is done only if a start changes what ages depend on.
 fn ages_ms(
-    last: &Settings,
+    Cluster { settings: last, manifest, .. }: &Cluster,
     (origin, graph): (&Origin, &Graph),
     new: &mut RunOptions,
 ) -> Result<Vec<u64>> {
     let Conditions { drift_ppm, jitter_ms, medium_ms, .. } = new.conditions;
     let is_same = last.field == new.field
         && [last.drift_ppm, last.jitter_ms, last.medium_ms] == [drift_ppm, jitter_ms, medium_ms];
-    if new.field.safe.is_empty() {
+    if !new.field.needs_ages() {
         return Ok(Vec::new());
     } else if is_same {
         return Ok(last.ages_ms.clone());
@@ -210,7 +212,10 @@ fn ages_ms(
     crate::links::mark(graph, &new.field.links);
     let plan = planner::plan(graph, &origin.placement, &options)?;
     let conditions = Conditions { drift_ppm, jitter_ms, medium_ms, ..options.conditions };
-    declarations::ages_ms(&mut new.field, graph, &plan, &conditions)
+    let ages_ms = declarations::ages_ms(&mut new.field, graph, &plan, &conditions)?;
+    let has_standbys = !manifest.standbys.is_empty();
+    remote_io::check((&new.field, &ages_ms), (graph, &origin.placement, &plan), has_standbys)?;
+    Ok(ages_ms)
 }
 
 fn check_same(

@@ -50,23 +50,22 @@ fn fill(mut pipe: &PipeWriter) {
 fn a_full_stderr_holds_up_neither_scans_nor_a_drivers_end() {
     let (site, (_unread, stderr)) = (sandbox(""), std::io::pipe().unwrap());
     fill(&stderr);
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let device =
+        Device::new(Limits { addresses: 1, units: vec![1, 2], ..Limits::default() }).unwrap();
+    let address = device.listen(0).unwrap();
+    let header = "signal,device,table,address,unit,on,codes,answer_ms,timeout_ms,watchdog_ms,route";
+    let rows = format!(
+        "aspect,{address},coil,0,1,Green\naspect,{address},holding,9,2,,Red=1 Green=2,5,100,280,direct"
+    );
+    site.write("map.csv", &format!("{header}\n{rows}\n"));
+    let _run = site.spawn(&format!("{RUN} {DECLARED} --modbus map.csv"));
     await_start(&site);
     let mut field = site.command("field --dir run");
     let field = Process::scanning(field.stderr(stderr.try_clone().unwrap()), "{", CLEAR);
     // The inputs have no safe values, so ticks show that scans are taken.
     site.await_saved(20);
 
-    let device = Device::new(Limits { addresses: 1, ..Limits::default() }).unwrap();
-    let address = device.listen(0).unwrap();
-    let rows = format!(
-        "aspect,{address},coil,0,Green\naspect,{address},holding,9,,Red=1 Green=2,5,100,280"
-    );
-    site.write(
-        "map.csv",
-        &format!("signal,device,table,address,on,codes,answer_ms,timeout_ms,watchdog_ms\n{rows}\n"),
-    );
-    let mut gateway = site.command("modbus --dir run --map map.csv");
+    let mut gateway = site.command("modbus --dir run");
     let gateway = Process(gateway.stderr(stderr).spawn().unwrap());
     eventually("it is green", || (device.get(Table::Coil.at(0), 1) == [1]).then_some(()));
     let gateway = std::thread::spawn(|| gateway.terminate());

@@ -205,7 +205,7 @@ fn a_negative_zero_is_a_train_if_the_safe_value_is_zero() {
         scan.set(input, volts.to_bits());
         driver.write(&scan).unwrap();
     }
-    let catalogue = driver.catalogue();
+    let [catalogue, _] = driver.catalogues();
     let (port, shape) = (&catalogue.ports[0], catalogue.ports[0].shape());
     let mut cells = cells::DriverSide::open(&port.path, &shape.layout(), catalogue.run).unwrap();
     assert_eq!(protocol::field::latest_points(shape, &mut cells)[0].unwrap().watch.count, 2);

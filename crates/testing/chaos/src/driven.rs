@@ -17,6 +17,9 @@ pub struct Driven {
     /// Whether all of these have safe values, and are wired to Modbus gateways. Otherwise none has,
     /// and they go through `lockstep field`.
     pub has_trains: bool,
+    /// That of the devices of those lamps.
+    #[serde(default)]
+    pub watchdog_ms: u64,
 }
 
 /// The value for which a stream's lamp is dark, which is the safe one, and the one for which it is lit.
@@ -49,7 +52,7 @@ impl Driven {
             delays[stream].is_some() && (!has_trains || lamp_values(kind).is_some())
         };
         let streams = (0..graph.outputs.len()).filter(is_lamp).collect();
-        Self { has_trains: has_trains && !inputs.is_empty(), inputs, streams }
+        Self { has_trains: has_trains && !inputs.is_empty(), inputs, streams, watchdog_ms: 0 }
     }
 
     /// The options of `run` that declare them. Any safe values are written into `out`.

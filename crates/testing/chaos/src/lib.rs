@@ -28,6 +28,7 @@ mod unsynced;
 mod verdicts;
 mod vitals;
 mod wait;
+mod wiring;
 
 pub use check::{Promise, Speed, check};
 pub use driven::Driven;

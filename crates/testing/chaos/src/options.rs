@@ -1,6 +1,7 @@
 //! What to record, and the run to start for it.
 
 use crate::shape::Shape;
+use crate::wiring::{self, Wiring};
 use crate::{Driven, Error, Result};
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -41,6 +42,17 @@ impl Launch {
         let shape = Shape { graph: &self.graph, placement: &self.placement };
         self.driven = Driven::choose(&shape, count, has_trains, options.seed);
         self.arguments.extend(self.driven.declare(&self.graph, &options.out)?);
+        Ok(())
+    }
+
+    /// Gives the run the map of its trains and lamps. `ages_ms` has each output's planned age.
+    pub fn wire(&mut self, ages_ms: &[u64], max_age_ms: u64, options: &Options) -> Result<()> {
+        let homes = self.graph.outputs.iter().map(|it| self.placement[it.block as usize]);
+        let wiring = Wiring::new(&self.driven, &Vec::from_iter(homes));
+        self.driven.watchdog_ms = wiring::watchdog_ms(&self.driven, ages_ms, max_age_ms);
+        let path = options.out.join("io.csv");
+        std::fs::write(&path, wiring.map(&self.driven, &self.graph))?;
+        self.arguments.extend(["--modbus".into(), path.into()]);
         Ok(())
     }
 }

@@ -32,6 +32,9 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+/// No connection has this port.
+pub const WATCHDOG: u16 = 0;
+
 /// What the device cannot do. By default it takes all that the specification allows, as unit 1.
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -48,6 +51,9 @@ pub struct Limits {
     pub bits: usize,
     /// It ignores requests for this long after a connection has opened.
     pub connect_wait: Duration,
+    /// After so long with no write, a unit sets all that its last write had set to 0. The record has that as a write to
+    /// the port [`WATCHDOG`].
+    pub watchdog: Option<Duration>,
 }
 
 impl Default for Limits {
@@ -60,6 +66,7 @@ impl Default for Limits {
             registers: 125,
             bits: 2_000,
             connect_wait: Duration::ZERO,
+            watchdog: None,
         }
     }
 }

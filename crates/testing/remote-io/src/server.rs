@@ -1,8 +1,9 @@
 //! Connections, and what each request does to the memory.
 
 use crate::memory::Memory;
-use crate::{Access, Delays, Fault, Limits, Place, Table};
+use crate::{Access, Delays, Fault, Limits, Place, Table, WATCHDOG};
 use field::since_boot;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::Shutdown;
 use std::ops::Range;
@@ -32,6 +33,8 @@ pub(crate) struct State {
     pub record: Vec<Access>,
     /// Writes whose time is still to come, in its order.
     pub held: Vec<Access>,
+    /// What each unit's watchdog will do, unless a write comes first.
+    trips: BTreeMap<u8, Access>,
     accepted: u64,
     open: usize,
 }
@@ -41,15 +44,32 @@ impl Shared {
         Self { limits, state: Mutex::default(), line: tokio::sync::Mutex::new(()) }
     }
 
-    /// Held writes are carried out here, since a timer could be later than the next request.
+    /// Held writes are carried out here, and watchdogs trip, since a timer could be later than the next request.
     pub fn state(&self) -> MutexGuard<'_, State> {
-        let mut state = self.state.lock().expect("no holder panics");
-        let (State { held, memory, record, .. }, now) = (&mut *state, since_boot());
-        for write in held.extract_if(.., |it| it.at <= now) {
-            memory.set(write.first, &write.words);
-            record.push(write);
+        let (mut state, now) = (self.state.lock().expect("no holder panics"), since_boot());
+        for write in Vec::from_iter(state.held.extract_if(.., |it| it.at <= now)) {
+            state.trip(write.at);
+            state.write(write, self.limits.watchdog);
         }
+        state.trip(now);
         state
+    }
+}
+
+impl State {
+    fn write(&mut self, write: Access, watchdog: Option<Duration>) {
+        if let Some(time) = watchdog {
+            let (at, words) = (write.at + time, vec![0; write.words.len()]);
+            self.trips.insert(write.first.unit, Access { at, port: WATCHDOG, words, ..write });
+        }
+        self.memory.set(write.first, &write.words);
+        self.record.push(write);
+    }
+
+    fn trip(&mut self, now: Duration) {
+        let mut due = Vec::from_iter(self.trips.extract_if(.., |_, it| it.at <= now));
+        due.sort_by_key(|it| it.1.at);
+        due.into_iter().for_each(|(_, trip)| self.write(trip, None));
     }
 }
 
@@ -243,10 +263,11 @@ impl Connection {
         }
         let mut state = self.shared.state();
         if let Some(words) = written {
-            state.memory.set(first, words);
+            state.write(self.describe(first, true, words.into()), limits.watchdog);
+            return Ok(words.into());
         }
         let words = state.memory.get(first, count);
-        state.record.push(self.describe(first, written.is_some(), words.clone()));
+        state.record.push(self.describe(first, false, words.clone()));
         Ok(words)
     }
 }

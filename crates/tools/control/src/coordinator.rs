@@ -181,8 +181,6 @@ pub enum Outcome {
         cause: String,
     },
     Rejected(String),
-    /// This host's gateway could not run under the next plan.
-    Unfit(u32, String),
     /// This host's machine does not have a port free that the next plan gives it.
     NoPort(u32, String),
 }
@@ -369,9 +367,6 @@ impl Coordinator {
             // A host that has staged nothing for this change may still have another's plan.
             (_, Err(Failure::Refused(Refusal::Displaced))) if !self.down.contains_key(&host) => {
                 self.release(Outcome::Displaced);
-            }
-            (_, Err(Failure::Refused(Refusal::Unfit(cause)))) => {
-                self.release(Outcome::Unfit(host, cause))
             }
             (_, Err(Failure::Refused(Refusal::NoPort(cause)))) => {
                 self.release(Outcome::NoPort(host, cause))

@@ -112,10 +112,6 @@ pub enum Error {
     #[error("this change was not made, as another has taken its place")]
     Displaced,
     #[error(
-        "the map of a Modbus gateway that runs on host {name} does not fit the new plan: {cause}"
-    )]
-    Unfit { name: String, cause: String },
-    #[error(
         "the new plan gives host {name} {cause}. Free that port, or leave more room above the host's base port"
     )]
     NoPort { name: String, cause: String },

@@ -93,11 +93,7 @@ fn refusal(error: anyhow::Error) -> Refusal {
         return refusal.clone();
     }
     let cause = format!("{error:#}");
-    match error.downcast_ref() {
-        Some(modbus::Error::Map(_)) => Refusal::Unfit(cause),
-        _ if error.is::<Setback>() => Refusal::NotDecided(cause),
-        _ => Refusal::Failed(cause),
-    }
+    if error.is::<Setback>() { Refusal::NotDecided(cause) } else { Refusal::Failed(cause) }
 }
 
 async fn do_chore(host: Arc<Host>, chore: Chore) -> Result<()> {

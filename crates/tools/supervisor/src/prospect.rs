@@ -5,11 +5,9 @@ use anyhow::Result;
 use field::catalogue::{PROSPECT, Prospect};
 
 impl Host {
-    /// Lets the drivers begin on the inputs that a staged plan's catalogue adds, unless that plan would
-    /// break a gateway's deadlines.
+    /// Lets the drivers begin on the inputs that a staged plan's catalogue adds.
     pub(super) fn watch_ahead(&self, catalogue: &[u8]) -> Result<()> {
         let data = &self.bundle.data;
-        modbus::check_change(data, &serde_json::from_slice(catalogue)?)?;
         let Some(prospect) = Prospect::new(data, catalogue)? else {
             return Ok(Prospect::withdraw(data)?);
         };

@@ -33,17 +33,13 @@ pub enum Turn {
     Own,
 }
 
-/// For a driver that writes a lamp in several parts, each of which the device acknowledges.
+/// For a driver that writes only while its instance leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tenure {
-    /// A part must be written anew in each.
-    pub epoch: u64,
-    /// Whether a part may be written again once the device has acknowledged it.
+    /// Whether the lamp is this driver's to write again and again, with no doubt of the lead since its last value.
     pub repeats: bool,
     /// Until when the instance is known to lead. It changes with each new word of that.
     pub leads_until: Duration,
-    /// Whether a new driver has yet to settle who answers for what it found on the lamp.
-    pub is_undecided: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,8 +65,6 @@ pub struct Lamp {
     has_lapsed: bool,
     /// Whether it has yet to learn that the other host answers for what it found on the lamp.
     is_new: bool,
-    /// Whether it has written the lamp, and no other host is known to have done so since.
-    is_unrelieved: bool,
 }
 
 impl Lamp {
@@ -88,7 +82,6 @@ impl Lamp {
             is_safe_due: false,
             has_lapsed: false,
             is_new: true,
-            is_unrelieved: false,
         }
     }
 
@@ -100,11 +93,6 @@ impl Lamp {
         self.turn
     }
 
-    /// Whether the other host may be counting on this driver, which it does also while this one begins anew.
-    pub fn is_counted_on(&self) -> bool {
-        self.turn == Turn::Own || self.is_unrelieved
-    }
-
     /// Whether its instance is known to lead.
     pub fn leads(&self, now: Duration) -> bool {
         now < self.leads_until
@@ -112,8 +100,7 @@ impl Lamp {
 
     pub fn tenure(&self, now: Duration) -> Tenure {
         let repeats = self.turn == Turn::Own && self.leads(now) && !self.has_lapsed;
-        let is_undecided = self.is_new && self.turn != Turn::Own;
-        Tenure { epoch: self.epoch, repeats, leads_until: self.leads_until, is_undecided }
+        Tenure { repeats, leads_until: self.leads_until }
     }
 
     /// For a new start of the controllers. Another run counts its ticks afresh, and the present
@@ -146,7 +133,6 @@ impl Lamp {
         if (is_taken || has_new_lead) && self.held_below > self.next_tick {
             (self.next_tick, self.saved_by) = (self.held_below, Some(now));
         }
-        self.is_unrelieved &= !is_taken;
         if self.turn == Turn::Own && is_taken {
             self.leave();
         }
@@ -227,7 +213,7 @@ impl Lamp {
     /// [report](super::Pulse::note_written) that.
     pub fn acknowledge(&mut self, bits: Option<u64>) -> Option<u64> {
         (self.turn == Turn::Own).then(|| {
-            (self.acknowledged, self.is_unrelieved) = (Some(bits), true);
+            self.acknowledged = Some(bits);
             self.epoch
         })
     }
@@ -267,11 +253,7 @@ mod tests {
     }
 
     fn relieved(epoch: u64, streams: u64) -> Role {
-        Role {
-            other: Lamps { epoch, streams, wiring: 1, ..Lamps::default() },
-            alike: 1,
-            ..Role::default()
-        }
+        Role { other: Lamps { epoch, streams, wiring: 1 }, alike: 1, ..Role::default() }
     }
 
     /// Its green is too old from 1,500 ms, and its instance is known to lead until 1,100.
@@ -361,19 +343,6 @@ mod tests {
                 assert_eq!(lamp.begin_write(RED, ms(now)), is_due);
             }
         }
-    }
-
-    #[test]
-    fn a_driver_that_loses_a_second_lead_is_still_counted_on() {
-        let mut lamp = green_lamp();
-        assert!(lamp.begin_write(RED, ms(1_500)));
-        lamp.acknowledge(RED);
-        for now in [2_000, 2_250] {
-            lamp.follow(leading(5, 2_100), 0, ms(now));
-            assert!(lamp.is_counted_on() && !lamp.tenure(ms(now)).repeats);
-        }
-        lamp.follow(relieved(6, 0b1), 0, ms(2_300));
-        assert!(!lamp.is_counted_on());
     }
 
     #[test]

@@ -11,7 +11,6 @@
 mod cells;
 mod driver;
 mod findings;
-mod heartbeat;
 mod inputs;
 mod lamp;
 mod ledger;
@@ -40,7 +39,7 @@ pub use linker::{
     LinkId, LinkLimit, LinkedInput, Linker, Producer, Relayed, SourceTick, Telling, Trunk,
 };
 pub(crate) use outputs::Outputs;
-pub use pulse::{Pulse, UNITS_TOLD_APART, Wiring};
+pub use pulse::{Pulse, Wiring};
 pub(crate) use reports::{CHALLENGE_BYTES, report_bytes};
 pub use role::{Role, sample_role};
 pub use scanner::{LONGEST_SILENCE, Scanner, Written, latest_points};

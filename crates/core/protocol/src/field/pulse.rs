@@ -7,15 +7,10 @@
 //! Several drivers may follow one stream, each for a lamp of its own. So a stream counts as written
 //! only once all of them have written it, and that relieves the other host only if its drivers have
 //! the same [`Wiring`].
-//!
-//! A driver whose device has one watchdog for several lamps also *vouches*: it shows when it
-//! was last able to put out whatever it has lit, but for the *units* that it *doubts*. Both hosts
-//! number a controller's units alike: by the wiring of their drivers, and then by their names.
 
 use super::cells::{Shape, put_time, take_time};
-use super::heartbeat::heartbeat;
 use super::{LEASE, MAX_DRIVERS, PROBATION, Role};
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec;
 use alloc::vec::Vec;
 use core::iter::Sum;
@@ -31,7 +26,7 @@ const WORDS: usize = 16;
 pub(super) const STREAMS_PER_PULSE: usize = WORDS * Lamps::BITS;
 
 pub(super) fn pulse_bytes(streams: usize) -> usize {
-    (7 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
+    (6 + streams.div_ceil(Lamps::BITS).min(WORDS)) * MAX_VARINT
 }
 
 /// A digest of some lamps, in any order.
@@ -53,20 +48,6 @@ impl Sum for Wiring {
     }
 }
 
-/// If a controller has more units, several doubts together can make a sound one seem doubted.
-pub const UNITS_TOLD_APART: usize = Lamps::DOUBT_BITS as usize - 1;
-
-/// The two bits that stand for a controller's unit among its doubts. Each of the first [`UNITS_TOLD_APART`] has a bit that no
-/// other of them has.
-fn mark(number: u16) -> u16 {
-    const BITS: u32 = Lamps::DOUBT_BITS;
-    let mut pairs = (0..BITS).flat_map(|a| (a + 1..BITS).map(move |b| 1 << a | 1 << b));
-    pairs.nth((u32::from(number) % (BITS * (BITS - 1) / 2)) as usize).expect("there are so many")
-}
-
-/// Any further units of one driver share their numbers with these.
-const MOST_UNITS: usize = u64::BITS as usize;
-
 /// A driver's end. It must be the only one in its seat.
 #[derive(Clone, Debug)]
 pub struct Pulse {
@@ -75,10 +56,6 @@ pub struct Pulse {
     /// By their places among the controller's streams.
     streams: BTreeMap<usize, Followed>,
     next_at: Duration,
-    vouched: Duration,
-    units: BTreeSet<u8>,
-    doubts: u64,
-    is_shut_out: bool,
     margin: Duration,
 }
 
@@ -99,11 +76,6 @@ struct Shown {
     /// The last epoch in which it has written any, and those that it has not written in that one.
     epoch: u64,
     unwritten: u64,
-    /// Zero for a driver that need not vouch.
-    vouched: Duration,
-    /// How many units it has, and a bit for each that it doubts.
-    units: u16,
-    doubts: u64,
     /// The age at which its lamps fall.
     limit_ms: u32,
 }
@@ -111,9 +83,6 @@ struct Shown {
 impl Shown {
     fn put(self, lamps: &Places, out: &mut Vec<u8>) {
         put_time(out, self.until);
-        put_time(out, self.vouched);
-        out.put(u32::from(self.units));
-        out.put(self.doubts);
         out.put(self.limit_ms);
         let words = lamps.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1);
         let numbers = [self.wiring.0, self.followed, self.epoch, self.unwritten];
@@ -123,9 +92,6 @@ impl Shown {
     fn take(mut bytes: &[u8]) -> Option<(Self, Places)> {
         let shown = Self {
             until: take_time(&mut bytes)?,
-            vouched: take_time(&mut bytes)?,
-            units: bytes.number::<u32>()?.min(MOST_UNITS as u32) as u16,
-            doubts: bytes.number()?,
             limit_ms: bytes.number()?,
             wiring: Wiring(bytes.number()?),
             followed: bytes.number()?,
@@ -138,9 +104,8 @@ impl Shown {
 
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
-        let (cells, (streams, next_at, vouched)) = (shape.pulse_cells(seat), Default::default());
-        let (units, doubts, is_shut_out, margin) = Default::default();
-        Self { seat, cells, streams, next_at, vouched, units, doubts, is_shut_out, margin }
+        let (cells, (streams, next_at, margin)) = (shape.pulse_cells(seat), Default::default());
+        Self { seat, cells, streams, next_at, margin }
     }
 
     /// Takes on the controller's stream number `place`. One with a safe value or a place is a lamp. One
@@ -155,31 +120,6 @@ impl Pulse {
         if let Some(stream) = self.streams.get_mut(&place).filter(|it| it.epoch != epoch) {
             (stream.epoch, self.next_at) = (epoch, Duration::ZERO);
         }
-    }
-
-    /// When the driver last vouched, for the next [`Self::show`]. None if it need not.
-    pub fn set_vouched(&mut self, time: Option<Duration>) {
-        self.vouched = time.map_or(Duration::ZERO, |it| it.max(Duration::from_millis(1)));
-    }
-
-    /// For the units that show a stream that it has [added](Self::add). They must follow from its wiring.
-    pub fn add_units(&mut self, units: &BTreeSet<u8>) {
-        self.units.extend(units);
-    }
-
-    /// The units for which it does not vouch.
-    pub fn set_doubts(&mut self, doubted: &BTreeSet<u8>) {
-        let numbers = doubted.iter().filter_map(|&unit| self.number(unit));
-        self.doubts = numbers.fold(0, |all, number| all | 1 << number);
-    }
-
-    fn number(&self, unit: u8) -> Option<u16> {
-        self.units.iter().position(|&it| it == unit).map(|it| (it % MOST_UNITS) as u16)
-    }
-
-    /// A driver that is shut out of its device serves no lamp.
-    pub fn set_shut_out(&mut self, is_shut_out: bool) {
-        self.is_shut_out = is_shut_out;
     }
 
     /// How long before the age limit it puts a lamp out.
@@ -205,14 +145,11 @@ impl Pulse {
             streams.fold(0, |all, (&place, _)| all | 1 << Lamps::bit(place))
         };
         let mut lamps = vec![Places::default(); self.cells.len()];
-        for (&place, _) in self.streams.iter().filter(|(_, it)| it.is_lamp && !self.is_shut_out) {
+        for (&place, _) in self.streams.iter().filter(|(_, it)| it.is_lamp) {
             lamps.as_flattened_mut()[place / Lamps::BITS] |= 1 << Lamps::bit(place);
         }
         let shown = Shown {
             until: self.next_at + (max_age / 2).max(2 * LEASE),
-            vouched: self.vouched,
-            units: self.units.len().min(MOST_UNITS) as u16,
-            doubts: self.doubts,
             limit_ms: max_age.saturating_sub(self.margin).as_millis().min(u16::MAX.into()) as u32,
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
@@ -231,13 +168,6 @@ impl Pulse {
     pub fn view(&self, role: Role, place: usize) -> Role {
         let is_wired = self.streams.get(&place).is_some_and(|it| it.wiring.is_some());
         Role { alike: role.alike & u16::from(is_wired) << self.seat, ..role }
-    }
-
-    /// When this driver's counterpart on the other host last vouched for this `unit`, if the role says so.
-    pub fn other_vouched(&self, role: Role, unit: u8) -> Option<Duration> {
-        let mark = mark(role.first_units[self.seat] + self.number(unit)?);
-        let is_doubted = role.other.doubts & mark == mark;
-        (role.vouched_seats >> self.seat & 1 == 1 && !is_doubted).then_some(role.vouched)
     }
 }
 
@@ -316,57 +246,18 @@ impl Pulses {
         (0..shape.streams).map(|place| self.limits(place).count())
     }
 
-    /// The streams that all of their drivers have written in this epoch, and vouch for if they must. The
-    /// epoch is 0 for an instance that does not lead, whose drivers only vouch.
-    pub fn written(&self, epoch: u64, now: Duration) -> Lamps {
-        let (mut followed, mut unwritten) = (0, 0);
-        let vouches = |shown: &Shown| !shown.vouched.is_zero() && now < shown.vouched + LEASE;
-        let vouched = self.alive().filter(|it| vouches(&it.shown)).map(|it| it.shown.vouched).min();
-        if epoch == 0 && vouched.is_none() {
+    /// The streams that all of their drivers have written in this epoch, which is 0 for an instance that does not lead.
+    pub fn written(&self, epoch: u64) -> Lamps {
+        if epoch == 0 {
             return Lamps::default();
         }
+        let (mut followed, mut unwritten) = (0, 0);
         for Seat { shown, .. } in self.alive() {
             followed |= shown.followed;
-            unwritten |= match epoch {
-                _ if !shown.vouched.is_zero() && !vouches(shown) => shown.followed,
-                0 => 0,
-                _ if shown.epoch == epoch => shown.unwritten,
-                _ => shown.followed,
-            };
+            unwritten |= if shown.epoch == epoch { shown.unwritten } else { shown.followed };
         }
         let Wiring(wiring) = self.alive().map(|seat| seat.shown.wiring).sum();
-        Lamps {
-            epoch,
-            streams: followed & !unwritten,
-            wiring,
-            heartbeat: vouched.map_or(0, heartbeat),
-            doubts: self.doubts(),
-        }
-    }
-
-    fn doubts(&self) -> u16 {
-        let mut marks = 0;
-        for seat in self.alive().filter(|it| it.shown.doubts != 0) {
-            let first = self.first_unit(seat, false);
-            let doubted = (0..seat.shown.units).filter(|it| seat.shown.doubts >> it & 1 == 1);
-            marks = doubted.fold(marks, |all, it| all | mark(first + it));
-        }
-        marks
-    }
-
-    fn first_unit(&self, own: &Seat, has_silent: bool) -> u16 {
-        let earlier =
-            self.counted(has_silent).filter(|it| it.1.shown.wiring.0 < own.shown.wiring.0);
-        earlier.map(|it| it.1.shown.units).sum()
-    }
-
-    /// The number by which the other host knows each seat's first unit, if the seat is [alike](Self::alike).
-    pub fn first_units(&self, other: Lamps) -> [u16; MAX_DRIVERS] {
-        let (mut firsts, has_silent) = ([0; MAX_DRIVERS], !self.has_wiring(false, other));
-        for (number, seat) in self.counted(has_silent) {
-            firsts[number] = self.first_unit(seat, has_silent);
-        }
-        firsts
+        Lamps { epoch, streams: followed & !unwritten, wiring }
     }
 
     fn counted(&self, has_silent: bool) -> impl Iterator<Item = (usize, &Seat)> {
@@ -388,63 +279,12 @@ impl Pulses {
         }
         alike
     }
-
-    /// Those of these seats whose counterparts vouch. A stream is noted only while all its drivers do.
-    pub fn vouched_for(&self, other: Lamps) -> u16 {
-        let seats = self.seats[..self.used].iter().enumerate();
-        let noted = seats.filter(|(_, seat)| seat.shown.followed & other.streams != 0);
-        noted.fold(0, |all, (number, _)| all | 1 << number) & self.alike(other)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::field::Lamp;
-
-    /// The units that seem doubted to a host whose drivers of four units each sit in the opposite order.
-    fn seemingly_doubted(count: u64, dead: u64) -> u64 {
-        let (shape, devices) = (Shape { inputs: 0, streams: 1, links: 0 }, count.div_ceil(4));
-        let host = |order: &dyn Fn(u64) -> u64| {
-            let mut pulses = Pulses { used: devices as usize, ..Pulses::new(shape) };
-            for (device, seat) in (0..devices).map(order).zip(&mut pulses.seats) {
-                let (wiring, units) = (Wiring(1 + device), (count - 4 * device).min(4) as u16);
-                let doubts = dead >> (4 * device) & 15;
-                (seat.shown, seat.is_alive) = (Shown { wiring, units, doubts, ..seat.shown }, true);
-            }
-            pulses
-        };
-        let other = host(&|seat| devices - 1 - seat).written(1, Duration::ZERO);
-        let first_units = host(&|seat| seat).first_units(other);
-        let role = Role { other, first_units, vouched_seats: u16::MAX, ..Role::default() };
-        let is_doubted = |&unit: &u64| {
-            let mut pulse = Pulse::new(shape, unit as usize / 4);
-            pulse.add_units(&[3, 7, 8, 200].into());
-            pulse.other_vouched(role, [3, 7, 8, 200][unit as usize % 4]).is_none()
-        };
-        (0..count).filter(is_doubted).fold(0, |all, unit| all | 1 << unit)
-    }
-
-    #[test]
-    fn any_of_thirteen_units_or_one_of_many_are_doubted_and_no_other() {
-        let most = UNITS_TOLD_APART as u64;
-        (0..1 << most).for_each(|dead| assert_eq!(seemingly_doubted(most, dead), dead));
-        (0..64).for_each(|unit| assert_eq!(seemingly_doubted(64, 1 << unit), 1 << unit));
-    }
-
-    #[test]
-    fn no_doubt_is_lost_among_many_units() {
-        for dead in
-            (1..2_000_u64).map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15) & it << (it % 53))
-        {
-            assert_eq!(seemingly_doubted(64, dead) & dead, dead);
-        }
-    }
-
-    #[test]
-    fn one_more_unit_than_are_told_apart_can_seem_doubted() {
-        assert_ne!(seemingly_doubted(UNITS_TOLD_APART as u64 + 1, 3), 3);
-    }
 
     /// Whether a standby's new driver writes its lamp within 2 s, if its host has so many of the leader's two drivers.
     fn is_written_beside_a_leader(drivers: usize) -> bool {
@@ -458,7 +298,7 @@ mod tests {
             }
             pulses
         };
-        let other = host(2).written(2, Duration::ZERO);
+        let other = host(2).written(2);
         let role = Role { other, alike: host(drivers).alike(other), ..Role::default() };
         let (mut pulse, mut lamp) = (Pulse::new(shape, 0), Lamp::new(ms(500), Duration::ZERO));
         pulse.add(0, true, Some(Wiring(1)));

@@ -5,12 +5,8 @@
 //!   new leader's driver --pulse cell----> its instance --note--> recorders
 //!   old leader's driver <--role cell----- its instance <--note-----'
 //! ```
-//!
-//! A [heartbeat](super::heartbeat) takes that path in both directions.
 
-use super::MAX_DRIVERS;
 use super::cells::{ROLE, put_time, take_time};
-use super::heartbeat::Heard;
 use super::pulse::Pulses;
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -18,7 +14,7 @@ use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
 use quorum::{Epoch, Lamps, SEATS, Writer, WriterPhase};
 
-pub(super) const ROLE_BYTES: usize = 9 * MAX_VARINT;
+pub(super) const ROLE_BYTES: usize = 6 * MAX_VARINT;
 
 /// The default is that of an instance that knows nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,11 +26,6 @@ pub struct Role {
     pub other: Lamps,
     /// The seats of the drivers for whose very lamps that holds, one bit each.
     pub alike: u16,
-    /// When the other instance's drivers last vouched for their lamps, and the seats whose counterparts did.
-    pub vouched: Duration,
-    pub vouched_seats: u16,
-    /// For each of those seats, the number of its first unit among the other instance's doubts.
-    pub first_units: [u16; MAX_DRIVERS],
 }
 
 impl Role {
@@ -42,11 +33,8 @@ impl Role {
     pub const SOLE: Self = Self {
         epoch: 0,
         leads_until: Duration::MAX,
-        other: Lamps { epoch: 0, streams: 0, wiring: 0, heartbeat: 0, doubts: 0 },
+        other: Lamps { epoch: 0, streams: 0, wiring: 0 },
         alike: 0,
-        vouched: Duration::ZERO,
-        vouched_seats: 0,
-        first_units: [0; MAX_DRIVERS],
     };
 
     pub(super) fn put(self, out: &mut Vec<u8>) {
@@ -55,12 +43,7 @@ impl Role {
         out.put(self.other.epoch);
         out.put(self.other.streams);
         out.put(self.other.wiring);
-        out.put(u32::from(self.other.doubts));
         out.put(u32::from(self.alike));
-        put_time(out, self.vouched);
-        out.put(u32::from(self.vouched_seats));
-        let seats = (u16::BITS - self.vouched_seats.leading_zeros()) as usize;
-        self.first_units[..seats].iter().for_each(|&it| out.put(u32::from(it)));
     }
 }
 
@@ -68,17 +51,8 @@ impl Role {
 pub fn sample_role(port: &mut impl Port) -> Option<Role> {
     let mut bytes = port.news(ROLE)?;
     let (epoch, leads_until) = (bytes.number()?, take_time(&mut bytes)?);
-    let other = Lamps {
-        epoch: bytes.number()?,
-        streams: bytes.number()?,
-        wiring: bytes.number()?,
-        heartbeat: 0,
-        doubts: bytes.number::<u32>()? as u16,
-    };
-    let (alike, vouched) = (bytes.number::<u32>()? as u16, take_time(&mut bytes)?);
-    let vouched_seats = bytes.number::<u32>()? as u16;
-    let first_units = core::array::from_fn(|_| bytes.number::<u32>().unwrap_or(0) as u16);
-    Some(Role { epoch, leads_until, other, alike, vouched, vouched_seats, first_units })
+    let other = Lamps { epoch: bytes.number()?, streams: bytes.number()?, wiring: bytes.number()? };
+    Some(Role { epoch, leads_until, other, alike: bytes.number::<u32>()? as u16 })
 }
 
 /// It orders the two instances' epochs, which may have the same counter. Past the last number, no
@@ -93,7 +67,6 @@ pub(super) struct Lead {
     /// Each recorder's last echo of a beat, and a time before that or its promise came.
     echoes: [(u8, Duration); SEATS],
     have_promised: [bool; SEATS],
-    heartbeats: [Heard; SEATS],
     last_trigger: Duration,
     /// Its epoch is 0 while the instance does not run.
     pub written: Lamps,
@@ -111,11 +84,8 @@ impl Lead {
                 *last = (echo, last_trigger);
             }
         }
-        for (heard, count) in self.heartbeats.iter_mut().zip(log.other_heartbeats()) {
-            heard.hear(count, last_trigger);
-        }
         let epoch = if log.phase() == WriterPhase::Running { number(log.epoch()) } else { 0 };
-        self.written = pulses.written(epoch, now);
+        self.written = pulses.written(epoch);
         self.led = self.led.max(epoch);
     }
 
@@ -128,21 +98,6 @@ impl Lead {
         let noted = log.other_note().map(|note| note.lamps).unwrap_or_default();
         // The recorders keep the last note of an instance that has died.
         let other = if noted.epoch > self.led { noted } else { Lamps::default() };
-        let other = Lamps { doubts: noted.doubts, ..other };
-        let mut heartbeats = self.heartbeats.map(|it| it.at);
-        heartbeats.sort_unstable();
-        let vouched = heartbeats[1];
-        let vouched_seats = if vouched.is_zero() { 0 } else { pulses.vouched_for(noted) };
-        let first_units =
-            if vouched_seats == 0 { Default::default() } else { pulses.first_units(noted) };
-        Role {
-            epoch,
-            leads_until,
-            other,
-            alike: pulses.alike(other),
-            vouched,
-            vouched_seats,
-            first_units,
-        }
+        Role { epoch, leads_until, other, alike: pulses.alike(other) }
     }
 }

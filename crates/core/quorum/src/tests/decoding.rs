@@ -32,8 +32,6 @@ fn the_largest_of_everything_fits() {
         epoch: crate::Lamps::LAST_EPOCH,
         streams: most,
         wiring: (1 << crate::Lamps::WIRING_BITS) - 1,
-        heartbeat: u8::MAX,
-        doubts: (1 << crate::Lamps::DOUBT_BITS) - 1,
     };
     let note = crate::Note {
         lacks: crate::Lacks { inputs: crate::Lacks::MOST_INPUTS, lamps: crate::Lacks::MOST_LAMPS },

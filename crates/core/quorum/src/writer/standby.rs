@@ -84,17 +84,9 @@ impl Writer {
         self.statuses.iter().flatten().map(|status| status.note)
     }
 
-    /// The other instance's [heartbeat](crate::Lamps::heartbeat), as each recorder last passed it on.
-    #[inline]
-    pub fn other_heartbeats(&self) -> [u8; SEATS] {
-        self.statuses.each_ref().map(|it| it.as_ref().map_or(0, |it| it.note.lamps.heartbeat))
-    }
-
     #[inline]
     pub(super) fn agreed_note(&self) -> Option<Note> {
-        shown_twice(
-            self.statuses.each_ref().map(|it| it.as_ref().map(|it| it.note.without_heartbeat())),
-        )
+        shown_twice(self.statuses.each_ref().map(|it| it.as_ref().map(|it| it.note)))
     }
 
     /// The last beat that each recorder has echoed. Without a standby there are none.

@@ -10,7 +10,6 @@ use crate::catalogue::Signal;
 use crate::driver::Names;
 use crate::lamps::{News, fallback};
 use crate::{Error, Output, Stream, Tenure};
-use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
@@ -30,8 +29,6 @@ pub(crate) struct Followed {
     /// How many of the streams have been found fit for a handover.
     checked: usize,
     pub ties: Vec<Tie>,
-    /// When this driver last vouched for its lamps.
-    vouched: Option<Duration>,
     /// The margin with which it last asked what was due.
     margin: Duration,
     /// How many starts of the host it has joined.
@@ -50,7 +47,6 @@ pub(crate) struct Listener {
     pub tie: Option<usize>,
     /// Where its lamp is, if the program has said so.
     wiring: Option<Wiring>,
-    units: BTreeSet<u8>,
     /// The epoch for which it has been written, until the other host may count on that.
     unreported: Option<u64>,
     /// Whether what it last wrote was live.
@@ -112,10 +108,6 @@ impl Channel {
         self.streams.get(name).is_some()
     }
 
-    pub fn nearest_stream(&self, name: &str) -> trace::Hint {
-        self.streams.hint(name)
-    }
-
     pub fn listen(&mut self, name: &str) -> Result<Stream, Error> {
         self.follow(self.streams.find(name)?)
     }
@@ -128,34 +120,11 @@ impl Channel {
         self.followed.has_no_lamps = true;
     }
 
-    pub fn wire(
-        &mut self,
-        Stream(number): Stream,
-        unit: Option<u8>,
-        place: impl Hash,
-    ) -> Result<(), Error> {
+    pub fn wire(&mut self, Stream(number): Stream, place: impl Hash) -> Result<(), Error> {
         let (listener, signal) = parts(&mut self.streams.entries[number]);
-        listener.units.extend(unit);
-        let new = Wiring::of_place(hash((&signal.column.name, unit, place)));
+        let new = Wiring::of_place(hash((&signal.column.name, place)));
         listener.wiring = Some(listener.wiring.into_iter().chain([new]).sum());
         self.join(number)
-    }
-
-    pub fn is_sole(&self, Stream(number): Stream) -> bool {
-        match self.streams.entries[number].places[..] {
-            [] => false,
-            [(port, _)] => !self.host.port(port).is_paired,
-            _ => true,
-        }
-    }
-
-    pub fn may_be_elsewhere(&self, Stream(number): Stream) -> bool {
-        self.host.catalogue().may_be_elsewhere(self.streams.name(number), self.host.scope.instance)
-    }
-
-    pub fn stream_controller(&self, Stream(number): Stream) -> Option<&str> {
-        let &(port, _) = self.streams.entries[number].places.first()?;
-        Some(&self.host.port(port).controller)
     }
 
     pub fn catalogue(&self) -> &crate::catalogue::Catalogue {
@@ -164,11 +133,6 @@ impl Channel {
 
     pub fn max_age(&self) -> Duration {
         Duration::from_millis(self.host.catalogue().max_age_ms)
-    }
-
-    pub fn planned_age(&self, Stream(number): Stream) -> Duration {
-        let place = self.streams.entries[number].places.first();
-        Duration::from_millis(place.map_or(0, |&(port, place)| self.host.port(port).ages_ms[place]))
     }
 
     pub fn sample(&mut self) -> Result<(), Error> {
@@ -184,58 +148,10 @@ impl Channel {
         due(&mut listener.lamp, signal, SIDE.now(), margin)
     }
 
-    pub fn due_together(
-        &mut self,
-        streams: &[Stream],
-        margin: Duration,
-        is_owed: bool,
-    ) -> Option<Vec<Output>> {
-        self.followed.margin = margin;
-        let (now, mut is_due) = (SIDE.now(), false);
-        let outputs = Vec::from_iter(streams.iter().map(|&Stream(number)| {
-            let (Listener { lamp, .. }, signal) = parts(&mut self.streams.entries[number]);
-            is_due |= due(lamp, signal, now, margin).is_some() || is_owed && lamp.is_counted_on();
-            judge(lamp, signal, now + margin)
-        }));
-        is_due.then_some(outputs)
-    }
-
     pub fn tenure(&self, Stream(number): Stream) -> Tenure {
         let listener = self.streams.entries[number].state.as_ref().expect(GIVEN_OUT);
         let tenure = listener.lamp.tenure(SIDE.now());
-        let (leads_until, is_undecided) = (tenure.leads_until, tenure.is_undecided);
-        Tenure { epoch: tenure.epoch, repeats: tenure.repeats, leads_until, is_undecided }
-    }
-
-    pub fn vouch(&mut self, time: Option<Duration>, doubted: &BTreeSet<u8>) {
-        self.followed.vouched = time;
-        for &port in &self.followed.ports {
-            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.set_doubts(doubted));
-        }
-    }
-
-    pub fn set_shut_out(&mut self, is_shut_out: bool) {
-        for &port in &self.followed.ports {
-            self.links[port].pulse.iter_mut().for_each(|pulse| pulse.set_shut_out(is_shut_out));
-        }
-    }
-
-    pub fn may_come(&self, name: &str) -> bool {
-        !self.host.catalogue().has_all_streams
-            && !self.has_stream(name)
-            && matches!(self.input(name), Err(Error::Unknown { .. }))
-    }
-
-    pub fn hear_other(&mut self) {
-        self.followed.ports.iter().for_each(|&port| self.links[port].sample_role());
-    }
-
-    pub fn other_vouched(&self, stream: Stream, unit: u8) -> Option<Duration> {
-        self.links[self.port_of(stream)?].other_vouched(unit)
-    }
-
-    fn port_of(&self, Stream(number): Stream) -> Option<usize> {
-        Some(self.streams.entries[number].places.first()?.0)
+        Tenure { repeats: tenure.repeats, leads_until: tenure.leads_until }
     }
 
     pub fn starts(&self) -> u64 {
@@ -367,11 +283,7 @@ impl Channel {
         let (max_age, host, streams) = (self.max_age(), &self.host, &mut self.streams);
         for &port in &ports {
             if !self.followed.is_pulse_withheld {
-                self.links[port].show_pulse(
-                    began,
-                    (max_age, self.followed.margin),
-                    self.followed.vouched,
-                );
+                self.links[port].show_pulse(began, (max_age, self.followed.margin));
             }
             self.links[port].sample_role();
         }
@@ -472,7 +384,6 @@ impl Channel {
                 told,
                 tie: None,
                 wiring: None,
-                units: BTreeSet::new(),
                 unreported: None,
                 is_lit: false,
                 fell,
@@ -486,7 +397,7 @@ impl Channel {
     fn join(&mut self, number: usize) -> Result<(), Error> {
         (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
         let Entry { signal, places, state, .. } = &self.streams.entries[number];
-        let &Listener { wiring, ref units, .. } = state.as_ref().expect(GIVEN_OUT);
+        let &Listener { wiring, .. } = state.as_ref().expect(GIVEN_OUT);
         let is_lamp = signal.safe.is_some() || wiring.is_some();
         // A driver that serves both instances hands nothing over.
         let wiring = wiring.filter(|_| places.len() == 1);
@@ -497,8 +408,6 @@ impl Channel {
             self.links[port].listen(&self.host, port)?;
             if !self.followed.has_no_lamps {
                 self.links[port].serve(&self.host, port, place, is_lamp, wiring)?;
-                let pulse = self.links[port].pulse.iter_mut().filter(|_| wiring.is_some());
-                pulse.for_each(|pulse| pulse.add_units(units));
             }
         }
         Ok(())
@@ -508,8 +417,6 @@ impl Channel {
     pub(crate) fn restart_lamps(&mut self, is_same_run: bool) -> Result<(), Error> {
         let max_age = self.max_age();
         self.followed.starts += 1;
-        // The doubts that went with its last word have gone with the pulses.
-        self.followed.vouched = self.followed.vouched.and(Some(Duration::ZERO));
         self.followed.ties.iter_mut().for_each(Tie::clear);
         for &number in &self.followed.streams {
             let (listener, _) = parts(&mut self.streams.entries[number]);

@@ -128,14 +128,8 @@ impl Link {
             || self.pulse.as_ref().is_some_and(|it| it.is_due(now))
     }
 
-    pub fn show_pulse(
-        &mut self,
-        now: Duration,
-        (max_age, margin): (Duration, Duration),
-        vouched: Option<Duration>,
-    ) {
+    pub fn show_pulse(&mut self, now: Duration, (max_age, margin): (Duration, Duration)) {
         if let Some((pulse, cells)) = self.pulse.as_mut().zip(self.port.as_mut()) {
-            pulse.set_vouched(vouched);
             pulse.set_margin(margin);
             pulse.show(cells, now, max_age);
         }
@@ -143,10 +137,6 @@ impl Link {
 
     pub fn sample_role(&mut self) {
         self.role = self.port.as_mut().and_then(sample_role).unwrap_or(self.role);
-    }
-
-    pub fn other_vouched(&self, unit: u8) -> Option<Duration> {
-        self.pulse.as_ref()?.other_vouched(self.role, unit)
     }
 
     pub fn role(&self, place: usize) -> Role {

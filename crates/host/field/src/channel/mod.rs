@@ -91,15 +91,6 @@ impl Channel {
         Ok(self.inputs.matching(pattern)?.into_iter().map(Input).collect())
     }
 
-    pub fn controller(&self, Input(number): Input) -> Option<&str> {
-        let &(port, _) = self.inputs.entries[number].places.first()?;
-        Some(&self.host.port(port).controller)
-    }
-
-    pub fn is_sole_source(&self, Input(number): Input) -> bool {
-        !matches!(self.inputs.entries[number].places[..], [(port, _)] if self.host.port(port).is_paired)
-    }
-
     pub fn take_notices(&mut self) -> Vec<Error> {
         std::mem::take(&mut self.notices)
     }

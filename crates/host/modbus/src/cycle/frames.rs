@@ -1,7 +1,7 @@
 //! Requests and answers as bytes. The library does not check that an answer fits its request.
 
+use crate::layout::Span;
 use crate::map::Table;
-use crate::requests::Span;
 use rmodbus::client::ModbusRequest;
 
 /// A frame's bytes before its unit: transaction, protocol and length.

@@ -1,9 +1,9 @@
 //! When the cycle opens its connection, and when it gives that up.
 
-use super::{Action, Cycle, Head, Image};
+use super::{Action, Cycle, Image};
 use std::time::Duration;
 
-/// The wait between connections that bring no answer, while no lamp is lit.
+/// The wait between connections that bring no answer, once the watchdog has put the lamps out.
 const RETRY: Duration = Duration::from_millis(100);
 /// Each failure doubles the wait for the device to accept, up to this.
 const SLOWEST_ACCEPT: Duration = Duration::from_secs(2);
@@ -27,12 +27,13 @@ impl Cycle {
             _ if self.is_ending && !self.is_needed(now, image) => Action::End,
             Link::Closed { until } if now < until => Action::Wait(until),
             Link::Closed { .. } if self.is_needed(now, image) => {
-                let longer = self.timing.timeout * (1 << self.failures.saturating_sub(1).min(11));
-                let patience = longer.min(SLOWEST_ACCEPT).max(self.timing.timeout);
+                let longer =
+                    self.plan.timing.timeout * (1 << self.failures.saturating_sub(1).min(11));
+                let patience = longer.min(SLOWEST_ACCEPT).max(self.plan.timing.timeout);
                 self.link = Link::Connecting { until: now + patience };
                 Action::Connect
             }
-            Link::Closed { .. } => Action::Wait(now + self.timing.period),
+            Link::Closed { .. } => Action::Wait(now + self.plan.timing.period),
             Link::Connecting { until } if now < until => Action::Wait(until),
             Link::Connecting { .. } => {
                 self.note_closed("it does not accept in time", now, image);
@@ -42,7 +43,7 @@ impl Cycle {
             Link::Open { .. } if self.is_connection_silent(now) => {
                 // A unit that has not timed out must not wait for the others to do so again.
                 let mut order = std::mem::take(&mut self.order);
-                order.sort_by_key(|&block| self.units.is_silent(self.unit_of(block)));
+                order.sort_by_key(|&block| self.units.is_silent(self.plan.blocks[block]));
                 self.order = order;
                 self.plan.scans.sort_by_key(|&unit| self.units.is_silent(unit));
                 self.has_fallen_silent = true;
@@ -60,16 +61,21 @@ impl Cycle {
         self.failures > 0 || self.has_fallen_silent
     }
 
+    /// Whether the device has had every request of this connection, and at least one.
+    pub(super) fn is_caught_up(&self) -> bool {
+        matches!(self.link, Link::Open { has_worked: true, .. }) && self.unanswered.is_empty()
+    }
+
     fn is_used_up(&self, requests: u32) -> bool {
-        let is_settled = self.unanswered.is_empty() || self.timing.has_short_connections();
-        is_settled && self.timing.renewal().is_some_and(|most| requests >= most)
+        let is_settled = self.unanswered.is_empty() || self.plan.timing.has_short_connections();
+        is_settled && self.plan.timing.renewal().is_some_and(|most| requests >= most)
     }
 
     fn is_connection_silent(&self, now: Duration) -> bool {
-        let units = self.timing.units as usize;
+        let units = self.plan.timing.units as usize;
         self.unanswered.len() >= units
             || !self.unanswered.is_empty() && self.units.has_lost_the_last(units)
-            || self.unanswered.first().is_some_and(|&sent| now >= sent + self.timing.silence())
+            || self.unanswered.first().is_some_and(|&sent| now >= sent + self.plan.timing.silence())
     }
 
     pub(super) fn close(&mut self, until: Duration) -> Action<'static> {
@@ -103,7 +109,7 @@ impl Cycle {
         self.failures = self.failures.saturating_add(1);
         let wait = match self.failures {
             ..=2 => Duration::ZERO,
-            _ if self.plan.heads.iter().any(Head::is_lit) => self.timing.period,
+            _ if now < self.answered + self.plan.timing.watchdog => self.plan.timing.period,
             _ => RETRY,
         };
         self.close(now + wait);

@@ -1,6 +1,5 @@
 //! Which units of a device have timed out, and whose turn the spare slot is.
 
-use super::heads::Watchdog;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -22,7 +21,6 @@ struct Unit {
     strays: [bool; 2],
     /// It is not read before then, so that the true answer after a stray one finds no request.
     quiet_until: Duration,
-    watchdog: Watchdog,
 }
 
 impl Units {
@@ -41,10 +39,6 @@ impl Units {
 
     pub fn may_read(&self, unit: u8, now: Duration) -> bool {
         self.states.get(&unit).is_none_or(|it| now >= it.quiet_until)
-    }
-
-    pub(super) fn watchdog(&mut self, unit: u8) -> &mut Watchdog {
-        &mut self.states.entry(unit).or_default().watchdog
     }
 
     pub fn note_stray(&mut self, unit: u8, is_write: bool) {

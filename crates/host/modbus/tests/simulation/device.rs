@@ -28,7 +28,6 @@ pub struct Request {
     pub connection: u64,
     pub unit: u8,
     pub address: u16,
-    pub count: u16,
     /// Empty for a read.
     pub words: Vec<u16>,
     frame: Vec<u8>,
@@ -38,8 +37,8 @@ impl Request {
     pub fn parse(frame: &[u8], at: u64, connection: u64) -> Self {
         let word = |at: usize| u16::from_be_bytes([frame[at], frame[at + 1]]);
         let words = (13..frame.len()).step_by(2).map(word).collect();
-        let (unit, address, count) = (frame[6], word(8), word(10));
-        Self { at, connection, unit, address, count, words, frame: frame.to_vec() }
+        let (unit, address) = (frame[6], word(8));
+        Self { at, connection, unit, address, words, frame: frame.to_vec() }
     }
 
     pub fn is_write(&self) -> bool {
@@ -58,7 +57,7 @@ impl Request {
     fn answer(&self) -> Vec<u8> {
         match self.is_write() {
             true => self.reply(16, &self.frame[8..12]),
-            false => self.reply(4, &[2, self.frame[8], self.frame[9]]),
+            false => self.reply(self.frame[7], &[2, self.frame[8], self.frame[9]]),
         }
     }
 

@@ -2,10 +2,8 @@
 
 use crate::device::Fault;
 use crate::world::*;
-use modbus::cycle::Duty;
 
-const NO_LEAD: Duty = Duty::Answer { is_due: false };
-/// A serial line whose gateway waits for seconds. The loader accepts it only under a limit that covers its margin.
+/// A serial line whose gateway waits for seconds. The loader accepts it only under a limit that covers its watchdog.
 const SLOW_LINE: Map = Map { units: 3, reads: 0, timeout: 4_000, ..GATEWAY };
 
 /// Returns when the next write of Green has met the fault.
@@ -25,7 +23,7 @@ fn assert_falls_for_a_train(world: &mut World) {
 #[test]
 fn dead_units_on_a_slow_serial_line_keep_no_other_units_green_on() {
     for (dead, answer, own_timeout) in [(1..2, 1, 3_000), (1..3, 1, 3_000), (1..2, 60, 3_950)] {
-        let mut world = World::new(Map { answer, writes: 2, ..SLOW_LINE });
+        let mut world = World::new(Map { answer, ..SLOW_LINE });
         (world.device.own_timeout, world.device.reports_absence) = (own_timeout, true);
         world.device.dead.extend(dead);
         world.run(200);
@@ -92,12 +90,12 @@ fn reads_that_hang_keep_no_green_on() {
 #[test]
 fn forty_slow_relays_all_fall_in_time_whenever_the_stall_comes() {
     for start in (0..4_000).step_by(130) {
-        let map = Map { writes: 40, heads: 1, reads: 0, answer: 40, ..DEVICE };
+        let map = Map { units: 40, heads: 1, reads: 0, answer: 40, ..DEVICE };
         let mut world = World::cold(map, 200);
         // A relay answers at once unless it has to move.
         let mut relays = [RED; 40];
         world.misbehave(move |it| {
-            let last = std::mem::replace(&mut relays[usize::from(it.address / 200)], it.words[0]);
+            let last = std::mem::replace(&mut relays[usize::from(it.unit)], it.words[0]);
             (last == it.words[0]).then_some(Fault::Slow(0))
         });
         world.run(start);
@@ -125,7 +123,7 @@ fn a_device_that_is_suddenly_slower_than_its_map_says_is_sent_the_safe_value_bef
 
 #[test]
 fn a_device_that_stays_far_slower_than_its_map_says_has_its_lamps_kept_safe() {
-    let mut world = World::new(Map { writes: 16, heads: 1, reads: 0, answer: 1, ..DEVICE });
+    let mut world = World::new(Map { units: 16, heads: 1, reads: 0, answer: 1, ..DEVICE });
     world.device.answer = 40;
     world.run(4_000);
     assert!(world.field.troubles.contains("too slow for its lamps, which stay safe"));
@@ -138,7 +136,7 @@ fn a_device_that_stays_far_slower_than_its_map_says_has_its_lamps_kept_safe() {
 #[test]
 fn no_lost_write_lights_a_lamp_after_its_gateway_has_ended() {
     for (units, fault) in [(1, Fault::Dropped(2_900)), (2, Fault::Held(2_900))] {
-        let mut world = World::new(Map { units, writes: 4, timeout: 3_000, ..SLOW_LINE });
+        let mut world = World::new(Map { units, timeout: 3_000, ..SLOW_LINE });
         (0..4).for_each(|_| lose_a_green(&mut world, Fault::Ignored));
         lose_a_green(&mut world, fault);
         world.cycle.end();
@@ -149,39 +147,35 @@ fn no_lost_write_lights_a_lamp_after_its_gateway_has_ended() {
 }
 
 #[test]
-fn the_safe_value_is_repeated_for_as_long_as_another_gateways_write_may_come() {
-    for (is_restarted, is_ended) in [(true, true), (false, true), (false, false)] {
+fn a_gateway_that_ends_repeats_the_safe_value_for_as_long_as_another_gateways_write_may_come() {
+    for is_restarted in [true, false] {
         let mut world = World::new(Map { units: 1, timeout: 3_000, ..SLOW_LINE });
-        let began = world.field.now;
         world.each_lamp(|lamp| lamp.aspect = RED);
+        world.field.leads = false;
+        world.run(20);
         if is_restarted {
-            world.restart()
-        } else {
-            world.field.epoch += 1
+            world.restart();
         }
+        (world.field.leads, world.sent) = (true, Vec::new());
+        let began = world.field.now;
         world.run(50);
-        if is_ended {
-            world.cycle.end()
-        } else {
-            world.each_lamp(|lamp| lamp.duty = NO_LEAD)
-        }
+        world.cycle.end();
         world.run(10_000);
-        assert!(world.sent.windows(2).all(|pair| pair[1].at < pair[0].at + 20));
+        assert!(world.has_ended && world.sent.windows(2).all(|pair| pair[1].at < pair[0].at + 20));
         assert!((3_000..3_200).contains(&(world.sent.last().unwrap().at - began)));
-        assert_eq!(world.has_ended, is_ended);
     }
 }
 
 #[test]
-fn a_gateway_that_loses_the_lead_puts_all_its_lamps_out_with_one_write_and_frees_the_device() {
+fn a_gateway_that_loses_the_lead_writes_no_more_and_frees_the_device() {
     let mut world = World::new(Map { reads: 0, ..DEVICE });
     world.each_lamp(|lamp| lamp.aspect = lamp.address / 2 % 2);
     world.run(100);
-    world.each_lamp(|lamp| lamp.duty = NO_LEAD);
+    world.field.leads = false;
     world.sent.clear();
     world.stall();
     world.run(1_000);
-    assert_eq!((world.sent.len(), world.lateness(|_| true), world.is_connected), (1, 0, false));
+    assert_eq!((world.sent.len(), world.lateness(|_| true), world.is_connected), (0, 0, false));
 }
 
 #[test]
@@ -194,23 +188,6 @@ fn a_lamp_outlasts_a_gap_of_its_spare_time() {
         world.run(500);
         assert!(world.sent.iter().all(|it| !it.words.contains(&RED)));
     }
-}
-
-#[test]
-fn a_new_leader_whose_first_value_is_old_leaves_the_lamp_until_that_has_run_out() {
-    let mut world = World::cold(DEVICE, 0);
-    // The gateway has written before, and the last leader has lit the lamps since.
-    world.each_lamp(|lamp| lamp.aspect = RED);
-    world.run(100);
-    world.each_lamp(|lamp| (lamp.duty, lamp.aspect) = (Duty::Leave, GREEN));
-    world.run(100);
-    world.sent.clear();
-    world.field.epoch += 1;
-    world.each_lamp(|lamp| (lamp.duty, lamp.shown, lamp.is_stalled) = (Duty::Lead, GREEN, true));
-    world.run(60);
-    assert!(!world.sent.is_empty() && world.sent.iter().all(|it| !it.is_write()));
-    world.stall();
-    assert_eq!(world.lateness(|_| true), 0);
 }
 
 #[test]
@@ -229,22 +206,60 @@ fn an_output_that_holds_is_not_written_while_it_has_no_live_value() {
 }
 
 #[test]
-fn refused_addresses_keep_no_neighbour_lit_and_cost_a_scan_one_write_more() {
-    let mut world = World::new(Map { heads: 40, answer: 5, ..DEVICE });
-    world.misbehave(|it| (26..42).find_map(|at| it.word(at)).map(|_| Fault::Refused(2)));
-    world.run(2_000);
-    world.field.units.fill(Seen::default());
-    for aspect in [YELLOW, RED, GREEN] {
-        world.each_lamp(|lamp| lamp.aspect = aspect);
-        world.run(500);
-        let mut sound = world.field.lamps.iter().filter(|it| !(26..42).contains(&it.address));
-        assert!(sound.all(|lamp| lamp.shown == aspect && lamp.late == 0));
+fn outputs_that_hold_are_written_in_turn_around_one_that_has_no_value() {
+    let mut world = World::new(Map { holds: true, heads: 5, ..DEVICE });
+    [1, 3].into_iter().for_each(|at| world.field.lamps[at].is_stalled = true);
+    world.run(world.field.life);
+    world.each_lamp(|lamp| lamp.aspect = YELLOW);
+    world.run(200);
+    assert_eq!(world.shown(), [YELLOW, GREEN, YELLOW, GREEN, YELLOW]);
+}
+
+#[test]
+fn a_value_that_is_refused_has_its_unit_written_the_safe_values_and_counts_as_failing() {
+    let mut world = World::new(GATEWAY);
+    world.misbehave(|it| it.words.contains(&YELLOW).then_some(Fault::Refused(3)));
+    world.field.lamps[0].aspect = YELLOW;
+    world.run(100);
+    for _ in 0..3_000 {
+        world.run(1);
+        assert!(world.cycle.is_failing(0) && !world.cycle.is_failing(1));
     }
-    // The two sound stretches, one refused head, and two reads.
-    assert!(world.field.units[0].oldest <= 5 * 5);
+    assert_eq!((world.shown(), world.lateness(|_| true)), (vec![RED, GREEN, GREEN, GREEN], 0));
+    assert!(ms(world.field.units[0].unfed) < GATEWAY.timing().watchdog);
+    world.field.lamps[0].aspect = GREEN;
+    world.run(200);
+    assert!(world.shown() == [GREEN; 4] && !world.cycle.is_failing(0));
+}
+
+#[test]
+fn a_unit_that_refuses_every_write_is_left_alone_until_its_watchdog_has_tripped() {
+    let mut world = World::new(DEVICE);
+    world.misbehave(|it| it.is_write().then_some(Fault::Refused(4)));
+    world.run(1_000);
+    let writes = Vec::from_iter(world.sent.iter().filter(|it| it.is_write()));
+    assert!(writes.windows(2).any(|it| ms(it[1].at - it[0].at) > DEVICE.timing().watchdog));
     world.device.faults = None;
-    world.run(500);
-    assert_eq!(world.sent.iter().rfind(|it| it.is_write()).unwrap().count, 80);
+    world.run(1_000);
+    assert_eq!(world.shown(), [GREEN; 16]);
+}
+
+/// A device can drop a connection only once it has heard of it, and a request that it is still to get starts its time anew.
+#[test]
+fn with_an_idle_time_each_lit_write_follows_an_answer_on_its_connection() {
+    for reads in [0, 1] {
+        let mut world = World::cold(Map { reads, idle: Some(150), ..GATEWAY }, 200);
+        world.device.dead.insert(1);
+        for _ in 0..5 {
+            world.run(700);
+            assert_eq!(world.shown(), [GREEN, RED, GREEN, GREEN]);
+            world.device.close(world.connection, world.field.now);
+        }
+        assert!(!world.sent[0].words.contains(&GREEN));
+        for [last, write] in world.sent.array_windows().filter(|it| it[1].words.contains(&GREEN)) {
+            assert!(last.connection == write.connection && last.unit != 1, "{last:?} {write:?}");
+        }
+    }
 }
 
 #[test]

@@ -4,8 +4,6 @@ mod device;
 mod lamps;
 mod late_answers;
 mod late_values;
-mod pair;
 mod random;
-mod two_gateways;
 mod units;
 mod world;

@@ -2,7 +2,6 @@
 
 use crate::device::Fault;
 use crate::world::*;
-use modbus::cycle::Duty;
 use rand::prelude::*;
 
 /// Gives each seed a map, and a device that takes any time up to its `answer_ms`, and often all of it.
@@ -13,7 +12,9 @@ fn for_each_seed(trial: impl Fn(Map, &mut World, &mut SmallRng)) {
         let answer = random.random_range(1..=20);
         let map = Map {
             units: random.random_range(1..=5),
-            writes: random.random_range(1..=3),
+            writes: 1,
+            watchdog: None,
+            idle: None,
             heads: random.random_range(1..=4),
             reads: random.random_range(0..=2),
             holds: false,
@@ -68,7 +69,7 @@ fn one_unit_that_keeps_dying_costs_the_others_no_lease_no_lamp_and_no_watchdog()
         let timing = map.timing();
         for (_, seen) in (0..).zip(&world.field.units).filter(|it| it.0 != ailing) {
             assert!(ms(seen.oldest) <= timing.reading_age(map.reads.into()), "{}", seen.oldest);
-            assert!(ms(seen.unfed) <= timing.write_gap(), "{}", seen.unfed);
+            assert!(ms(seen.unfed) < timing.watchdog, "{}", seen.unfed);
             assert_eq!(seen.scans > 0, map.reads > 0);
         }
         let mut sound = world.field.lamps.iter().filter(|lamp| lamp.unit != ailing);
@@ -102,11 +103,9 @@ fn a_sound_units_lamps_are_safe_in_time_although_all_others_die_and_the_connecti
         world.device.reports_absence = random.random();
         for _ in 0..6 {
             world.device.dead.retain(|_| random.random_bool(0.2));
-            world.each_lamp(|lamp| lamp.duty = Duty::Lead);
+            world.field.leads = true;
             episode(world, random, |world, random| {
-                if random.random() {
-                    world.each_lamp(|lamp| lamp.duty = Duty::Answer { is_due: false });
-                }
+                world.field.leads = random.random();
                 world.device.dead.extend((0..map.units).filter(|&it| it != sound));
                 world.run(random.random_range(0..map.margin()));
                 world.device.close(world.connection, world.field.now);
@@ -128,7 +127,7 @@ fn all_sound_lamps_are_safe_in_time_although_the_connection_falls_silent() {
     });
 }
 
-/// The world's own checkers judge each request: no head is torn, no value is sent late or by a gateway
+/// The world's own checkers judge each request: no lamp is left out, no head is torn, no value is sent late or by a gateway
 /// that does not lead, and no reading or acknowledgement is false.
 #[test]
 fn after_any_faults_all_is_shown_and_read_again_and_a_gateway_that_ends_leaves_all_safe() {
@@ -147,17 +146,17 @@ fn after_any_faults_all_is_shown_and_read_again_and_a_gateway_that_ends_leaves_a
             Fault::Swapped,
         ];
         world.misbehave(move |_| faults.choose(&mut own).copied().filter(|_| own.random_bool(0.3)));
-        let duties = [Duty::Lead, Duty::Lead, Duty::Answer { is_due: false }, Duty::Leave];
         for _ in 0..30 {
             world.each_lamp(|lamp| {
                 (lamp.aspect, lamp.is_stalled) = (random.random_range(0..3), random.random());
-                lamp.duty = *duties.choose(random).unwrap();
             });
+            world.field.leads = random.random_bool(0.7);
             world.is_paused = random.random_bool(0.1);
             world.run(random.random_range(0..map.margin()));
         }
         (world.device.faults, world.is_paused) = (None, false);
-        world.each_lamp(|it| (it.aspect, it.is_stalled, it.duty) = (YELLOW, false, Duty::Lead));
+        world.each_lamp(|it| (it.aspect, it.is_stalled) = (YELLOW, false));
+        world.field.leads = true;
         world.field.units.fill(Seen::default());
         world.run(16 * map.margin());
         assert!(world.shown().iter().all(|&it| it == YELLOW), "{:?}", world.shown());
@@ -167,5 +166,30 @@ fn after_any_faults_all_is_shown_and_read_again_and_a_gateway_that_ends_leaves_a
         world.run(map.timeout);
         assert!(world.shown().iter().all(|&it| it == RED));
         assert_eq!(world.device.collisions, 0);
+    });
+}
+
+#[test]
+fn no_lamp_outlasts_its_value_however_streams_lag_leads_move_and_gateways_pause_or_die() {
+    for_each_seed(|map, world, random| {
+        let life = world.field.life;
+        for _ in 0..60 {
+            world.each_lamp(|lamp| {
+                (lamp.aspect, lamp.is_stalled) =
+                    (random.random_range(0..3), random.random_bool(0.2));
+                lamp.delay = *[0, 0, 30, 60, life / 2].choose(random).unwrap();
+            });
+            (world.field.leads, world.is_paused) =
+                (random.random_bool(0.8), random.random_bool(0.2));
+            if random.random_bool(0.2) {
+                // A request that is still on the line would make the device slower than its map says.
+                (world.has_ended, world.is_paused) = (true, false);
+                world.run(map.timeout);
+                world.restart();
+            }
+            world.device.dead = (0..map.units).filter(|_| random.random_bool(0.1)).collect();
+            world.run(random.random_range(0..life));
+        }
+        assert_eq!(world.lateness(|_| true), 0);
     });
 }

@@ -7,7 +7,7 @@ const SIXTEEN: Map = Map { units: 16, writes: 0, answer: 3, ..GATEWAY };
 
 #[test]
 fn each_cycle_writes_all_outputs_and_then_reads_all_inputs() {
-    let mut world = World::cold(Map { units: 2, writes: 2, ..GATEWAY }, 200);
+    let mut world = World::cold(Map { units: 2, writes: 2, holds: true, ..GATEWAY }, 200);
     world.run(95);
     let requests = Vec::from_iter(world.sent.iter().map(|it| (it.is_write(), it.unit)));
     let cycle = [(true, 0), (true, 0), (true, 1), (true, 1), (false, 0), (false, 1)];
@@ -15,9 +15,9 @@ fn each_cycle_writes_all_outputs_and_then_reads_all_inputs() {
 }
 
 #[test]
-fn thirty_lamps_that_change_at_once_cost_no_lease() {
+fn thirty_outputs_that_change_at_once_cost_no_lease() {
     for max_requests in [None, Some(7)] {
-        let map = Map { writes: 30, heads: 1, answer: 2, max_requests, ..DEVICE };
+        let map = Map { writes: 30, heads: 1, holds: true, answer: 2, max_requests, ..DEVICE };
         let mut world = World::new(map);
         for aspect in [RED, GREEN, RED] {
             world.each_lamp(|lamp| lamp.aspect = aspect);
@@ -148,7 +148,7 @@ fn a_unit_that_answers_only_its_writes_keeps_no_other_from_the_spare_slot() {
 #[test]
 fn a_write_that_is_never_answered_keeps_no_other_write_of_its_unit_back() {
     for units in [1, 2] {
-        let mut world = World::new(Map { units, writes: 4, reads: 0, ..GATEWAY });
+        let mut world = World::new(Map { units, writes: 4, holds: true, reads: 0, ..GATEWAY });
         world.misbehave(|it| ((it.unit, it.address) == (0, 200)).then_some(Fault::Ignored));
         world.each_lamp(|lamp| lamp.aspect = RED);
         world.run(world.field.life);

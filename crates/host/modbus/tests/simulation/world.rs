@@ -3,7 +3,7 @@
 //! Each head is two registers that must be equal, and its safe value is 0.
 
 use crate::device::{Device, Fault, Happening, Request};
-use modbus::cycle::{Action, Block, Cycle, Duty, Event, Head, Image, Live, Order, Plan, Timing};
+use modbus::cycle::{Action, Cycle, Event, Head, Image, Live, Order, Plan, Timing};
 use modbus::{Place, Span, Table};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +21,7 @@ pub fn ms(count: u64) -> Duration {
 #[derive(Clone, Copy, Debug)]
 pub struct Map {
     pub units: u8,
+    /// A unit with lamps has one at most.
     pub writes: u16,
     /// In each write.
     pub heads: u16,
@@ -31,6 +32,9 @@ pub struct Map {
     pub connect_wait: u64,
     pub max_requests: Option<u32>,
     pub period: u64,
+    /// With None, it leaves a takeover 200 ms.
+    pub watchdog: Option<u64>,
+    pub idle: Option<u64>,
 }
 
 pub const GATEWAY: Map = Map {
@@ -44,34 +48,42 @@ pub const GATEWAY: Map = Map {
     connect_wait: 0,
     max_requests: None,
     period: 10,
+    watchdog: None,
+    idle: None,
 };
 pub const DEVICE: Map = Map { units: 1, heads: 16, answer: 20, timeout: 60, ..GATEWAY };
 
 impl Map {
     pub fn timing(self) -> Timing {
-        Timing {
+        let timing = Timing {
+            watchdog: Duration::ZERO,
+            idle: self.idle.map(ms),
             answer: ms(self.answer),
             timeout: ms(self.timeout),
             connect_wait: ms(self.connect_wait),
             max_requests: self.max_requests,
             period: ms(self.period),
             units: self.units.into(),
-            scans: if self.reads > 0 { self.units.into() } else { 0 },
-            slots: 1,
             writes: u32::from(self.units) * u32::from(self.writes),
             reads: u32::from(self.units) * u32::from(self.reads),
+        };
+        let usual = timing.write_gap() + timing.connecting() + ms(200);
+        Timing {
+            watchdog: if self.holds { ms(0) } else { self.watchdog.map_or(usual, ms) },
+            ..timing
         }
     }
 
+    /// What a value must have left to be sent.
     pub fn margin(self) -> u64 {
-        self.timing().margin().as_millis() as u64
+        let timing = self.timing();
+        (if self.holds { timing.under_way() } else { timing.unattended() }).as_millis() as u64
     }
 }
 
 pub struct Lamp {
     pub unit: u8,
     pub address: u16,
-    pub duty: Duty,
     /// What its stream saves, unless that is stalled.
     pub aspect: u16,
     pub is_stalled: bool,
@@ -82,8 +94,6 @@ pub struct Lamp {
     /// When the last saved tick with each aspect is too old.
     until: [u64; 3],
     pub shown: u16,
-    /// Whether its last write was an earlier gateway's.
-    is_orphan: bool,
     /// For how long it has shown a value that was too old, and how often it was put out while its stream ran.
     pub late: u64,
     pub needless_falls: u32,
@@ -116,9 +126,8 @@ pub struct Field {
     pub now: u64,
     /// How long a new value lasts.
     pub life: u64,
-    /// How long each unit's watchdog takes. With 0, they have none.
-    pub watchdog: u64,
-    pub epoch: u64,
+    /// Whether the gateway's host does.
+    pub leads: bool,
     pub lamps: Vec<Lamp>,
     pub units: Vec<Seen>,
     pub troubles: BTreeSet<String>,
@@ -127,22 +136,32 @@ pub struct Field {
 }
 
 impl Image for Field {
-    fn sample(&mut self) {}
-
-    fn order(&mut self, head: usize, _: Duration) -> Order {
-        let Lamp { duty, saved, until, .. } = self.lamps[head];
-        let until = until[usize::from(saved)];
-        let live = (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) });
-        let safe = if self.map.holds { Vec::new() } else { vec![RED; 2] };
-        Order { duty, epoch: self.epoch, sharing: None, live, safe, watchdog: ms(self.watchdog) }
+    fn order(&mut self, block: usize) -> Order {
+        let head = |lamp: &Lamp| {
+            let (saved, until) = (lamp.saved, lamp.until[usize::from(lamp.saved)]);
+            let first = Place { unit: lamp.unit, table: Table::Holding, address: lamp.address };
+            Head {
+                span: Span { first, count: 2 },
+                live: (self.now < until).then(|| Live { words: vec![saved; 2], until: ms(until) }),
+                safe: (!self.map.holds).then(|| vec![RED; 2]),
+            }
+        };
+        let leads_until = if self.leads { Duration::MAX } else { Duration::ZERO };
+        Order { leads_until, heads: self.block(block).iter().map(head).collect() }
     }
 
-    fn note_shown(&mut self, head: usize, is_live: bool) {
-        let lamp = &self.lamps[head];
-        assert!(is_live || lamp.shown == RED, "head {head} is said to be safe, and is not");
+    fn note_shown(&mut self, block: usize, are_live: &[Option<bool>]) {
+        for (lamp, &is_live) in self.block(block).iter().zip(are_live) {
+            assert!(
+                is_live != Some(false) || lamp.shown == RED,
+                "a head is said to be safe, and is not"
+            );
+        }
     }
 
-    fn vouch(&mut self, _: Duration, _: &BTreeSet<u8>) {}
+    fn has_inputs(&self) -> bool {
+        self.map.reads > 0
+    }
 
     fn begin_scan(&mut self, unit: u8) -> Vec<Span> {
         self.scan = (self.now, 0);
@@ -192,10 +211,9 @@ impl World {
     }
 
     pub fn cold(map: Map, spare: u64) -> Self {
-        let lamp = |head: &Head| Lamp {
-            unit: head.span.first.unit,
-            address: head.span.first.address,
-            duty: Duty::Lead,
+        let lamp = |(unit, address)| Lamp {
+            unit,
+            address,
             aspect: GREEN,
             is_stalled: false,
             delay: 0,
@@ -203,18 +221,21 @@ impl World {
             saved: RED,
             until: [0; 3],
             shown: RED,
-            is_orphan: false,
             late: 0,
             needless_falls: 0,
             falls: 0,
         };
+        let addresses =
+            || (0..map.writes).flat_map(|it| (0..map.heads).map(move |at| 200 * it + 2 * at));
         let field = Field {
             map,
             now: 1_000_000,
             life: map.margin() + spare,
-            watchdog: 0,
-            epoch: 1,
-            lamps: plan(map).heads.iter().map(lamp).collect(),
+            leads: true,
+            lamps: (0..map.units)
+                .flat_map(|unit| addresses().map(move |it| (unit, it)))
+                .map(lamp)
+                .collect(),
             units: vec![Seen::default(); map.units.into()],
             troubles: BTreeSet::new(),
             scan: (0, 0),
@@ -242,8 +263,8 @@ impl World {
 
     /// Kills the gateway, and starts another.
     pub fn restart(&mut self) {
-        (self.cycle, self.is_connected) = (Cycle::new(plan(self.field.map), 7), false);
-        self.each_lamp(|lamp| lamp.is_orphan = true);
+        self.cycle = Cycle::new(plan(self.field.map), 7);
+        (self.is_connected, self.has_ended) = (false, false);
     }
 
     pub fn each_lamp(&mut self, change: impl FnMut(&mut Lamp)) {
@@ -351,6 +372,16 @@ impl World {
 }
 
 impl Field {
+    fn block(&self, number: usize) -> &[Lamp] {
+        self.lamps.chunks(self.map.heads.into()).nth(number).unwrap()
+    }
+
+    /// As the other host's gateway does while it leads.
+    pub fn write_from_elsewhere(&mut self) {
+        self.lamps.iter_mut().for_each(|lamp| lamp.show(lamp.saved));
+        self.units.iter_mut().for_each(|unit| unit.last_write = Some(self.now));
+    }
+
     fn tick(&mut self) {
         self.now += 1;
         for lamp in self.lamps.iter_mut().filter(|lamp| !lamp.is_stalled) {
@@ -358,9 +389,10 @@ impl Field {
             lamp.newest = lamp.newest.max(self.now - lamp.delay);
             lamp.until[usize::from(lamp.saved)] = lamp.newest + self.life;
         }
-        for lamp in self.lamps.iter_mut().filter(|_| self.watchdog > 0) {
+        let watchdog = self.map.timing().watchdog.as_millis() as u64;
+        for lamp in self.lamps.iter_mut().filter(|_| watchdog > 0) {
             let fed = self.units[usize::from(lamp.unit)].last_write;
-            if fed.is_some_and(|at| self.now >= at + self.watchdog) {
+            if fed.is_some_and(|at| self.now >= at + watchdog) {
                 lamp.show(RED);
             }
         }
@@ -375,17 +407,16 @@ impl Field {
     fn judge_sent(&mut self, request: &Request, by: Option<Duration>) {
         let mut words = 0;
         for lamp in self.lamps.iter_mut().filter(|lamp| lamp.unit == request.unit) {
-            let Some(word) = request.word(lamp.address) else { continue };
+            let Some(word) = request.word(lamp.address) else {
+                assert!(!request.is_write() || self.map.holds, "{request:?} leaves a lamp out");
+                continue;
+            };
             assert_eq!(request.word(lamp.address + 1), Some(word), "{request:?} tears a head");
-            let is_put_out = std::mem::take(&mut lamp.is_orphan) && word == RED;
-            assert!(
-                lamp.duty != Duty::Leave || is_put_out,
-                "{request:?} writes another gateway's lamp"
-            );
+            assert!(self.leads, "{request:?} writes another gateway's lamp");
             let until = lamp.until[usize::from(word)];
             if word != RED || self.map.holds {
-                let margin = if self.map.holds { self.map.timeout } else { self.map.margin() };
-                assert!(word == lamp.saved && lamp.duty == Duty::Lead, "{request:?} is not due");
+                let margin = self.map.margin();
+                assert!(word == lamp.saved, "{request:?} is not due");
                 assert!(
                     by.is_some_and(|by| by + ms(margin) <= ms(until)),
                     "{request:?} is too old"
@@ -407,17 +438,9 @@ impl Field {
     }
 }
 
-pub fn plan(map: Map) -> Plan {
-    let (mut heads, mut blocks) = (Vec::new(), Vec::new());
-    for unit in 0..map.units {
-        for write in 0..map.writes {
-            let first = |at| Place { unit, table: Table::Holding, address: 200 * write + 2 * at };
-            let head = |at| Head::new(Span { first: first(at), count: 2 }, map.holds);
-            heads.extend((0..map.heads).map(head));
-            blocks
-                .push(Block { heads: heads.len() - usize::from(map.heads)..heads.len(), slots: 1 });
-        }
-    }
+fn plan(map: Map) -> Plan {
+    assert!(map.holds || map.writes <= 1);
+    let blocks = (0..map.units).flat_map(|unit| vec![unit; map.writes.into()]).collect();
     let scans = (0..map.units).filter(|_| map.reads > 0).collect();
-    Plan { timing: map.timing(), heads, blocks, scans, has_single_writes: false }
+    Plan { timing: map.timing(), blocks, scans, has_single_writes: false }
 }

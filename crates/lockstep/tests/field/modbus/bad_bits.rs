@@ -8,10 +8,10 @@ const MODEL: &str = "type Aspect = enum { Red, Green };
 node main(track: bool^8) returns (aspect: Aspect^4; speed: int; is_blocked: bool);
 let aspect = [Red, Green, Red, Green]; speed = 40;
 is_blocked = track[0] and track[2] and track[4] and track[6]; tel";
-const SPEED: Place = Table::Holding.at(0x1357);
+const SPEED: Place = Table::Holding.at(0x1357).of_unit(2);
 /// No other word of the gateway is likely to be the code for Red.
 const RED_CODE: u64 = 0x5a3c_96e1_7b24_d80f;
-const BOARD: Place = Table::Holding.at(0x2468);
+const BOARD: Place = Table::Holding.at(0x2468).of_unit(3);
 
 struct Bench {
     site: Sandbox,
@@ -25,27 +25,28 @@ impl Bench {
     fn new() -> Self {
         let (variables, safe) =
             ("track aspect speed is_blocked", "track,true\naspect,Red\nspeed,0");
-        let (site, run) = hut(MODEL, variables, safe, "--field track --max-age-ms 2000");
-        let (device, address) = device(Limits::default());
-        device.set(Table::Discrete.at(0), &[1, 0].repeat(4));
-        Self { site, device, address, _run: run }
-    }
-
-    fn start(&self) -> (Background, Memory) {
+        let (device, address) = device(Limits { units: vec![1, 2, 3], ..Limits::default() });
         let mut map = format!(
-            "signal,table,address,on,type,order,codes\nspeed,holding,{},,u16
-aspect[0],holding,{},,u64,ABCD,Red={RED_CODE:#x} Green={:#x}",
+            "device,signal,table,address,unit,on,type,order,codes,scan_ms
+{address},speed,holding,{},2,,u16,,,1
+{address},aspect[0],holding,{},3,,u64,ABCD,Red={RED_CODE:#x} Green={:#x}",
             SPEED.address,
             BOARD.address,
             RED_CODE ^ 1
         );
         for n in 0..8 {
-            let aspect = ["Red", "Green"][n % 2];
-            map += &format!("\ntrack[{n}],discrete,{n}\naspect[{}],coil,{n},{aspect}", n / 2);
+            let (aspect, head) = (["Red", "Green"][n % 2], n / 2);
+            map += &format!("\n{address},track[{n}],discrete,{n},1");
+            map += &format!("\n{address},aspect[{head}],coil,{n},1,{aspect}");
         }
+        let (site, run) = hut(MODEL, variables, safe, "--field track --max-age-ms 2000", &map);
+        device.set(Table::Discrete.at(0), &[1, 0].repeat(4));
+        Self { site, device, address, _run: run }
+    }
+
+    fn start(&self) -> (Background, Memory) {
         self.device.set(SPEED, &[0]);
-        let map = write_map(&self.site, self.address, &map);
-        let gateway = self.site.spawn(&format!("modbus --dir run --map {map} --scan-ms 1"));
+        let gateway = self.site.spawn("modbus --dir run");
         await_words(&self.device, SPEED, &[40]);
         let memory = Memory::of(gateway.pid());
         (gateway, memory)
@@ -120,7 +121,7 @@ fn a_bad_bit_that_turns_the_code_for_red_into_that_for_green_ends_the_gateway_un
         });
         assert_eq!(bench.wrong_writes(), []);
         if has_ended {
-            gateway.expect(1, "two channels differ about holding 9320 of unit 1");
+            gateway.expect(1, "two channels differ about holding 9320 of unit 3");
             assert_eq!(bench.device.get(RED, 8), [1, 0].repeat(4));
             ended += 1;
         }

@@ -6,69 +6,61 @@ const MODEL: &str = "node main(a: bool) returns (x, y: bool^4); let x = true^4; 
 const HEADER: &str = "signal,table,address,answer_ms,timeout_ms,watchdog_ms";
 
 #[test]
-fn a_change_that_would_break_a_running_gateways_deadlines_is_refused_until_it_is_gone() {
-    let options = "--field a --standby --max-age-ms 3000";
-    let (site, _run) = hut(MODEL, "a x y", "a,true\nx,false\ny,false", options);
-    let (device, address) = device(Limits::default());
+fn a_change_or_a_resume_that_the_map_does_not_fit_is_refused_although_no_gateway_runs() {
     let rows = (0..4).map(|n| format!("\nx[{n}],coil,{}\ny[{n}],coil,{}", 2 * n, 2 * n + 1));
     let map = format!("{HEADER}\na,discrete,0,20,150,2000{}", String::from_iter(rows));
-    let map = write_map(&site, address, &map);
-    let gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
-    await_words(&device, RED, &[1; 8]);
-
+    let options = "--field a --standby --max-age-ms 3000";
+    let (site, run) = hut(MODEL, "a x y", "a,true\nx,false\ny,false", options, &map);
+    site.await_saved(10);
+    let too_old = "`x[0]` would outlast the lamps' age limit";
+    site.expect(2, &format!("map.csv:3: {too_old}"), &format!("{CHANGE} --max-age-ms 1000"));
     site.write("apart.csv", "signal,controller\na,hut\nx,hut\ny,post\n");
-    let change = |options| format!("change model.lus --dir run --yes --placement {options}");
-    let (lower, regroup) = (change("placement.csv --max-age-ms 1000"), change("apart.csv"));
-    site.expect(2, &format!("{map}:3: `x[0]` would outlast the lamps' age limit"), &lower);
-    site.expect(2, &format!("{map}:2: `a` misses the inputs' lease"), &regroup);
-    assert!(!gateway.stderr().contains("no longer fits"));
-    drop(gateway);
-    site.ok(&regroup);
+    let regroup = CHANGE.replace("placement.csv", "apart.csv");
+    site.expect(2, "the stored map no longer fits, so give --modbus another. map.csv:4", &regroup);
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    site.expect(2, too_old, &format!("{RUN} --max-age-ms 1500"));
 }
 
 #[test]
-fn a_lamp_is_kept_safe_while_its_watchdog_is_too_slow_for_the_limit_of_a_resumed_run() {
-    let (site, mut run) = hut(MODEL, "a x y", "x,false", "--max-age-ms 3000");
+fn a_gateway_waits_for_a_map_and_follows_each_change_of_it_but_for_one_that_strands_a_lamp() {
+    let site = files(MODEL, "a x y", "a,true\nx,false\ny,false");
+    let _run = site.spawn(&format!("{RUN} --safe safe.csv --field a"));
     let (device, address) = device(Limits::default());
-    let gateway = gateway(&site, address, &format!("{HEADER}\nx[0],coil,0,1,150,2000"));
-    await_words(&device, RED, &[1]);
-    for limit in [1_500, 3_000] {
-        site.ok("stop --dir run");
-        run.expect(0, "");
-        run = site.spawn(&format!("{RUN} --max-age-ms {limit}"));
-        if limit < 2_000 {
-            await_told(&gateway, "keeps 1 head at the safe value: line 2: `x[0]` would outlast");
-            await_words(&device, RED, &[0]);
-            device.take_record();
-            site.await_more("run", 25);
-            assert!(take_writes(&device).iter().all(|it| it.words == [0]));
-        }
-    }
-    await_words(&device, RED, &[1]);
+    await_start(&site);
+    site.expect(2, "give that to `lockstep change`", "modbus --dir run --map map.csv");
+    let gateway = gateway(&site, address);
+    await_told(&gateway, "waiting, since the plan gives this host no device");
+    site.await_saved(10);
+    let change = |rows: &str| {
+        write_map(&site, &format!("signal,table,address\n{rows}"));
+        format!("{CHANGE} --modbus map.csv")
+    };
+    site.ok(&change("x[0],coil,0"));
+    await_words(&device, RED, &[1, 0]);
+    site.ok(&change("x[0],coil,0\ny[0],coil,1"));
+    await_words(&device, RED, &[1, 1]);
+
+    let told = site.stderr(2, &change("x[0],coil,0"));
+    assert!(told.contains("would keep `y[0]` lit at coil 1 of unit 1"), "{told}");
+    assert!(told.contains(&format!("\n0,{DEVICE},coil,1,1")), "{told}");
+    site.ok(&change("x[0],coil,0\n0,coil,1"));
+    await_words(&device, RED, &[1, 0]);
+    site.ok(&change("x[0],coil,0"));
+    eventually("the write is shorter", || take_writes(&device).pop().filter(|it| it.words == [1]));
 }
 
 #[test]
-fn a_change_that_gives_one_controller_seventeen_units_is_refused_even_after_the_gateways_file_is_lost()
- {
+fn a_change_that_gives_one_controller_seventeen_units_is_refused() {
     let model = "node main(a: bool^16; b: bool) returns (x, y: bool); let x = a[0]; y = b; tel";
-    let site = Sandbox::new();
-    site.write("model.lus", model);
+    let site = files(model, "a x b y", "a,true\nb,true");
     site.write("placement.csv", "signal,controller\na,hut\nx,hut\nb,post\ny,post\n");
-    site.write("joined.csv", "signal,controller\na,hut\nx,hut\nb,hut\ny,hut\n");
-    let _run = site.spawn(&format!("{RUN} --field *"));
-    let (device, address) = device(Limits { units: (1..=17).collect(), ..Limits::default() });
     let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
-    let _gateway =
-        gateway(&site, address, &format!("signal,table,address,unit{rows}\nb,discrete,0,17"));
-    eventually("it reads", || device.take_record().pop());
-    let entry = || {
-        let mut files = std::fs::read_dir(site.path("run")).unwrap().flatten();
-        files.find(|it| it.file_name().to_string_lossy().starts_with("field-gateway-"))
-    };
-    std::fs::remove_file(entry().unwrap().path()).unwrap();
-    eventually("it is made again", entry);
-    let change = "change model.lus --dir run --yes --placement joined.csv";
-    site.expect(2, ":18: controller `hut` takes inputs from at most 16 units", change);
+    let header = "signal,table,address,unit,answer_ms,timeout_ms";
+    let _run = launch(&site, "--field *", &format!("{header}{rows}\nb,discrete,0,17,1,8"));
+    site.await_saved(10);
+    site.write("placement.csv", "signal,controller\na,hut\nx,hut\nb,hut\ny,hut\n");
+    site.expect(2, ":18: controller `hut` takes inputs from at most 16 units", CHANGE);
 }
 
 /// Sixteen signals and tracks of a generated railway are on one device, with sixteen more tracks that see no train.
@@ -92,26 +84,24 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
     let lamps = each(&|n| format!("  lamp_{n} = if aspect_{n} = Red then 1 else 2;\n"));
     let model = model.replace("\n) returns (\n", &format!("\n) returns ({outputs}\n"));
     let model = format!("{}{lamps}tel\n", model.strip_suffix("tel\n").unwrap());
-    let home = |n| placement.lines().find_map(|it| it.strip_prefix(&format!("aspect_{n},")));
+    // A unit's lamps are on one controller, and that in the middle is nearest to them all.
+    let middle = format!("aspect_{},", HEADS / 2);
+    let home = placement.lines().find_map(|it| it.strip_prefix(&middle)).unwrap();
     site.write("model.lus", &model);
-    site.write(
-        "placement.csv",
-        &(placement.clone() + &each(&|n| format!("lamp_{n},{}\n", home(n).unwrap()))),
-    );
+    site.write("placement.csv", &(placement.clone() + &each(&|n| format!("lamp_{n},{home}\n"))));
     let each_track = |text: &dyn Fn(usize) -> String| each(text) + &each(&|n| text(HEADS + n));
     site.write(
         "safe.csv",
         &format!("signal,value\nlamp_*,0\n{}", each_track(&|n| format!("track_{n},true\n"))),
     );
     let fields = each_track(&|n| format!(" --field track_{n}"));
-    let _run = site.spawn(&format!("{RUN} --standby --random-inputs --safe safe.csv{fields}"));
-
     let (device, address) = device(Limits::default());
     device.delay(Delays { read: ms(19), write: ms(19), ..Delays::default() });
     let rows = each_track(&|n| format!("\ntrack_{n},discrete,{n},,20,60,250"))
         + &each(&|n| format!("\nlamp_{n},holding,{n},u16,20,60,250"));
     let map = format!("signal,table,address,type,answer_ms,timeout_ms,watchdog_ms{rows}");
-    let gateway = gateway(&site, address, &map);
+    let _run = launch(&site, &format!("--standby --random-inputs{fields}"), &map);
+    let gateway = gateway(&site, address);
     let is_lit = || !device.get(Table::Holding.at(0), HEADS).contains(&0);
     eventually("all lamps are lit", || is_lit().then_some(()));
     site.await_more("run", 250);
@@ -157,23 +147,20 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
 }
 
 #[test]
-fn a_gateway_can_be_started_ahead_of_a_rename_on_one_machine() {
+fn a_gateway_goes_on_with_an_input_that_a_change_renames() {
     let model = "node main(old: bool) returns (x: bool); let x = not old; tel";
-    let (site, _run) = hut(model, "old x", "old,true\nx,false", "--field old --max-age-ms 2000");
+    let map = "signal,table,address\nold,discrete,0\nx,coil,0";
+    let (site, _run) =
+        hut(model, "old x", "old,true\nx,false", "--field old --max-age-ms 2000", map);
     let (device, address) = device(Limits::default());
-    let _old = gateway(&site, address, "signal,table,address\nold,discrete,0\nx,coil,0");
+    let _gateway = gateway(&site, address);
     await_words(&device, RED, &[1]);
-    let map = write_map(&site, device.listen(0).unwrap(), "signal,table,address\nnew,discrete,0");
-    site.expect(2, "`new`", &format!("modbus --dir run --map {map}"));
-    let new = site.spawn(&format!("modbus --dir run --map {map} --ahead"));
-    await_told(&new, ":2: waiting for a change");
 
     site.write("model.lus", &model.replace("old", "new"));
     site.write("placement.csv", "signal,controller\nnew,hut\nx,hut\n");
     site.write("safe.csv", "signal,value\nnew,true\nx,false\n");
-    site.migrate(
-        "change model.lus --placement placement.csv --dir run --yes --field new --safe safe.csv",
-    );
+    write_map(&site, &map.replace("old", "new"));
+    site.migrate(&format!("{CHANGE} --field new {WIRED}"));
     for track in [1, 0] {
         device.set(Table::Discrete.at(0), &[track]);
         await_words(&device, RED, &[1 - track]);

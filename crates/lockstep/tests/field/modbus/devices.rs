@@ -14,32 +14,39 @@ let shown = lie; double = 2.0 * speed; tel";
 
 #[test]
 fn a_devices_order_and_codes_keep_their_meaning_through_a_change() {
-    let (site, _run) = hut(POINTS, "lie speed shown double", "shown,Normal\ndouble,0", ALL);
-    let (device, address) = device(Limits::default());
-    let map = "signal,table,address,type,order,codes
-lie,input,0,,,Normal=1 Reverse=2
-speed,input,1,f32,CDAB,
-shown,holding,0,,,Normal=10 Reverse=20
-double,holding,1,f32,BADC,
-shown,coil,0,,,Normal=0 Reverse=1";
-    let gateway = gateway(&site, address, map);
+    let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
+    let map = |moving: &str| {
+        format!(
+            "signal,table,address,unit,type,order,codes
+lie,input,0,1,,,Normal=1 Reverse=2
+speed,input,1,1,f32,CDAB,
+shown,holding,0,1,,,Normal=10 Reverse=20 {moving}
+double,holding,1,1,f32,BADC,
+shown,coil,0,2,,,Normal=0 Reverse=1 {}",
+            moving.replace("30", "0")
+        )
+    };
+    let (site, _run) =
+        hut(POINTS, "lie speed shown double", "shown,Normal\ndouble,0", ALL, &map(""));
+    let (gateway, coil) = (gateway(&site, address), Table::Coil.at(0).of_unit(2));
     // 12.7, and twice that.
     device.set(Table::Input.at(0), &[2, 0x3333, 0x414b]);
     await_words(&device, Table::Holding.at(0), &[20, 0xcb41, 0x3333]);
-    await_words(&device, Table::Coil.at(0), &[1]);
+    await_words(&device, coil, &[1]);
 
     let moving = POINTS.replace("{ Normal", "{ Moving, Normal");
-    site.write("next.lus", &moving.replace("= lie", "= if speed < 0.0 then Moving else lie"));
-    site.ok("change next.lus --placement placement.csv --dir run --yes");
+    site.write("model.lus", &moving.replace("= lie", "= if speed < 0.0 then Moving else lie"));
+    site.expect(2, "column `codes` has no code for `Moving`", CHANGE);
+    write_map(&site, &map("Moving=30"));
+    site.ok(&format!("{CHANGE} {WIRED}"));
     site.await_more("run", 20);
     await_words(&device, Table::Holding.at(0), &[20]);
     let lies = site.ok("export --dir run --inputs lie");
     assert!(lies.contains("Reverse") && !lies.contains("Normal") && !lies.contains("Moving"));
 
     device.set(Table::Input.at(1), &[0, 0xbf80]);
-    await_told(&gateway, "`shown` is held at its safe value: the map has no way to write Moving");
-    await_words(&device, Table::Holding.at(0), &[10, 0x00c0, 0]);
-    await_words(&device, Table::Coil.at(0), &[0]);
+    await_words(&device, Table::Holding.at(0), &[30, 0x00c0, 0]);
+    await_words(&device, coil, &[0]);
     device.set(Table::Input.at(0), &[0]);
     await_told(&gateway, "`lie` is outside its type or codes: it read [0]");
 }
@@ -48,7 +55,6 @@ shown,coil,0,,,Normal=0 Reverse=1";
 fn a_devices_limits_are_named_when_met_and_kept_once_mapped() {
     let model =
         "node main(a: int^5; b: bool^5) returns (x: int^5; y: bool^5); let x = a; y = b; tel";
-    let (site, _run) = hut(model, "a b x y", "x,0\ny,false", ALL);
     let (device, address) = device(Limits {
         units: vec![2, 3],
         connections: 1,
@@ -57,19 +63,23 @@ fn a_devices_limits_are_named_when_met_and_kept_once_mapped() {
         bits: 3,
         ..Limits::default()
     });
-    let mut map = "signal,table,address,unit,type,writes,max_registers,max_bits\n".to_string();
+    let mut map =
+        "signal,table,address,unit,type,fallback,writes,max_registers,max_bits\n".to_string();
     for n in 0..5 {
-        map += &format!("a[{n}],input,{n},2,u16\nx[{n}],holding,{n},3,u16\n");
-        map += &format!("b[{n}],discrete,{n},3\ny[{n}],coil,{n},2\n");
+        map += &format!("a[{n}],input,{n},2,u16\nx[{n}],holding,{n},3,u16,hold\n");
+        map += &format!("b[{n}],discrete,{n},3\ny[{n}],coil,{n},2,,hold\n");
     }
-    let unlimited = gateway(&site, address, &map);
-    // The lamps' values may arrive apart, and are then written in several requests.
+    let start = |map: &str| hut(model, "a b x y", "a,0\nb,false", ALL, map);
+    let (site, _run) = start(&map);
+    let unlimited = gateway(&site, address);
+    // The values may arrive apart, and are then written in several requests.
     await_told(&unlimited, "unit 2: it refuses coil 0 to ");
     await_told(&unlimited, " to 4: exception 1 to function 15");
     await_told(&unlimited, "set `max_registers`");
     drop(unlimited);
 
-    let limited = gateway(&site, address, &(map + ",,,,,single,2,3"));
+    let (site, _run) = start(&(map + ",,,,,,single,2,3"));
+    let limited = gateway(&site, address);
     device.set(Table::Input.at(0).of_unit(2), &[1, 2, 3, 4, 5]);
     device.set(Table::Discrete.at(0).of_unit(3), &[1, 0, 1, 1, 1]);
     await_words(&device, Table::Holding.at(0).of_unit(3), &[1, 2, 3, 4, 5]);
@@ -80,11 +90,11 @@ fn a_devices_limits_are_named_when_met_and_kept_once_mapped() {
 #[test]
 fn the_largest_requests_that_the_specification_allows_are_used_and_none_larger() {
     let model = "node main(a: int^130) returns (x: int^130); let x = a; tel";
+    let rows = (0..130).map(|n| format!("\na[{n}],input,{n},u16\nx[{n}],holding,{n},u16,hold"));
+    let map = format!("signal,table,address,type,fallback{}", String::from_iter(rows));
     let ((site, _run), (device, address)) =
-        (hut(model, "a x", "x,0", ALL), device(Limits::default()));
-    let rows = (0..130).map(|n| format!("\na[{n}],input,{n},u16\nx[{n}],holding,{n},u16"));
-    let map = format!("signal,table,address,type{}", String::from_iter(rows));
-    let (_gateway, words) = (gateway(&site, address, &map), Vec::from_iter(1..=130));
+        (hut(model, "a x", "x,0", ALL, &map), device(Limits::default()));
+    let (_gateway, words) = (gateway(&site, address), Vec::from_iter(1..=130));
     device.set(Table::Input.at(0), &words);
     await_words(&device, Table::Holding.at(0), &words);
     let record = device.take_record();
@@ -98,9 +108,9 @@ fn the_largest_requests_that_the_specification_allows_are_used_and_none_larger()
 fn a_device_is_left_alone_for_its_wait_after_connecting() {
     let site = sandbox("");
     let (device, address) = device(Limits { connect_wait: ms(400), ..Limits::default() });
-    let _run = site.spawn(&format!("{RUN} {DECLARED} --max-age-ms 1200"));
     let map = STATION.replace(",on", ",on,connect_wait_ms") + ",600";
-    let _gateway = gateway(&site, address, &map);
+    let _run = launch(&site, &format!("{SENSORS} --max-age-ms 1200"), &map);
+    let _gateway = gateway(&site, address);
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[0, 1]);
 }
@@ -146,7 +156,7 @@ fn tracks(site: &Sandbox) -> String {
 fn a_reply_that_comes_late_on_another_connection_is_never_latched() {
     for is_renumbered in [false, true] {
         let (site, (device, address)) = (sandbox(""), device(Limits::default()));
-        let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+        let _run = launch(&site, SENSORS, TRACK);
         device.set(CLEAR, &[1]);
         let (mut first, mut numbers) = (None::<Vec<u8>>, HashSet::new());
         // The first answer, which says clear, comes on the third connection.
@@ -165,7 +175,7 @@ fn a_reply_that_comes_late_on_another_connection_is_never_latched() {
             std::thread::sleep(ms(30));
             (bytes, true)
         });
-        let _gateway = gateway(&site, address, TRACK);
+        let _gateway = gateway(&site, address);
         eventually("the track is read", || tracks(&site).contains("true").then_some(()));
         assert!(!tracks(&site).contains("false"));
     }
@@ -174,10 +184,12 @@ fn a_reply_that_comes_late_on_another_connection_is_never_latched() {
 #[test]
 fn a_device_may_close_each_connection_after_one_answer() {
     let (site, (device, address)) = (sandbox(""), device(Limits::default()));
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let _run = launch(&site, SENSORS, STATION);
     let address = relay(address, |_, _, answer| (answer, false));
-    await_told(&gateway(&site, address, STATION), "set `max_requests`");
-    let _gateway = gateway(&site, address, &(STATION.replace(",on", ",on,max_requests") + ",1"));
+    await_told(&gateway(&site, address), "set `max_requests`");
+    let site = sandbox("");
+    let _run = launch(&site, SENSORS, &(STATION.replace(",on", ",on,max_requests") + ",1"));
+    let _gateway = gateway(&site, address);
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[0, 1]);
 }
@@ -185,7 +197,7 @@ fn a_device_may_close_each_connection_after_one_answer() {
 #[test]
 fn an_answer_of_another_shape_or_unit_is_never_latched() {
     let (site, (device, address)) = (sandbox(""), device(Limits::default()));
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let _run = launch(&site, SENSORS, TRACK);
     let spoilers: [fn(&mut Vec<u8>); 6] = [
         |answer| answer[2] = 1,
         |answer| answer[6] = 2,
@@ -202,7 +214,7 @@ fn an_answer_of_another_shape_or_unit_is_never_latched() {
         }
         (answer, true)
     });
-    let gateway = gateway(&site, address, TRACK);
+    let gateway = gateway(&site, address);
     await_told(&gateway, "does not speak Modbus TCP");
     await_told(&gateway, "its answer does not fit the request");
     eventually("the track is read", || tracks(&site).contains("true").then_some(()));
@@ -214,14 +226,14 @@ fn an_answer_of_another_shape_or_unit_is_never_latched() {
 fn a_silent_unit_is_named_and_taken_back_while_the_others_are_read() {
     let site = sandbox("");
     let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let map = "signal,table,address,on,unit\ntrack,discrete,3,false,1\ntrain.speed,input,0,,2";
+    let _run = launch(&site, SENSORS, map);
     let is_silent = Arc::new(AtomicBool::new(true));
     let silent = is_silent.clone();
     let address = relay(address, move |_, request, answer| {
         (if request[6] == 2 && silent.load(Ordering::SeqCst) { Vec::new() } else { answer }, true)
     });
-    let map = "signal,table,address,on,unit\ntrack,discrete,3,false,1\ntrain.speed,input,0,,2";
-    let gateway = gateway(&site, address, map);
+    let gateway = gateway(&site, address);
     await_told(&gateway, "unit 2: no answer");
     device.take_record();
     let mut asked = [0; 3];

@@ -1,6 +1,5 @@
 //! Lamps and records that take several addresses are never seen in parts.
 
-use super::pairs::Pair;
 use super::*;
 use crate::Field;
 
@@ -10,22 +9,23 @@ node main(wanted: Aspect^2; gauge: subrange [0, 99] of int; train: Train)
 returns (aspect: Aspect^2; dial: subrange [0, 99] of int; board: Train);
 let aspect = wanted; dial = gauge; board = train; tel";
 
-fn station() -> (Sandbox, Background) {
-    let (variables, safe) = ("wanted gauge train aspect dial board", "aspect,Red\ndial,0\nboard,0");
-    hut(MODEL, variables, safe, "--field * --max-age-ms 5000")
+const OPTIONS: &str = "--field * --max-age-ms 5000";
+
+fn station() -> Sandbox {
+    files(MODEL, "wanted gauge train aspect dial board", "aspect,Red\ndial,0\nboard,0")
 }
 
 #[test]
 fn a_map_on_which_a_lamp_or_record_could_be_seen_in_parts_is_refused() {
-    let (site, _run) = station();
+    let site = station();
     let cases = [
         (
             "1,aspect[0],coil,0,Red\n1,aspect[0],coil,8,Yellow",
-            "map.csv:3: `aspect[0]` takes several",
+            "map.csv:3: `aspect[0]` has coils apart",
         ),
         (
             "1,aspect[0],coil,0,Red\n1,aspect[1],coil,1,Green\n1,aspect[0],coil,2,Yellow",
-            "map.csv:4: `aspect[0]` takes several writes",
+            "map.csv:4: `aspect[0]` has coils apart",
         ),
         (
             "1,aspect[0],coil,0,,Red=0 Yellow=1 Green=1\n1,aspect[0],coil,8,Yellow",
@@ -33,11 +33,11 @@ fn a_map_on_which_a_lamp_or_record_could_be_seen_in_parts_is_refused() {
         ),
         (
             "1,aspect[0],coil,0,Yellow\n2,aspect[0],coil,0,Green",
-            "map.csv:3: `aspect[0]` takes several writes",
+            "map.csv:3: `aspect[0]` has coils apart",
         ),
         (
             "1,aspect[0],coil,0,Red\n1,aspect[0],coil,8,Green\n2,aspect[0],coil,0,Red\n2,aspect[0],coil,1,Green",
-            "map.csv:3: `aspect[0]` takes several writes, here and for line 2",
+            "map.csv:3: `aspect[0]` has coils apart, here and on line 2",
         ),
         (
             "1,board.head,holding,0\n1,board.tail,holding,2\n2,board.head,holding,0\n2,board.tail,holding,1\n1,train.head,input,0\n1,train.tail,input,1",
@@ -52,18 +52,24 @@ fn a_map_on_which_a_lamp_or_record_could_be_seen_in_parts_is_refused() {
     ];
     for (rows, cause) in cases {
         let rows = String::from_iter(rows.lines().map(|row| format!("\n127.0.0.1:{row}")));
-        site.write("map.csv", &timed(&format!("device,signal,table,address,on,codes{rows}")));
-        site.spawn("modbus --dir run --map map.csv").expect(2, cause);
+        assert_refused(
+            &site,
+            OPTIONS,
+            &format!("device,signal,table,address,on,codes{rows}"),
+            &[cause],
+        );
     }
 }
 
 #[test]
 fn a_request_that_is_full_is_cut_before_a_record_and_not_within_it() {
-    let ((site, _run), (device, address)) = (station(), device(Limits::default()));
-    let map = "signal,table,address,max_registers
-gauge,input,0,2\ntrain.head,input,1\ntrain.tail,input,2
-dial,holding,0\nboard.head,holding,1\nboard.tail,holding,2";
-    let (_gateway, sensors) = (gateway(&site, address, map), Field::start(&site, ""));
+    let (site, (device, address)) = (station(), device(Limits::default()));
+    // Lamps would have to share one request.
+    let map = "signal,table,address,fallback,max_registers
+gauge,input,0,,2\ntrain.head,input,1\ntrain.tail,input,2
+dial,holding,0,hold\nboard.head,holding,1,hold\nboard.tail,holding,2,hold";
+    let _run = launch(&site, OPTIONS, map);
+    let (_gateway, sensors) = (gateway(&site, address), Field::start(&site, ""));
     sensors.scan(r#"{"wanted": ["Red", "Red"]}"#);
     device.set(Table::Input.at(0), &[1, 2, 3]);
     await_words(&device, Table::Holding.at(0), &[1, 2, 3]);
@@ -76,18 +82,16 @@ dial,holding,0\nboard.head,holding,1\nboard.tail,holding,2";
 }
 
 #[test]
-fn a_head_that_takes_several_writes_is_refused_before_any_with_one_gateway_or_two() {
-    let pair = Pair::new(Limits::default());
-    let header = "signal,table,address,on,unit,writes\naspect,coil,0,Red,1";
+fn a_head_that_takes_several_writes_is_refused_and_a_repeater_is_not() {
+    let (site, header) = (station(), "signal,table,address,on,unit,writes\naspect[0],coil,0,Red,1");
     for green in ["8,Green,1", "1,Green,1,single", "1,Green,2"] {
-        let map = format!("{header}\naspect,coil,{green}");
-        let for_both = gateway(&pair.site, pair.device.listen(0).unwrap(), &map);
-        for gateway in [for_both, pair.gateway_of(0, &map), pair.gateway_of(1, &map)] {
-            gateway.expect(2, ".csv:3: `aspect` takes several writes, here and for line 2");
-        }
+        let cause = ".csv:3: `aspect[0]` has coils apart, here and on line 2";
+        assert_refused(&site, OPTIONS, &format!("{header}\naspect[0],coil,{green}"), &[cause]);
     }
-    assert_eq!(pair.device.take_record(), []);
-    let repeated = "signal,table,address,on\naspect,coil,0,Green\naspect,coil,8,Green";
-    let _repeated = pair.gateway_of(0, repeated);
-    await_words(&pair.device, Table::Coil.at(8), &[1]);
+    plan(
+        &site,
+        0,
+        OPTIONS,
+        "signal,table,address,on,unit\naspect[0],coil,0,Green,1\naspect[0],coil,8,Green,2",
+    );
 }

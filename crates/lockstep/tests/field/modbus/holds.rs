@@ -9,11 +9,12 @@ fn a_point_machine_is_not_written_in_a_stall_or_at_the_end_while_the_lamp_beside
         node main(go: bool) returns (points, spare: Lie; lamp: bool);
         let points = if go then Reverse else Normal; spare = points; lamp = go; tel";
     // Only one of the two has a safe value.
-    let (site, _run) = hut(model, "go points spare lamp", "lamp,false\nspare,Normal", "--field go");
-    let ((device, address), sensors) = (device(Limits::default()), Field::start(&site, ""));
+    let safe = "lamp,false\nspare,Normal";
     let map = "signal,table,address,on,fallback
 points,coil,0,Normal,hold\npoints,coil,1,Reverse,Hold\nlamp,coil,2\nspare,coil,3,Reverse,hold";
-    let first = gateway(&site, address, map);
+    let (site, _run) = hut(model, "go points spare lamp", safe, "--field go", map);
+    let ((device, address), sensors) = (device(Limits::default()), Field::start(&site, ""));
+    let first = gateway(&site, address);
     for (go, coils) in [(false, [1, 0, 0, 0]), (true, [0, 1, 1, 1])] {
         sensors.scan(&format!(r#"{{"go": {go}}}"#));
         await_words(&device, RED, &coils);
@@ -24,7 +25,7 @@ points,coil,0,Normal,hold\npoints,coil,1,Reverse,Hold\nlamp,coil,2\nspare,coil,3
     eventually("no value is live", || take_writes(&device).pop().filter(|it| it.at > stale));
     signal(first.pid(), Signal::TERM);
     first.expect(0, "");
-    let (_second, mut writes) = (gateway(&site, address, map), Vec::new());
+    let (_second, mut writes) = (gateway(&site, address), Vec::new());
     eventually("the lamp is written on", || {
         writes.extend(take_writes(&device));
         (writes.len() > 50).then_some(())
@@ -38,19 +39,13 @@ points,coil,0,Normal,hold\npoints,coil,1,Reverse,Hold\nlamp,coil,2\nspare,coil,3
 #[test]
 fn an_output_that_holds_is_refused_if_it_could_not_be_written_and_else_counts_as_driven() {
     let model = "node main() returns (x, y: bool); let x = true; y = true; tel";
-    let (site, _run) = hut(model, "x y", "y,false", "--standby");
-    let (_device, address) = device(Limits::default());
-    let start = |timeout| {
-        let map = format!(
-            "signal,table,address,fallback,answer_ms,timeout_ms\nx,coil,0,hold,10,{timeout}"
-        );
-        site.spawn(&format!(
-            "modbus --dir run --map {} --instance home",
-            write_map(&site, address, &map)
-        ))
+    let (site, (_device, address)) = (files(model, "x y", "y,false"), device(Limits::default()));
+    let map = |timeout| {
+        format!("signal,table,address,fallback,answer_ms,timeout_ms\nx,coil,0,hold,10,{timeout}")
     };
-    start(1_000).expect(2, ":2: `x` might never be written");
-    let _gateway = start(100);
+    assert_refused(&site, "", &map(1_000), &[":2: `x` might never be written"]);
+    let _run = launch(&site, "--standby", &map(100));
+    let _gateway = gateway_of(&site, 0, address);
     eventually("the standby lacks its driver", || {
         let status = site.output("status --dir run").stdout;
         String::from_utf8_lossy(&status)

@@ -61,19 +61,20 @@ impl Head {
             node main(wanted: Aspect) returns (aspect: Aspect; other: bool);
             let aspect = wanted; other = false; tel";
         let options = "--field wanted --max-age-ms 600000";
-        let (site, run) = hut(model, "wanted aspect other", "aspect,Red\nother,false", options);
+        let map = [map, if loss == Loss::OtherUnit { "\nother,coil,0,,2" } else { "" }].concat();
+        let (site, run) =
+            hut(model, "wanted aspect other", "aspect,Red\nother,false", options, &map);
         let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
         let sensors = Field::start(&site, "");
         sensors.scan(&format!(r#"{{"wanted": "{aspect}"}}"#));
-        let map = [map, if loss == Loss::OtherUnit { "\nother,coil,0,,2" } else { "" }].concat();
-        let mut gateway = gateway(&site, address, &map);
+        let mut gateway = gateway(&site, address);
         await_words(&device, coil, &[1]);
         let fault = if loss == Loss::Connection { Fault::Dropped } else { Fault::Held };
         lose(&device, coil, fault(LATE));
         if loss == Loss::Gateway {
             drop(gateway);
             let killed = device.take_record().pop().unwrap().connection;
-            gateway = super::gateway(&site, address, &map);
+            gateway = super::gateway(&site, address);
             eventually("it writes", || {
                 take_writes(&device).pop().filter(|it| it.connection > killed)
             });
@@ -112,9 +113,8 @@ fn a_late_write_of_a_gateway_that_was_killed_leaves_no_green() {
 
 #[test]
 fn a_late_write_from_before_a_switch_leaves_no_green() {
-    let pair = Pair::new(Limits::default());
-    let map = TOGETHER.replace("3000,3200", "1500,1700");
-    let gateways = [0, 1].map(|side| pair.gateway_of(side, &map));
+    let pair = Pair::of(&TOGETHER.replace("3000,3200", "1500,1700"), Limits::default());
+    let gateways = [0, 1].map(|side| pair.gateway(side));
     let old = pair.settle().last().unwrap().port;
     lose(&pair.device, GREEN, Fault::Held(ms(1_400)));
     pair.switch();
@@ -128,61 +128,29 @@ fn a_late_write_from_before_a_switch_leaves_no_green() {
     assert_left_safe(&pair.device, gateways);
 }
 
+/// No gateway writes then, so nothing keeps the watchdog from tripping.
 #[test]
-fn a_late_green_is_put_out_at_once_although_no_instance_leads() {
-    let model = "type Aspect = enum { Red, Green };
-        node main() returns (aspect: Aspect); let aspect = Green; tel";
-    let (site, _run) = hut(model, "aspect", "aspect,Red", "--standby --max-age-ms 4000");
-    let (device, address) = device(Limits::default());
-    let map = write_map(&site, address, TOGETHER);
-    let _gateway = site.spawn(&format!("modbus --dir run --map {map} --instance home"));
-    lose(&device, GREEN, Fault::Held(LATE));
-    device.take_record();
-    pause(&site, ["hut", "hut+standby"]);
-    await_late_writes(&device);
-    await_words(&device, RED, &[1, 0]);
-    assert_in_order(&device);
-}
-
-#[test]
-fn a_late_green_from_before_a_switch_is_put_out_although_no_instance_leads() {
-    switch_and_lose_the_lead(Duration::ZERO, |device, _gateways| {
-        await_late_writes(device);
-        await_words(device, RED, &[1, 0]);
-    });
-}
-
-#[test]
-fn a_late_green_from_before_a_switch_is_put_out_by_gateways_that_end_with_no_leader() {
-    // By then, no lead is known any more.
-    switch_and_lose_the_lead(ms(300), assert_ended_at_red);
-}
-
-/// A write of Green is still under way for `then`, which comes so long `after` the lead is lost.
-fn switch_and_lose_the_lead(after: Duration, then: fn(&Device, [Background; 2])) {
-    until_met("the write outlasts the lead", || hold_a_write_over_a_switch(after, then));
-}
-
-fn hold_a_write_over_a_switch(after: Duration, then: fn(&Device, [Background; 2])) -> bool {
-    let model = "type Aspect = enum { Red, Green };
-        node main(key: bool) returns (aspect: Aspect); let aspect = if key then Red else Green; tel";
-    let (site, _run) = hut(model, "key aspect", "aspect,Red", "--standby --max-age-ms 3500");
-    let (device, address) = device(Limits::default());
-    let map = write_map(&site, address, TOGETHER);
-    let gateways = ["home", "standby"]
-        .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
-    await_words(&device, GREEN, &[1]);
-    site.await_more("run", 200);
-    lose(&device, GREEN, Fault::Held(ms(2_900)));
-    site.ok("set --dir run key true");
-    switch(&site);
-    await_words(&device, RED, &[1, 0]);
-    site.await_more("run", 5);
-    pause(&site, ["hut", "hut+standby"]);
-    std::thread::sleep(after);
-    let is_under_way = device.holds_a_write();
-    then(&device, gateways);
-    is_under_way
+fn a_late_green_is_put_out_although_no_instance_leads_and_whichever_gateway_sent_it() {
+    for has_switched in [false, true] {
+        until_met("the write outlasts the lead", || {
+            let pair = Pair::of(&TOGETHER.replace("3000,3200", "1500,400"), watched(400));
+            let _gateways = [0, 1].map(|side| pair.gateway(side));
+            pair.settle();
+            lose(&pair.device, GREEN, Fault::Held(ms(1_400)));
+            if has_switched {
+                switch(&pair.site);
+            }
+            pause(&pair.site, ["hut", "hut+standby"]);
+            std::thread::sleep(ms(300));
+            pair.device.take_record();
+            let is_under_way = pair.device.holds_a_write();
+            await_late_writes(&pair.device);
+            await_words(&pair.device, GREEN, &[0]);
+            let writes = take_writes(&pair.device);
+            assert!(writes.iter().filter(|it| it.port != WATCHDOG).count() <= 1, "{writes:?}");
+            is_under_way
+        });
+    }
 }
 
 /// Loopback has no queue for ARP, but a write that the device has not read yet is in this host's kernel too.
@@ -190,12 +158,13 @@ fn hold_a_write_over_a_switch(after: Duration, then: fn(&Device, [Background; 2]
 fn a_green_that_waits_in_this_hosts_kernel_is_spoilt_although_its_gateway_is_paused_or_killed() {
     use std::io::{Read, Write};
     let model = "node main() returns (x: bool); let x = true; tel";
-    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 5000");
+    let map =
+        "signal,table,address,answer_ms,timeout_ms,watchdog_ms,writes\nx,coil,0,1,700,500,single";
+    let (site, _run) = hut(model, "x", "x,false", "--max-age-ms 5000", map);
     for fault in [Signal::STOP, Signal::KILL] {
         crate::support::until_met("the gateway is struck before its write times out", || {
             let device = TcpListener::bind("127.0.0.1:0").unwrap();
-            let map = "signal,table,address,answer_ms,timeout_ms,watchdog_ms,writes\nx,coil,0,1,700,500,single";
-            let gateway = gateway(&site, device.local_addr().unwrap(), map);
+            let gateway = gateway(&site, device.local_addr().unwrap());
             let (mut socket, mut write) = (device.accept().unwrap().0, [0; 12]);
             while socket.peek(&mut write).is_ok_and(|it| it == 12) && write[10] == 0 {
                 let _ = socket.read_exact(&mut write).and_then(|()| socket.write_all(&write));
@@ -215,9 +184,9 @@ fn a_green_that_waits_in_this_hosts_kernel_is_spoilt_although_its_gateway_is_pau
 #[test]
 fn a_killed_gateway_leaves_the_slow_freeing_of_its_memory_to_a_child_that_holds_no_file() {
     let model = "node main() returns (x: bool); let x = true; tel";
-    let (site, _run) = hut(model, "x", "x,false", "");
+    let (site, _run) = hut(model, "x", "x,false", "", "signal,table,address\nx,coil,0");
     let (device, address) = device(Limits::default());
-    let gateway = gateway(&site, address, "signal,table,address\nx,coil,0");
+    let gateway = gateway(&site, address);
     await_words(&device, RED, &[1]);
     let [heir] = gateway.children()[..] else { panic!("it has one child") };
     eventually("it has only its lifeline", || {

@@ -1,8 +1,6 @@
 //! Whatever a map leaves open is refused, with its line.
 
-use super::{CLEAR, RED, await_words, device, gateway, hut};
-use crate::{DECLARED, RUN, sandbox};
-use remote_io::{Limits, Table};
+use super::*;
 
 const MODEL: &str = "type Points = enum { Normal, Reverse, Moving };
 node main(track, spare, key: bool; speed: real; count: int; small: subrange [0, 9] of int; lie: Points)
@@ -10,8 +8,8 @@ returns (set: Points; total: int; unsafe: bool);
 let set = lie; total = count + small; unsafe = track or spare or key or speed > 1.0; tel";
 
 /// Each case is a map without its column `device`, and a part of the message.
-const CASES: [(&str, &str); 48] = [
-    ("\ntrak,coil,0", "map.csv:2: no controller on this machine has the field input or stream"),
+const CASES: [(&str, &str); 53] = [
+    ("\ntrak,coil,0", "map.csv:2: the model has no input or output `trak`"),
     ("\ntotl,holding,0", "did you mean `total`?"),
     ("\nkey,coil,0", "`key` is not a field input"),
     ("\n,coil,0", "column `signal` is empty"),
@@ -58,6 +56,11 @@ const CASES: [(&str, &str); 48] = [
     (",fallback\ntrack,coil,0,hold", "`track` is an input, so it takes no `fallback`"),
     (",fallback\nunsafe,coil,0,safe", "has no safe value"),
     (",on,fallback\nset,coil,0,Normal,hold\nset,coil,1,Reverse", "another `fallback` on line 2"),
+    ("\n2,coil,0", "column `signal`: 2 is outside"),
+    ("\n0,input,0", "a number under `signal` is for a coil or holding register"),
+    ("\n0,coil,0\ntrack,coil,1", "this unit has no output"),
+    (",route\ntrack,coil,0,tunnel", "column `route`: write direct or any"),
+    (",scan_ms\ntrack,coil,0,51", "column `scan_ms`"),
     (",max_registers\n,,,8", "no signal is on 127.0.0.1:1"),
 ];
 
@@ -66,10 +69,14 @@ fn a_wrong_or_open_map_is_refused_with_its_line() {
     let inputs = "track spare speed count small lie";
     let variables = format!("{inputs} key set total unsafe");
     let options = format!("--field {}", inputs.replace(' ', " --field "));
-    let (site, _run) = hut(MODEL, &variables, "set,Normal\ntotal,-1", &options);
+    let site = files(MODEL, &variables, "set,Normal\ntotal,-1");
     let refuses = |map: &str, cause: &str| {
         site.write("map.csv", map);
-        site.expect(2, cause, "modbus --dir run --map map.csv");
+        site.expect(
+            2,
+            cause,
+            &format!("plan model.lus --placement placement.csv {WIRED} {options}"),
+        );
     };
     let header = "device,signal,table,address";
     for (map, cause) in CASES {
@@ -87,14 +94,14 @@ fn a_wrong_or_open_map_is_refused_with_its_line() {
 fn a_map_may_have_a_title_notes_and_hexadecimal_numbers() {
     let (site, (device, address)) = (sandbox(""), device(Limits::default()));
     let map = format!(
-        "\u{feff}Hut 7;I/O list\r\n\r\nSignal;Device;Table;Address;On;Notes;# terminal;Spare;Max bits;Answer ms;Timeout ms;Watchdog ms\r\n\
-         track;{address};Discrete;0x3;FALSE;\"relay; up if clear\";X1;;8;5;100;280\r\n\
+        "\u{feff}Hut 7;I/O list\r\n\r\nSignal;Device;Table;Address;On;Notes;# terminal;Spare;Max bits;Answer ms;Timeout ms;Watchdog ms;Route\r\n\
+         track;{address};Discrete;0x3;FALSE;\"relay; up if clear\";X1;;8;5;100;280;Direct\r\n\
          aspect;{address};COIL;0;red\r\naspect;{address};coil;1.0;Green\r\n;;;;;to be wired\r\n"
     );
     site.write("map.csv", &map);
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
-    super::await_start(&site);
-    let _gateway = site.spawn("modbus --dir run --map map.csv");
+    let _run = site.spawn(&format!("{RUN} {SENSORS} {WIRED}"));
+    await_start(&site);
+    let _gateway = site.spawn("modbus --dir run");
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[0, 1]);
 }
@@ -102,9 +109,15 @@ fn a_map_may_have_a_title_notes_and_hexadecimal_numbers() {
 #[test]
 fn a_value_that_does_not_fit_its_register_is_listed_as_a_fall() {
     let model = "node main(a: int) returns (x: int); let x = a + 80; tel";
-    let (site, _run) = hut(model, "a x", "x,0", "--max-age-ms 600000");
+    let (site, _run) = hut(
+        model,
+        "a x",
+        "x,0",
+        "--max-age-ms 600000",
+        "signal,table,address,type\nx,holding,0,u16",
+    );
     let (device, address) = device(Limits::default());
-    let _gateway = gateway(&site, address, "signal,table,address,type\nx,holding,0,u16");
+    let _gateway = gateway(&site, address);
     // By its first repeat, the value has been reported as written.
     for _ in 0..2 {
         device.set(Table::Holding.at(0), &[1]);

@@ -12,18 +12,18 @@ mod lost_writes;
 mod maps;
 mod ordinary;
 mod pairs;
+mod panels;
 mod random;
 mod records;
-mod rivals;
+mod routes;
 mod sound_machines;
 mod timing;
 mod units;
 mod veterans;
-mod watchdogs;
 
 use crate::support::{Background, Sandbox, eventually, signal};
-use crate::{DECLARED, RUN, sandbox};
-use remote_io::{Access, Delays, Device, Fault, Limits, Place, Table};
+use crate::{RUN, sandbox};
+use remote_io::{Access, Delays, Device, Fault, Limits, Place, Table, WATCHDOG};
 use rustix::process::Signal;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::mpsc::Receiver;
@@ -33,37 +33,69 @@ use std::time::Duration;
 const CLEAR: Place = Table::Discrete.at(3);
 const RED: Place = Table::Coil.at(0);
 const GREEN: Place = Table::Coil.at(1);
+const SENSORS: &str = "--field track --field train";
 const STATION: &str = "signal,table,address,on
 track,discrete,3,false
 aspect,coil,0,Red
 aspect,coil,1,Green";
 
+const WIRED: &str = "--safe safe.csv --modbus map.csv";
+const CHANGE: &str = "change model.lus --placement placement.csv --dir run --yes";
+/// The device of a map that names none. Each gateway is told where to reach it.
+const DEVICE: &str = "127.0.0.1:1";
+
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// A run with all of these variables on one controller.
-fn hut(model: &str, variables: &str, safe: &str, options: &str) -> (Sandbox, Background) {
+/// The files of a run with all of these variables on one controller.
+fn files(model: &str, variables: &str, safe: &str) -> Sandbox {
     let site = Sandbox::new();
     let rows = String::from_iter(variables.split(' ').map(|name| format!("{name},hut\n")));
     site.write("model.lus", model);
     site.write("placement.csv", &format!("signal,controller\n{rows}"));
     site.write("safe.csv", &format!("signal,value\n{safe}\n"));
-    let run = site.spawn(&format!("{RUN} --safe safe.csv {options}"));
-    await_start(&site);
+    site
+}
+
+/// That run, with a [map](write_map).
+fn hut(
+    model: &str,
+    variables: &str,
+    safe: &str,
+    options: &str,
+    map: &str,
+) -> (Sandbox, Background) {
+    let site = files(model, variables, safe);
+    let run = launch(&site, options, map);
     (site, run)
 }
 
-/// Both lamps are lit while `a` is false. Their planned ages are 80 and 94 ms.
-fn near_and_far() -> Sandbox {
-    let site = Sandbox::new();
-    site.write(
-        "model.lus",
-        "node main(a: bool) returns (near, far: bool); let near = not a; far = false -> pre near; tel",
-    );
-    site.write("placement.csv", "signal,controller\na,hut\nnear,hut\nfar,post\n");
-    site.write("safe.csv", "signal,value\nnear,false\nfar,false\n");
-    site
+fn launch(site: &Sandbox, options: &str, map: &str) -> Background {
+    write_map(site, map);
+    let mut run = site.spawn(&format!("{RUN} {WIRED} {options}"));
+    eventually("the run starts", || {
+        assert!(run.child.try_wait().unwrap().is_none(), "{}", run.stderr());
+        site.path("run/field.json").exists().then_some(())
+    });
+    run
+}
+
+/// What `plan` says on stderr of a [map](write_map), with this exit code.
+fn plan(site: &Sandbox, code: i32, options: &str, map: &str) -> String {
+    write_map(site, map);
+    site.stderr(code, &format!("plan model.lus --placement placement.csv {WIRED} {options}"))
+}
+
+/// With --standby, which `plan` lacks, it is `run` that refuses.
+#[track_caller]
+fn assert_refused(site: &Sandbox, options: &str, map: &str, causes: &[&str]) {
+    write_map(site, map);
+    let told = match options.contains("--standby") {
+        true => site.stderr(2, &format!("{RUN} {WIRED} {options}")),
+        false => plan(site, 2, options, map),
+    };
+    assert!(causes.iter().all(|cause| told.contains(cause)), "{causes:?}: {told}");
 }
 
 pub fn await_start(site: &Sandbox) {
@@ -92,7 +124,8 @@ fn reserve_port() -> (u16, tokio::net::TcpSocket) {
 }
 
 fn start(port: u16) -> Device {
-    let device = Device::new(Limits { addresses: 100, ..Limits::default() }).unwrap();
+    let device =
+        Device::new(Limits { addresses: 100, units: vec![1, 2], ..Limits::default() }).unwrap();
     device.listen(port).unwrap();
     device
 }
@@ -108,29 +141,36 @@ const TIMES: &str = "1,150,290";
 /// Several units must time out within the lease.
 const TIMES_OF_UNITS: &str = "1,60,290";
 
-/// Gives each device of a map the usual times, unless the map has any.
-fn timed(map: &str) -> String {
+/// Writes `map.csv`. Unless the map says otherwise, its rows are on [`DEVICE`], with the usual times and a direct route.
+fn write_map(site: &Sandbox, map: &str) {
     let (header, rows) = map.split_once('\n').unwrap();
-    if header.contains("answer_ms") {
-        return map.into();
-    }
     let times = if header.contains("unit") { TIMES_OF_UNITS } else { TIMES };
-    let rows = String::from_iter(rows.lines().map(|row| format!("\n{times},{row}")));
-    format!("answer_ms,timeout_ms,watchdog_ms,{header}{rows}")
+    let usual = [
+        ("device", "device", DEVICE),
+        ("answer_ms", "answer_ms,timeout_ms,watchdog_ms", times),
+        ("route", "route", "direct"),
+    ];
+    let lacking = usual.into_iter().filter(|it| !header.contains(it.0));
+    let (columns, cells): (String, String) =
+        lacking.map(|(_, columns, cells)| (format!("{columns},"), format!("{cells},"))).unzip();
+    let rows = String::from_iter(rows.lines().map(|row| format!("\n{cells}{row}")));
+    site.write("map.csv", &format!("{columns}{header}{rows}"));
 }
 
-/// Writes a map whose rows are all on one device, and gives its name.
-fn write_map(site: &Sandbox, device: SocketAddr, map: &str) -> String {
-    let (header, rows) = map.split_once('\n').unwrap();
-    let rows = String::from_iter(rows.lines().map(|row| format!("{device},{row}\n")));
-    let name = format!("{}.csv", device.port());
-    site.write(&name, &timed(&format!("device,{header}\n{rows}")));
-    name
+/// It reaches [`DEVICE`] at this address.
+fn gateway(site: &Sandbox, device: SocketAddr) -> Background {
+    site.spawn(&format!("modbus --dir run --reach {DEVICE}={device}"))
 }
 
-fn gateway(site: &Sandbox, device: SocketAddr, map: &str) -> Background {
-    await_start(site);
-    site.spawn(&format!("modbus --dir run --map {}", write_map(site, device, map)))
+/// The same for one instance: the home is 0.
+fn gateway_of(site: &Sandbox, side: usize, device: SocketAddr) -> Background {
+    let instance = ["home", "standby"][side];
+    site.spawn(&format!("modbus --dir run --reach {DEVICE}={device} --instance {instance}"))
+}
+
+/// A device whose units have watchdogs.
+fn watched(watchdog_ms: u64) -> Limits {
+    Limits { watchdog: Some(ms(watchdog_ms)), ..Limits::default() }
 }
 
 fn await_told(gateway: &Background, text: &str) {
@@ -159,19 +199,15 @@ fn take_writes(device: &Device) -> Vec<Access> {
 fn a_device_drives_the_model_and_its_lamps_fall_to_red_at_any_failure() {
     let site = sandbox("place,-1\n");
     let (port, _reserved) = reserve_port();
-    let rows = [
-        "track,discrete,3,,,false",
-        "train.speed,input,0,,,",
-        "train.place,input,1,i32,ABCD,",
-        "aspect,coil,0,,,Red",
-        "aspect,coil,1,,,Green",
-        "place,holding,7,i32,ABCD,",
-    ];
-    let rows = rows.map(|row| format!("127.0.0.1:{port},{row}\n")).concat();
-    site.write("map.csv", &timed(&format!("device,signal,table,address,type,order,on\n{rows}")));
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
-    await_start(&site);
-    let gateway = site.spawn("modbus --dir run --map map.csv");
+    let map = "signal,table,address,type,order,on,unit,answer_ms,timeout_ms,watchdog_ms
+track,discrete,3,,,false,1,1,60,290
+train.speed,input,0,,,,1
+train.place,input,1,i32,ABCD,,1
+aspect,coil,0,,,Red,1
+aspect,coil,1,,,Green,1
+place,holding,7,i32,ABCD,,2";
+    let _run = launch(&site, SENSORS, map);
+    let gateway = gateway(&site, ([127, 0, 0, 1], port).into());
     let tells = |text: &str| eventually(text, || gateway.stderr().contains(text).then_some(()));
     tells("cannot connect");
 
@@ -181,12 +217,12 @@ fn a_device_drives_the_model_and_its_lamps_fall_to_red_at_any_failure() {
     device.set(Table::Discrete.at(3), &[1]);
     await_words(&device, Table::Coil.at(0), &[0, 1]);
     device.set(Table::Input.at(0), &[30, 1, 2]);
-    await_words(&device, Table::Holding.at(7), &[1, 32]);
+    await_words(&device, Table::Holding.at(7).of_unit(2), &[1, 32]);
 
     device.set(Table::Input.at(0), &[201]);
     tells("`train.speed` is outside its type");
     await_words(&device, Table::Coil.at(0), &[1, 0]);
-    await_words(&device, Table::Holding.at(7), &[0xffff, 0xffff]);
+    await_words(&device, Table::Holding.at(7).of_unit(2), &[0xffff, 0xffff]);
     device.set(Table::Input.at(0), &[0]);
     await_words(&device, Table::Coil.at(0), &[0, 1]);
 
@@ -207,18 +243,12 @@ fn a_device_drives_the_model_and_its_lamps_fall_to_red_at_any_failure() {
 }
 
 #[test]
-fn an_address_that_a_device_refuses_is_named_and_holds_up_no_other() {
+fn an_address_that_a_device_refuses_is_named_and_holds_up_no_other_unit() {
     let (site, (port, _reserved)) = (sandbox("place,-1\n"), reserve_port());
-    let rows = ["aspect,coil,500,Red,", "place,holding,7,,i16"]
-        .map(|row| format!("127.0.0.1:{port},{row}\n"));
-    site.write(
-        "map.csv",
-        &timed(&format!("device,signal,table,address,on,type\n{}", rows.concat())),
-    );
-    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
-    await_start(&site);
-    let (device, gateway) = (start(port), site.spawn("modbus --dir run --map map.csv"));
-    await_words(&device, Table::Holding.at(7), &[0xffff]);
+    let map = "signal,table,address,on,type,unit\naspect,coil,500,Red,,1\nplace,holding,7,,i16,2";
+    let _run = launch(&site, SENSORS, map);
+    let (device, gateway) = (start(port), gateway(&site, ([127, 0, 0, 1], port).into()));
+    await_words(&device, Table::Holding.at(7).of_unit(2), &[0xffff]);
     eventually("it is named", || {
         gateway.stderr().contains("refuses coil 500 to 500").then_some(())
     });

@@ -20,13 +20,13 @@ fn a_device_with_16_heads_and_64_inputs_that_answers_in_20_ms_drops_no_lamp_when
 }
 
 #[test]
-fn such_a_device_drops_no_lamp_either_when_the_leads_of_its_four_controllers_part() {
-    assert_no_lamp_falls(4, 1, 20, 60);
+fn a_gateway_with_four_units_that_time_out_in_30_ms_drops_no_lamp_when_the_lead_moves() {
+    assert_no_lamp_falls(1, 4, 5, 30);
 }
 
 #[test]
-fn a_gateway_with_four_units_that_time_out_in_30_ms_drops_no_lamp_when_the_lead_moves() {
-    assert_no_lamp_falls(1, 4, 5, 30);
+fn such_a_gateway_drops_no_lamp_either_when_the_leads_of_its_units_controllers_part() {
+    assert_no_lamp_falls(4, 4, 5, 30);
 }
 
 fn map(units: usize, answer: u64, timeout: u64) -> String {
@@ -69,8 +69,7 @@ fn assert_no_lamp_falls(controllers: usize, units: usize, answer: u64, timeout: 
     site.write("model.lus", &model);
     site.write("placement.csv", &format!("signal,controller\n{}", String::from_iter(places)));
     site.write("safe.csv", "signal,value\ntrack,true\naspect,Red\n");
-    let run = site.spawn(&format!("{RUN} --safe safe.csv --field track --standby"));
-    await_start(&site);
+    let run = launch(&site, "--field track --standby", &map(units, answer, timeout));
     let kill = |site: &Sandbox| site.signal("hut", Signal::KILL);
     for move_the_lead in [pairs::switch, kill] {
         until_met("this machine keeps time while the lead moves", || {
@@ -81,25 +80,18 @@ fn assert_no_lamp_falls(controllers: usize, units: usize, answer: u64, timeout: 
             server.args([port.into(), units as u64, answer - 2].map(|it| it.to_string()));
             let server = Background::spawn(server);
             assert_eq!(server.line().as_deref(), Some("ready"));
-            let map = write_map(&site, ([127, 0, 0, 1], port).into(), &map(units, answer, timeout));
-            let gateways = ["home", "standby"]
-                .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
-            let mut began = Duration::ZERO;
+            let gateways =
+                [0, 1].map(|side| gateway_of(&site, side, ([127, 0, 0, 1], port).into()));
             let stalls = stalls_during(&site, [&run, &server, &gateways[0], &gateways[1]], || {
                 await_greens(&server);
-                if controllers > 1 {
-                    // Two new gateways that each lead some lamps put out the other's until they have heard of each other.
-                    site.await_more("run", 50);
-                    began = since_boot();
-                }
                 site.await_more("run", 50);
                 move_the_lead(&site);
                 site.await_more("run", 50);
                 signal(server.pid(), Signal::KILL);
             });
             let changes = std::iter::from_fn(|| next_change(&server));
-            let changes = Vec::from_iter(changes.filter(|it| it.at >= began));
-            let told = gateways.map(|it| it.stderr()).concat();
+            let changes = Vec::from_iter(changes);
+            let told = run.stderr() + &gateways.map(|it| it.stderr()).concat();
             assert!(!told.contains("may fall"), "{told}");
             // A stall explains only the falls of values that were under way in it.
             let is_excused = |fall: &Change| {

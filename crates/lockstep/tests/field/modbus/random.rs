@@ -53,12 +53,13 @@ struct Station {
     /// The one unit that misbehaves, and with what share of its requests.
     ailing: Arc<Mutex<Option<(Unit, f64)>>>,
     /// One for each instance, or else one for both.
+    commands: Vec<String>,
     gateways: Vec<Option<Background>>,
     _run: Background,
 }
 
 impl Station {
-    fn new(seed: u64, sides: usize, may_split: bool, faults: &[Fault]) -> Self {
+    fn new(seed: u64, sides: usize, faults: &[Fault]) -> Self {
         let lamps = (0..LAMPS).map(|n| format!("if track[{n}] then Red else wanted[{n}]"));
         let model = format!(
             "type Aspect = enum {{ Red, Yellow, Green }};
@@ -67,50 +68,47 @@ impl Station {
             Vec::from_iter(lamps).join(", ")
         );
         let options = format!("--field * --standby --max-age-ms {}", MAX_AGE.as_millis());
-        let (site, run) = hut(&model, "track wanted aspect", "track,true\naspect,Red", &options);
         let (mut random, ailing) = (SmallRng::seed_from_u64(seed), Arc::default());
-        let devices = [0, 1].map(|number| misbehaving(number, random.random(), faults, &ailing));
-        let (tracks, heads) = draw_heads(&mut random, may_split);
-        let writes = [0, 1].map(|_| *["single", "multiple"].choose(&mut random).unwrap());
-        let writes = writes.map(|it| if may_split { it } else { "multiple" });
-        for side in 0..sides {
-            let open =
-                |times| devices.each_ref().map(|it| format!("{},{times}", it.listen(0).unwrap()));
-            let of_tracks = open(TIMES_OF_UNITS);
-            // No inputs of several units keep their lease beside so long a time-out.
-            let of_heads =
-                if faults == VERY_LATE_WRITES { open("1,250,900") } else { of_tracks.clone() };
-            let row = |signal: String, (device, unit): Unit, place: String| {
-                let at = if place.starts_with("coil") { &of_heads } else { &of_tracks };
-                format!("\n{signal},{},{unit},never,{},{place}", at[device], writes[device])
-            };
-            let mut map = String::from(
-                "signal,device,answer_ms,timeout_ms,watchdog_ms,unit,late_answers,writes,table,address,on",
+        // No inputs of several units keep their lease beside so long a time-out.
+        let (times, watchdog) =
+            if faults == VERY_LATE_WRITES { ("1,250", 900) } else { ("1,60", 290) };
+        let devices =
+            [0, 1].map(|it| misbehaving((it, watchdog), random.random(), faults, &ailing));
+        let (tracks, heads) = draw_heads(&mut random);
+        let names = [0, 1, 2, 3].map(|it| format!("127.0.0.1:{}", it + 1));
+        let of_heads = if faults == VERY_LATE_WRITES { 2 } else { 0 };
+        let mut map = String::from(
+            "signal,device,answer_ms,timeout_ms,watchdog_ms,unit,late_answers,table,address,on",
+        );
+        for (n, &(device, unit)) in tracks.iter().enumerate() {
+            map += &format!(
+                "\ntrack[{n}],{},{TIMES_OF_UNITS},{unit},never,discrete,{n},true",
+                names[device]
             );
-            for (n, &unit) in tracks.iter().enumerate() {
-                map += &row(format!("track[{n}]"), unit, format!("discrete,{n},true"));
-            }
-            for Head { lamp, unit, coils, .. } in &heads {
-                for (coil, on) in coils.iter().zip(ASPECTS) {
-                    map += &row(
-                        format!("aspect[{lamp}]"),
-                        *unit,
-                        format!("coil,{},{on}", coil.address),
-                    );
-                }
-            }
-            site.write(&format!("{side}.csv"), &map);
         }
-        let gateways = (0..sides).map(|_| None).collect();
-        Self { site, random, devices, heads, tracks, ailing, gateways, _run: run }
+        for Head { lamp, unit: (device, unit), coils, .. } in &heads {
+            let name = &names[of_heads + device];
+            for (Place { address, .. }, on) in coils.iter().zip(ASPECTS) {
+                map += &format!(
+                    "\naspect[{lamp}],{name},{times},{watchdog},{unit},never,coil,{address},{on}"
+                );
+            }
+        }
+        let (site, run) =
+            hut(&model, "track wanted aspect", "track,true\naspect,Red", &options, &map);
+        let scopes = [&[""][..], &["--instance home", "--instance standby"]][sides - 1];
+        let command = |scope| {
+            let ports = names.iter().zip(devices.iter().cycle().map(|it| it.listen(0).unwrap()));
+            let reach = ports.map(|(name, address)| format!(" --reach {name}={address}"));
+            format!("modbus --dir run {scope}{}", String::from_iter(reach))
+        };
+        let (commands, gateways) = scopes.iter().map(|scope| (command(scope), None)).unzip();
+        Self { site, random, devices, heads, tracks, ailing, commands, gateways, _run: run }
     }
 
     fn start_gateways(&mut self) {
-        let scopes =
-            [&[""][..], &["--instance home", "--instance standby"]][self.gateways.len() - 1];
-        for (side, scope) in scopes.iter().enumerate() {
-            let command = format!("modbus --dir run --map {side}.csv {scope}");
-            self.gateways[side].get_or_insert_with(|| self.site.spawn(&command));
+        for (gateway, command) in self.gateways.iter_mut().zip(&self.commands) {
+            gateway.get_or_insert_with(|| self.site.spawn(command));
         }
     }
 
@@ -123,6 +121,8 @@ impl Station {
         for (number, late) in late.iter_mut().enumerate() {
             for write in take_writes(&self.devices[number]) {
                 *late += usize::from(write.at > limit);
+                let panel = self.heads.iter().filter(|it| it.unit == (number, write.first.unit));
+                assert_eq!(write.words.len(), 3 * panel.count(), "{write:?} leaves a lamp out");
                 for head in (0..self.heads.len())
                     .filter(|&it| self.heads[it].unit.0 == number)
                     .collect::<Vec<_>>()
@@ -147,11 +147,13 @@ impl Station {
 
     /// Waits until each head on a sound unit shows its lamp's aspect, where that is known.
     fn await_shown(&mut self, limit: Duration, aspect: impl Fn(&Self, usize) -> Option<usize>) {
-        let mut late = [0; 2];
+        // Of two gateways, none writes while no instance leads, and the watchdog leaves a head dark.
+        let (mut late, may_be_dark) = ([0; 2], limit < Duration::MAX && self.gateways.len() > 1);
         eventually("the sound heads follow", || {
             self.judge(limit, &mut late);
             let shows = |head: &Head, aspect| {
-                (0..3).all(|it| head.written[it].0 == u16::from(it == aspect))
+                (usize::from(may_be_dark)..3)
+                    .all(|it| head.written[it].0 == u16::from(it == aspect))
             };
             let mut sound = self.heads.iter().filter(|head| self.is_sound(head.unit));
             sound.all(|head| aspect(self, head.lamp).is_none_or(|it| shows(head, it))).then_some(())
@@ -191,37 +193,28 @@ impl Station {
             self.devices.iter().for_each(await_late_writes);
             for Head { lamp, unit, coils, .. } in &self.heads {
                 let shown = coils.map(|coil| self.devices[unit.0].get(coil, 1)[0]);
-                assert_eq!(shown, [1, 0, 0], "lamp {lamp} was said to be safe");
+                assert_eq!(shown[1..], [0, 0], "lamp {lamp} was said to be safe");
             }
         }
-        self.await_shown(Duration::MAX, |_, _| Some(0));
+        eventually("the watchdogs trip", || {
+            self.judge(Duration::MAX, &mut [0; 2]);
+            self.heads.iter().all(|head| head.written.iter().all(|it| it.0 == 0)).then_some(())
+        });
     }
 }
 
-/// Every lamp has a head, and some a repeater. Their coils are together, or if they `may_mix`, mixed with others.
-fn draw_heads(random: &mut SmallRng, may_mix: bool) -> ([Unit; LAMPS], Vec<Head>) {
-    let mut heads = Vec::new();
-    let mut free = UNITS.map(|_| Vec::from_iter(0..3 * LAMPS as u16));
-    free.iter_mut().for_each(|free| {
-        if random.random() {
-            free.shuffle(random)
-        }
-        if !may_mix {
-            free.sort_by_key(|address| address / 3);
-        }
-    });
+/// Every lamp has a head, and some a repeater. A head's coils are together, in any order.
+fn draw_heads(random: &mut SmallRng) -> ([Unit; LAMPS], Vec<Head>) {
+    let (mut heads, mut free) = (Vec::new(), [0; UNITS.len()]);
     let tracks = std::array::from_fn(|lamp| {
         // Each device has at least one.
         let first = if lamp < 2 { 3 * lamp } else { random.random_range(0..UNITS.len()) };
         let repeater = (first + random.random_range(1..UNITS.len())) % UNITS.len();
         for at in [first].into_iter().chain(random.random_bool(0.4).then_some(repeater)) {
-            let coil = |_| Table::Coil.at(free[at].pop().unwrap()).of_unit(UNITS[at].1);
-            heads.push(Head {
-                lamp,
-                unit: UNITS[at],
-                coils: [(); 3].map(coil),
-                written: [(0, 0); 3],
-            });
+            let mut coils = [0, 1, 2].map(|it| Table::Coil.at(free[at] + it).of_unit(UNITS[at].1));
+            coils.shuffle(random);
+            free[at] += 3;
+            heads.push(Head { lamp, unit: UNITS[at], coils, written: [(0, 0); 3] });
         }
         UNITS[first]
     });
@@ -229,12 +222,12 @@ fn draw_heads(random: &mut SmallRng, may_mix: bool) -> ([Unit; LAMPS], Vec<Head>
 }
 
 fn misbehaving(
-    number: usize,
+    (number, watchdog_ms): (usize, u64),
     seed: u64,
     faults: &[Fault],
     ailing: &Arc<Mutex<Option<(Unit, f64)>>>,
 ) -> Device {
-    let device = Device::new(Limits { units: vec![1, 2, 3], ..Limits::default() }).unwrap();
+    let device = Device::new(Limits { units: vec![1, 2, 3], ..watched(watchdog_ms) }).unwrap();
     let (mut random, ailing) = (SmallRng::seed_from_u64(seed), ailing.clone());
     let faults = faults.to_vec();
     device.misbehave(move |request| {
@@ -246,7 +239,7 @@ fn misbehaving(
 }
 
 fn trial(seed: u64, sides: usize, faults: &[Fault]) {
-    let mut station = Station::new(seed, sides, false, faults);
+    let mut station = Station::new(seed, sides, faults);
     let sensors = Field::start(&station.site, "");
     station.start_gateways();
     for step in 0..8 {
@@ -284,18 +277,6 @@ fn no_head_shows_two_aspects_or_stays_lit_and_no_sound_unit_suffers_for_another(
 #[test]
 fn no_head_shows_two_aspects_or_stays_lit_with_a_gateway_on_each_host() {
     trials(2, &FAULTS);
-}
-
-#[test]
-fn two_gateways_refuse_heads_that_take_several_writes_before_they_write_any() {
-    for seed in 0..3 {
-        let mut station = Station::new(seed, 2, true, &FAULTS);
-        station.start_gateways();
-        for gateway in station.gateways.drain(..).flatten() {
-            gateway.expect(2, "takes several writes");
-        }
-        assert!(station.devices.iter().all(|it| it.take_record().is_empty()));
-    }
 }
 
 #[test]

@@ -14,10 +14,10 @@ fn a_record_shows_one_tick_although_one_field_waits_for_a_neighbour() {
     );
     site.write("placement.csv", "signal,controller\ntrack,hut\nhead,hut\nnext,far\nis_free,far\n");
     site.write("safe.csv", "signal,value\nhead.red,true\nhead.green,false\n");
-    let _run = site.spawn(&format!("{RUN} --safe safe.csv --field track --max-age-ms 2000"));
     let (device, address) = device(Limits::default());
     let map = "signal,table,address\ntrack,discrete,0\nhead.red,coil,0\nhead.green,coil,1";
-    let _gateway = gateway(&site, address, map);
+    let _run = launch(&site, "--field track --max-age-ms 2000", map);
+    let _gateway = gateway(&site, address);
     for is_stalled in [false, false, true] {
         device.set(Table::Discrete.at(0), &[0]);
         await_words(&device, RED, &[0, 1]);
@@ -44,10 +44,16 @@ fn model(lit: &str) -> String {
     )
 }
 
+const OPTIONS: &str = "--field clear --max-age-ms 2000";
+
+fn station_files(lit: &str) -> Sandbox {
+    files(&model(lit), "clear key flash head", "head,false\nhead.red,true\nhead.aspect,Red")
+}
+
 fn station(lit: &str, options: &str) -> (Sandbox, Background) {
-    let safe = "head,false\nhead.red,true\nhead.aspect,Red";
-    let options = format!("--field clear --max-age-ms 2000 {options}");
-    hut(&model(lit), "clear key flash head", safe, &options)
+    let site = station_files(lit);
+    let run = launch(&site, &format!("{OPTIONS} {options}"), HEAD);
+    (site, run)
 }
 
 const HEAD: &str = "signal,table,address\nhead.red,coil,0\nhead.lit,coil,1\nhead.green,coil,2";
@@ -57,14 +63,14 @@ const IS_CLEAR: &str = r#"{"clear": true}"#;
 fn a_record_is_written_whole_although_a_field_has_its_safe_value_already() {
     let ((site, _run), (device, address)) =
         (station("false", "--standby"), device(Limits::default()));
-    let (sensors, map) = (Field::start(&site, ""), write_map(&site, address, HEAD));
+    let sensors = Field::start(&site, "");
     sensors.scan(IS_CLEAR);
-    let gateways = ["home", "standby"]
-        .map(|it| site.spawn(&format!("modbus --dir run --map {map} --instance {it}")));
+    let gateways = [0, 1].map(|side| gateway_of(&site, side, address));
     await_words(&device, RED, &[0, 0, 1]);
-    let pids = pause(&site, ["hut", "hut+standby"]);
+    drop(sensors);
     await_words(&device, RED, &[1, 0, 0]);
-    pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    let sensors = Field::start(&site, "");
+    sensors.scan(IS_CLEAR);
     await_words(&device, RED, &[0, 0, 1]);
     for gateway in gateways {
         signal(gateway.pid(), Signal::TERM);
@@ -78,42 +84,44 @@ fn a_record_is_written_whole_although_a_field_has_its_safe_value_already() {
 
 #[test]
 fn a_map_that_parts_the_coils_of_one_field_is_refused() {
-    let ((site, _run), (device, address)) = (station("false", ""), device(Limits::default()));
-    let rows = format!("{address},head.aspect,coil,0,Red\n{address},head.green,coil,1,");
-    let start = |more: &str| {
-        site.write("map.csv", &timed(&format!("device,signal,table,address,on\n{rows}\n{more}")));
-        site.spawn("modbus --dir run --map map.csv")
-    };
-    start(&format!("{address},head.aspect,coil,8,Green")).expect(2, "could be torn");
-    start("127.0.0.1:1,head.aspect,coil,0,Red\n127.0.0.1:1,head.aspect,coil,1,Green")
-        .expect(2, "could be torn");
-    let (_gateway, sensors) =
-        (start(&format!("{address},head.aspect,coil,2,Green")), Field::start(&site, ""));
+    let (site, (device, address)) = (station_files("false"), device(Limits::default()));
+    let rows = format!("{DEVICE},head.aspect,coil,0,Red\n{DEVICE},head.green,coil,1,");
+    let map = |more: &str| format!("device,signal,table,address,on\n{rows}\n{more}");
+    let repeater = "127.0.0.1:2,head.aspect,coil,0,Red\n127.0.0.1:2,head.aspect,coil,1,Green";
+    for more in [&format!("{DEVICE},head.aspect,coil,8,Green"), repeater] {
+        assert_refused(&site, OPTIONS, &map(more), &["could be torn"]);
+    }
+    let _run = launch(&site, OPTIONS, &map(&format!("{DEVICE},head.aspect,coil,2,Green")));
+    let (_gateway, sensors) = (gateway(&site, address), Field::start(&site, ""));
     sensors.scan(IS_CLEAR);
     await_words(&device, RED, &[0, 1, 1]);
 }
 
 #[test]
 fn a_record_with_a_field_that_could_run_ahead_for_good_is_refused() {
-    let address = "127.0.0.1:1".parse().unwrap();
     for lit in ["flash", "key"] {
-        let (site, _run) = station(lit, "");
-        gateway(&site, address, HEAD).expect(2, "`head.lit` and `head.green` do not keep step");
+        assert_refused(
+            &station_files(lit),
+            OPTIONS,
+            HEAD,
+            &["`head.red` and `head.lit` do not keep step"],
+        );
     }
     let site = Sandbox::new();
     site.write("model.lus", &model("clear"));
     let rows = "clear,hut\nkey,hut\nflash,hut\nhead.red,hut\nhead.lit,far\nhead.green,hut\nhead.aspect,hut";
     site.write("placement.csv", &format!("signal,controller\n{rows}\n"));
     site.write("safe.csv", "signal,value\nhead,false\nhead.aspect,Red\n");
-    let _run = site.spawn(&format!("{RUN} --safe safe.csv"));
-    gateway(&site, address, HEAD).expect(2, "do not keep step");
+    let held =
+        HEAD.replace("address", "address,fallback").replace("\nhead", ",hold\nhead") + ",hold";
+    assert_refused(&site, "", &held.replacen(",hold", "", 1), &["do not keep step"]);
 }
 
 #[test]
 fn a_flasher_that_keeps_step_is_shown_after_a_stall_that_outlasts_the_age_limit() {
     let (site, _run) = station("flash and clear", "");
     let (device, address) = device(Limits::default());
-    let (_gateway, sensors) = (gateway(&site, address, HEAD), Field::start(&site, ""));
+    let (_gateway, sensors) = (gateway(&site, address), Field::start(&site, ""));
     sensors.scan(IS_CLEAR);
     await_words(&device, RED, &[0, 1, 1]);
     drop(sensors);
@@ -124,18 +132,13 @@ fn a_flasher_that_keeps_step_is_shown_after_a_stall_that_outlasts_the_age_limit(
 }
 
 #[test]
-fn a_record_whose_fields_a_change_has_let_drift_apart_is_safe_and_named() {
-    let ((site, _run), (device, address)) = (station("clear", ""), device(Limits::default()));
-    let (gateway, sensors) = (gateway(&site, address, HEAD), Field::start(&site, ""));
+fn a_change_that_would_let_the_fields_of_a_record_drift_apart_is_refused() {
+    let (site, _run) = station("clear", "");
+    let sensors = Field::start(&site, "");
     sensors.scan(IS_CLEAR);
-    await_words(&device, RED, &[0, 1, 1]);
-    site.write("next.lus", &model("flash"));
-    site.ok("change next.lus --placement placement.csv --dir run --yes");
-    drop(sensors);
-    await_told(&gateway, "`head` is held at its safe value: its fields have no young tick");
-    device.take_record();
-    let next = eventually("it writes", || take_writes(&device).pop());
-    assert_eq!(next.words, [1, 0, 0]);
+    site.await_saved(10);
+    site.write("model.lus", &model("flash"));
+    site.expect(2, "do not keep step", CHANGE);
 }
 
 /// Two other drivers could each have one field, and a stall of one would part them for good.
@@ -146,17 +149,17 @@ fn a_record_that_copies_an_input_record_is_shown_only_by_the_gateway_that_reads_
         let head = Head { green = wanted.green; odd = wanted.odd xor (false -> not pre head.odd) }; tel";
     let lamps = "signal,table,address\nhead.green,coil,0\nhead.odd,coil,1";
     let half = format!("{lamps}\nwanted.green,discrete,3");
-    let start =
-        |field| hut(model, "wanted head", "head,false", &format!("{field} --max-age-ms 1000"));
-    let (device, address) = device(Limits::default());
-    let (site, _run) = start("--field wanted.green");
-    gateway(&site, address, &half).expect(2, "do not keep step");
-
-    let (site, _run) = start("--field wanted");
-    for map in [lamps, &half] {
-        gateway(&site, address, map).expect(2, "do not keep step");
+    let (site, (device, address)) =
+        (files(model, "wanted head", "head,false"), device(Limits::default()));
+    for (field, map) in [("wanted.green", &*half), ("wanted", lamps), ("wanted", &half)] {
+        assert_refused(&site, &format!("--field {field}"), map, &["do not keep step"]);
     }
-    let whole = gateway(&site, address, &format!("{half}\nwanted.odd,discrete,4"));
+    let _run = launch(
+        &site,
+        "--field wanted --max-age-ms 1000",
+        &format!("{half}\nwanted.odd,discrete,4"),
+    );
+    let whole = gateway(&site, address);
     device.set(CLEAR, &[1]);
     await_words(&device, RED, &[1]);
     device.misbehave(|it| (!it.is_write).then_some(Fault::Refused(4)));
@@ -167,8 +170,8 @@ fn a_record_that_copies_an_input_record_is_shown_only_by_the_gateway_that_reads_
     drop(whole);
 
     device.set(RED, &[0]);
-    let (site, _run) = start("");
-    let _gateway = gateway(&site, address, lamps);
+    let (site, _run) = hut(model, "wanted head", "head,false", "--max-age-ms 1000", lamps);
+    let _gateway = gateway(&site, address);
     site.await_saved(1);
     site.ok("set --dir run wanted.green true");
     await_words(&device, RED, &[1]);

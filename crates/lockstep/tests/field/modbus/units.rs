@@ -21,7 +21,8 @@ struct Site {
 impl Site {
     fn new() -> Self {
         let safe = "track,true\naspect,Red\nother,Red";
-        let (site, run) = hut(MODEL, "track aspect other", safe, "--field * --max-age-ms 1500");
+        let (site, run) =
+            hut(MODEL, "track aspect other", safe, "--field * --max-age-ms 1500", MAP);
         let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
         device.set(CLEAR.of_unit(2), &[1]);
         Self { site, device, address, _run: run }
@@ -29,7 +30,7 @@ impl Site {
 
     /// Starts a gateway, and waits for both lamps.
     fn light(&self) -> Background {
-        let gateway = gateway(&self.site, self.address, MAP);
+        let gateway = gateway(&self.site, self.address);
         self.await_lit(1);
         gateway
     }
@@ -64,44 +65,15 @@ fn a_unit_whose_answers_do_not_fit_keeps_no_other_from_its_train() {
 #[test]
 fn a_value_that_is_refused_leaves_neither_the_last_one_nor_its_neighbours_lit() {
     let model = "node main(a, b: int) returns (x, y: int); let x = a; y = b; tel";
-    let (site, _run) = hut(model, "a b x y", "x,0\ny,0", "--field * --max-age-ms 1500");
+    let map = "signal,table,address,type\nx,holding,0,u16\ny,holding,1,u16";
+    let (site, _run) = hut(model, "a b x y", "x,0\ny,0", "--field * --max-age-ms 1500", map);
     let ((device, address), sensors) = (device(Limits::default()), Field::start(&site, ""));
     device.misbehave(|write| write.words.contains(&9).then_some(Fault::Refused(3)));
-    let _gateway =
-        gateway(&site, address, "signal,table,address,type\nx,holding,0,u16\ny,holding,1,u16");
+    let _gateway = gateway(&site, address);
     sensors.scan(r#"{"a": 1, "b": 1}"#);
     await_words(&device, Table::Holding.at(0), &[1, 1]);
     sensors.scan(r#"{"a": 0, "b": 9}"#);
     await_words(&device, Table::Holding.at(0), &[0, 0]);
-}
-
-#[test]
-fn addresses_that_are_refused_keep_no_neighbour_from_its_values() {
-    let model = "type Aspect = enum { Red, Green };
-        node main(a: bool) returns (x: Aspect^40); let x = (if a then Green else Red)^40; tel";
-    let (site, _run) = hut(model, "a x", "x,Red", "--field a --max-age-ms 1500");
-    let ((device, address), sensors) = (device(Limits::default()), Field::start(&site, ""));
-    let rows =
-        (0..40).map(|n| format!("\nx[{n}],coil,{},Red\nx[{n}],coil,{},Green", 2 * n, 2 * n + 1));
-    let _gateway =
-        gateway(&site, address, &format!("signal,table,address,on{}", String::from_iter(rows)));
-    sensors.scan(r#"{"a": true}"#);
-    await_words(&device, RED, &[0, 1].repeat(40));
-    device.misbehave(|it| {
-        (26..42).find_map(|at| it.word(Table::Coil.at(at))).map(|_| Fault::Refused(2))
-    });
-    for (a, head) in [(false, [1, 0]), (true, [0, 1]), (false, [1, 0])] {
-        sensors.scan(&format!(r#"{{"a": {a}}}"#));
-        await_words(&device, RED, &head.repeat(13));
-        await_words(&device, Table::Coil.at(42), &head.repeat(19));
-    }
-    for write in take_writes(&device) {
-        assert!(write.first.address % 2 == 0 && write.words.len() % 2 == 0, "{write:?}");
-    }
-    device.misbehave(|_| None);
-    eventually("they share a request again", || {
-        take_writes(&device).pop().filter(|it| it.words == [1, 0].repeat(40))
-    });
 }
 
 #[test]
@@ -124,10 +96,11 @@ fn a_gateway_that_ends_tries_until_its_lamps_are_safe_or_else_fails() {
 #[test]
 fn units_that_come_back_together_are_soon_all_asked_again() {
     let model = "node main(a: bool^16) returns (x: bool); let x = a[0]; tel";
-    let (site, _run) = hut(model, "a x", "x,true", "--field a");
     let (device, address) = device(Limits { units: (1..=16).collect(), ..Limits::default() });
     let rows = String::from_iter((0..16).map(|n| format!("\na[{n}],discrete,0,{}", n + 1)));
-    let _gateway = gateway(&site, address, &format!("signal,table,address,unit{rows}"));
+    let (site, _run) =
+        hut(model, "a x", "x,true", "--field a", &format!("signal,table,address,unit{rows}"));
+    let _gateway = gateway(&site, address);
     eventually("it reads", || device.take_record().pop());
     let (sender, requests) = channel();
     device.misbehave(move |it| sender.send(it.clone()).ok().and(Some(Fault::Refused(11))));
@@ -146,7 +119,8 @@ fn units_that_come_back_together_are_soon_all_asked_again() {
 #[test]
 fn an_old_answer_that_is_given_the_number_of_the_next_request_is_never_latched() {
     let model = "node main(a, b, c: bool) returns (x: bool); let x = a or b or c; tel";
-    let (site, _run) = hut(model, "a b c x", "x,true", "--field *");
+    let map = "signal,table,address,unit\na,discrete,0,1\nb,discrete,8,1\nc,discrete,0,2";
+    let (site, _run) = hut(model, "a b c x", "x,true", "--field *", map);
     let (device, address) = device(Limits { units: vec![1, 2], ..Limits::default() });
     device.set(Table::Discrete.at(8), &[1]);
     let (mut reads, mut held, (sender, swaps)) = (0, None::<Vec<u8>>, channel());
@@ -164,8 +138,7 @@ fn an_old_answer_that_is_given_the_number_of_the_next_request_is_never_latched()
         };
         (bytes, true)
     });
-    let map = "signal,table,address,unit\na,discrete,0,1\nb,discrete,8,1\nc,discrete,0,2";
-    let _gateway = gateway(&site, address, map);
+    let _gateway = gateway(&site, address);
     (0..20).for_each(|_| eventually("an answer is swapped", || swaps.try_recv().ok()));
     site.await_more("run", 5);
     assert!(!site.ok("export --dir run --inputs a").contains("true"));
@@ -175,41 +148,28 @@ fn an_old_answer_that_is_given_the_number_of_the_next_request_is_never_latched()
 fn an_input_that_a_change_has_dropped_may_read_anything_or_nothing() {
     let model =
         |more| format!("node main(a, b: bool{more}) returns (x: bool); let x = a or b; tel");
-    let (site, _run) = hut(&model("; c, d: bool"), "a b c d x", "x,false", "--field *");
+    let map = "signal,table,address\na,input,0\nx,coil,0";
+    let (site, _run) = hut(
+        &model("; c, d: bool"),
+        "a b c d x",
+        "x,false",
+        "--field *",
+        &format!("{map}\nc,input,1"),
+    );
     let (device, address) = device(Limits::default());
-    let gateway = gateway(&site, address, "signal,table,address\na,input,0\nc,input,1\nx,coil,0");
+    let _gateway = gateway(&site, address);
     let field = Field::start(&site, "");
     field.scan(r#"{"b": false, "d": false}"#);
     site.await_saved(5);
-    site.write("next.lus", &model(""));
+    site.write("model.lus", &model(""));
     site.write("placement.csv", "signal,controller\na,hut\nb,hut\nx,hut\n");
-    site.ok("change next.lus --placement placement.csv --dir run --yes");
-    await_told(&gateway, "no longer have `c`");
+    site.expect(2, "map.csv:4: the model has no input or output `c`", CHANGE);
+    write_map(&site, map);
+    site.ok(&format!("{CHANGE} --modbus map.csv"));
     field.await_refusal("no longer have `d`");
     device.set(Table::Input.at(1), &[7]);
     device.misbehave(|read| read.word(Table::Input.at(1)).map(|_| Fault::Refused(2)));
     field.scan(r#"{"b": true, "d": 7}"#);
     await_words(&device, RED, &[1]);
     site.await_more("run", 20);
-}
-
-#[test]
-fn a_record_is_still_read_whole_once_a_change_has_dropped_a_field_within_it() {
-    let model = |more| {
-        format!(
-            "type Train = struct {{ head: bool; {more} tail: bool }};
-             node main(train: Train) returns (x: bool); let x = train.head and train.tail; tel"
-        )
-    };
-    let (site, _run) = hut(&model("spare: bool;"), "train x", "x,false", "--field train");
-    let (device, address) = device(Limits::default());
-    let map = "signal,table,address\ntrain.head,input,0\ntrain.spare,input,1\ntrain.tail,input,2\nx,coil,0";
-    let gateway = gateway(&site, address, map);
-    site.await_saved(5);
-    site.write("next.lus", &model(""));
-    site.ok("change next.lus --placement placement.csv --dir run --yes");
-    await_told(&gateway, "no longer have `train.spare`");
-    device.set(Table::Input.at(0), &[1, 7, 1]);
-    await_words(&device, RED, &[1]);
-    assert!(device.take_record().iter().all(|it| it.is_write || it.words.len() == 3));
 }

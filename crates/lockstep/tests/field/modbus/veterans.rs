@@ -7,8 +7,13 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 const ASPECTS: [&str; 3] = ["Red", "Yellow", "Green"];
-const MAP: &str = "signal,table,address,type,codes,answer_ms,timeout_ms,watchdog_ms
-aspect,holding,0,,Red=10 Yellow=11 Green=12,1,150,2000\nspeed,holding,1,u16";
+/// The veteran's device has the input, and each fresh gateway serves the other.
+const MAP: &str = "device,signal,table,address,type,codes,answer_ms,timeout_ms,watchdog_ms
+127.0.0.1:1,a,discrete,3
+127.0.0.1:1,aspect,holding,0,,Red=10 Yellow=11 Green=12,1,150,2000
+127.0.0.1:1,speed,holding,1,u16
+127.0.0.1:2,aspect,holding,0,,Red=10 Yellow=11 Green=12,1,150,2000
+127.0.0.1:2,speed,holding,1,u16";
 
 #[derive(Clone, Debug)]
 struct Plan {
@@ -49,14 +54,15 @@ impl Plan {
             ASPECTS[aspect]
         );
         let other = if self.is_split { "post" } else { "hut" };
+        write_map(site, MAP);
         site.write("model.lus", &model);
         site.write(
             "placement.csv",
-            &format!("signal,controller\na,hut\nspeed,hut\naspect,{other}\n"),
+            &format!("signal,controller\na,hut\nspeed,{other}\naspect,{other}\n"),
         );
         let safe = format!("signal,value\naspect,{}\nspeed,{safe_speed}\n", ASPECTS[safe_aspect]);
         site.write("safe.csv", &safe);
-        format!("--safe safe.csv --field a --max-age-ms {}", self.max_age)
+        format!("{WIRED} --field a --max-age-ms {}", self.max_age)
     }
 }
 
@@ -68,10 +74,12 @@ struct Drivers {
 }
 
 impl Drivers {
-    fn start(site: &Sandbox, more_rows: &str) -> Self {
+    fn start(site: &Sandbox, name: &str) -> Self {
         let (device, address) = device(Limits::default());
         device.set(CLEAR, &[1]);
-        let gateway = gateway(site, address, &format!("{MAP}{more_rows}"));
+        await_start(site);
+        let gateway =
+            site.spawn(&format!("modbus --dir run --only {name} --reach {name}={address}"));
         Self { device, gateway, lines: Field::start(site, "aspect speed") }
     }
 
@@ -101,7 +109,7 @@ fn trial(seed: u64) {
     };
     let mut plan = Plan::draw(random, true);
     let mut run = start(&plan);
-    let veterans = Drivers::start(&site, "\na,discrete,3");
+    let veterans = Drivers::start(&site, DEVICE);
     veterans.await_values(&plan, false);
     let mut steps = ["change", "change", "refusal", "refusal", "resume", "wipe"];
     steps.shuffle(random);
@@ -124,7 +132,7 @@ fn trial(seed: u64) {
             run = start(&plan);
         }
         veterans.await_values(&plan, false);
-        let fresh = Drivers::start(&site, "");
+        let fresh = Drivers::start(&site, "127.0.0.1:2");
         fresh.await_values(&plan, false);
         let names = &["hut", "post"][..1 + usize::from(plan.is_split)];
         names.iter().for_each(|name| site.signal(name, Signal::STOP));

@@ -1,14 +1,14 @@
-//! Wires the driven inputs and their lamps to one Modbus device, keeps a `lockstep modbus` running
-//! for each instance, and records what the device sees of them.
+//! Wires the driven inputs and their lamps to Modbus devices, keeps a `lockstep modbus` running
+//! for each instance, and records what the devices see of them.
 
 use super::trains::Trains;
 use super::{Clients, lock};
 use crate::Result;
-use crate::driven::lamp_values;
 use crate::record::{self, Event, Time, TrackEvent};
-use remote_io::{Access, Device, Limits, Table};
-use std::collections::btree_map::{BTreeMap, Entry};
-use std::fs::{self, File};
+use crate::wiring::{self, TIMEOUT_MS, Wiring};
+use remote_io::{Access, Device, Limits, Table, WATCHDOG};
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::process::{Child, Stdio};
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,15 +20,11 @@ const TURN: Duration = Duration::from_millis(5);
 const LONGEST_SPAN: Time = 180_000;
 /// A gateway with no longer gap between two reads always has a good reading, and sees every train.
 const LONGEST_GAP: Time = 60_000;
-/// A write leaves out the lamps of controllers that the other host leads, so each controller may add
-/// to a device's cycle. The lamps of so many share a port, and so a cycle.
-const CONTROLLERS_A_PORT: u32 = 32;
-/// The `timeout_ms` of the lamps.
-const TIMEOUT_MS: u64 = 60;
 /// What the gateways said.
 const LOG: &str = "gateways.log";
 
 struct Gateway {
+    /// One on each device.
     ports: Vec<u16>,
     arguments: Vec<String>,
     child: Option<Child>,
@@ -41,6 +37,8 @@ struct Gateway {
 #[derive(Clone, Default)]
 struct Lamp {
     is_lit: bool,
+    /// The last to write it.
+    gateway: usize,
     /// For each gateway, the connection of its last write, unless that was the connection's first.
     answered_on: [Option<u64>; 2],
 }
@@ -69,14 +67,16 @@ impl Writes {
 
 pub fn run(clients: &Clients, seed: u64) -> Result<()> {
     let Clients { record, manifest, driven, .. } = clients;
-    let device = Device::new(Limits::default())?;
-    let stalls = device.watch_stalls(Duration::from_millis(TIMEOUT_MS));
+    let homes = Vec::from_iter(manifest.streams.iter().map(|it| it.controller));
+    let (wiring, watchdog) =
+        (Wiring::new(driven, &homes), Duration::from_millis(driven.watchdog_ms));
+    let limits = Limits { units: Wiring::units(), watchdog: Some(watchdog), ..Limits::default() };
+    let devices = (0..=wiring.devices()).map(|_| Device::new(limits.clone()));
+    let devices = devices.collect::<Result<Vec<_>, _>>()?;
+    let stalls = devices[0].watch_stalls(Duration::from_millis(TIMEOUT_MS));
     let instances: &[_] =
         if manifest.standbys.is_empty() { &["home"] } else { &["home", "standby"] };
-    // Each controller's lamps are neighbours.
-    let mut coils = Vec::from_iter(0..driven.streams.len());
-    coils.sort_by_key(|&lamp| manifest.streams[driven.streams[lamp]].controller);
-    let gateways = instances.iter().map(|it| Gateway::new(clients, &device, &coils, it));
+    let gateways = instances.iter().map(|it| Gateway::new(&devices, it));
     let mut gateways = gateways.collect::<Result<Vec<_>>>()?;
     *lock(&clients.drivers) = vec![None; gateways.len()];
     let mut trains = Trains::new(driven.inputs.len(), seed);
@@ -89,18 +89,32 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
         for (number, gateway) in gateways.iter_mut().enumerate() {
             gateway.keep_running(clients, number)?;
         }
-        trains.advance(record, &device, &lock(&clients.committed), &mut events);
-        let accesses = device.take_record();
+        trains.advance(record, &devices[0], &lock(&clients.committed), &mut events);
+        let accesses = Vec::from_iter(devices.iter().map(Device::take_record));
         let (now, clock) = (record.now(), field::since_boot());
         let time = |at| now.saturating_sub(clock.saturating_sub(at).as_micros() as Time);
         events.extend(stalls.try_iter().map(|it| TrackEvent::Stall(time(it.start)..time(it.end))));
-        for access in accesses {
+        for (device, access) in
+            (0..).zip(accesses).flat_map(|(at, all)| all.into_iter().map(move |it| (at, it)))
+        {
             let at = time(access.at);
-            let number = gateways.iter().position(|it| it.ports.contains(&access.port));
+            if access.port == WATCHDOG {
+                for &lamp in wiring.lamps(device, access.first.unit) {
+                    let Lamp { is_lit, gateway, .. } = std::mem::take(&mut lamps[lamp]);
+                    let fall =
+                        TrackEvent::Lamp { at, gateway, lamp, is_lit: false, retry_since: None };
+                    events.extend(is_lit.then_some(fall));
+                }
+                continue;
+            }
+            let number = gateways.iter().position(|it| it.ports[device] == access.port);
             let number = number.expect("each port is a gateway's");
             if access.is_write {
-                let port = ports.entry(access.port).or_default();
-                events.extend(changes(&access, (at, number), port, &coils, &mut lamps));
+                let (port, coils) = (
+                    ports.entry(access.port).or_default(),
+                    wiring.lamps(device, access.first.unit),
+                );
+                events.extend(changes(&access, (at, number), port, coils, &mut lamps));
             } else if access.first == Table::Discrete.at(0) {
                 events.extend(gateways[number].hear(number, at, Some(access.connection)));
             }
@@ -133,6 +147,7 @@ fn changes(
         .zip(write.words.iter().map(|&it| it != 0));
     written.filter_map(move |(lamp, is_lit)| {
         let last = std::mem::replace(&mut lamps[lamp].answered_on[gateway], answered_on);
+        lamps[lamp].gateway = gateway;
         let retry_since = (last != Some(write.connection)).then_some(port.answered);
         let has_changed = std::mem::replace(&mut lamps[lamp].is_lit, is_lit) != is_lit;
         has_changed.then_some(TrackEvent::Lamp { at, gateway, lamp, is_lit, retry_since })
@@ -140,40 +155,13 @@ fn changes(
 }
 
 impl Gateway {
-    /// Input n is the device's discrete input n. `coils` has each coil's lamp.
-    fn new(clients: &Clients, device: &Device, coils: &[usize], instance: &str) -> Result<Self> {
-        let (Clients { record, manifest, driven, .. }, address) = (clients, device.listen(0)?);
-        let mut map =
-            String::from("signal,device,table,address,on,answer_ms,timeout_ms,watchdog_ms\n");
-        for (number, &input) in driven.inputs.iter().enumerate() {
-            map += &format!(
-                "{},{address},discrete,{number},,1,250,\n",
-                manifest.inputs[input].column.name
-            );
-        }
-        // The longest that the gateway accepts.
-        let oldest = driven.streams.iter().filter_map(|&it| clients.lives_ms.get(it)).min();
-        let watchdog = oldest.map_or(0, |life| life.saturating_sub(1)).min(60_000);
-        let mut addresses = BTreeMap::new();
-        for (number, &stream) in driven.streams.iter().enumerate() {
-            let trace::Column { name, kind } = &manifest.streams[stream].column;
-            let [_, lit] = lamp_values(kind).expect("it was chosen as a lamp");
-            let address =
-                match addresses.entry(manifest.streams[stream].controller / CONTROLLERS_A_PORT) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(new) => *new.insert(device.listen(0)?),
-                };
-            let coil = coils.iter().position(|&it| it == number).expect("each lamp has a coil");
-            map += &format!("{name},{address},coil,{coil},{lit},1,{TIMEOUT_MS},{watchdog}\n");
-        }
-        let ports = addresses.into_values().chain([address]).map(|it| it.port()).collect();
-        let path = record.dir.join(format!("map-{instance}.csv"));
-        fs::write(&path, map)?;
-        let arguments = vec![
-            format!("--map={}", path.display()),
-            format!("--instance={instance}"),
-            format!("--parent={}", std::process::id()),
-        ];
+    fn new(devices: &[Device], instance: &str) -> Result<Self> {
+        let addresses = devices.iter().map(|it| it.listen(0)).collect::<Result<Vec<_>, _>>()?;
+        let reach =
+            (0..).zip(&addresses).map(|(at, it)| format!("--reach={}={it}", wiring::name(at)));
+        let own = [format!("--instance={instance}"), format!("--parent={}", std::process::id())];
+        let (arguments, ports) =
+            (reach.chain(own).collect(), addresses.iter().map(|it| it.port()).collect());
         Ok(Self { ports, arguments, child: None, last_read: (0, None), earlier_reads: [0; 2] })
     }
 

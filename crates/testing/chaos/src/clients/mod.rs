@@ -34,8 +34,6 @@ pub struct Clients<'a> {
     pub record: &'a Arc<Record>,
     pub manifest: Manifest,
     pub driven: Driven,
-    /// What the age limit leaves above each stream's planned age.
-    lives_ms: Vec<u64>,
     /// The process of each driver, until it is reaped.
     drivers: Mutex<Vec<Option<u32>>>,
     committed: Mutex<trains::Committed>,
@@ -65,16 +63,13 @@ impl<'a> Clients<'a> {
         cluster: Arc<Cluster>,
         from: u64,
     ) -> Self {
-        let (manifest, settings) = (cluster.manifest.clone(), &cluster.settings);
-        let lives =
-            settings.ages_ms.iter().map(|&age| settings.field.max_age_ms.saturating_sub(age));
+        let manifest = cluster.manifest.clone();
         Self {
             program,
             record,
             next: manifest.streams.iter().map(|_| from.into()).collect(),
             manifest,
             driven: Driven::default(),
-            lives_ms: lives.collect(),
             drivers: Mutex::default(),
             committed: Mutex::default(),
             disks: RwLock::default(),

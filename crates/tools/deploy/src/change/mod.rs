@@ -47,10 +47,7 @@ pub enum Refusal {
     /// A [`Step::Decide`] has certainly failed.
     #[error("{0}")]
     NotDecided(String),
-    /// The plan of a [`Step::Stage`] would break the deadlines of a gateway on the host.
-    #[error("{0}")]
-    Unfit(String),
-    /// That plan gives the host a port that it cannot bind.
+    /// The plan of a [`Step::Stage`] gives the host a port that it cannot bind.
     #[error("{0}")]
     NoPort(String),
     #[error("{0}")]

@@ -37,18 +37,26 @@ pub struct FieldSettings {
     /// its *part*, and only the inputs of one part are latched together.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub apart: BTreeMap<String, u16>,
+    /// The signals that Modbus gateways read and write.
+    #[serde(default, skip_serializing_if = "modbus::Map::is_empty")]
+    pub modbus: modbus::Map,
 }
 
 impl Default for FieldSettings {
     fn default() -> Self {
-        let (inputs, safe, valid, undriven, links, apart) = Default::default();
-        Self { inputs, safe, valid, undriven, max_age_ms: 500, links, apart }
+        let (inputs, safe, valid, undriven, links, apart, modbus) = Default::default();
+        Self { inputs, safe, valid, undriven, max_age_ms: 500, links, apart, modbus }
     }
 }
 
 impl FieldSettings {
     pub fn is_field(&self, input: &str) -> bool {
         self.is_linked(input) || self.has_driver(input)
+    }
+
+    /// Whether anything is judged by the outputs' planned ages.
+    pub fn needs_ages(&self) -> bool {
+        !self.safe.is_empty() || !self.links.by_input.is_empty() || !self.modbus.is_empty()
     }
 
     pub fn is_linked(&self, input: &str) -> bool {
@@ -328,10 +336,9 @@ impl HostBundle {
                 self.field_image(&image.program, &columns, outputs);
             let saved = image.program.streams.iter().zip(outputs);
             let mut steps = Steps::new(&image.program, |input| {
-                Some(columns[&input].name.as_str()).filter(|name| !field.is_field(name))
+                let name = &columns[&input].name;
+                trace::record_of(name).filter(|_| !field.is_field(name))
             });
-            let age_ms =
-                |output: u32| self.settings.ages_ms.get(output as usize).map_or(0, |&it| it);
             let port = catalogue::Port {
                 controller: member.node.name.clone(),
                 path: port_path(memory, &member.node.name),
@@ -345,7 +352,6 @@ impl HostBundle {
                     .collect(),
                 steps: image.program.streams.iter().map(|it| steps.of_stream(it.buffer)).collect(),
                 input_steps: driven.iter().map(|it| steps.of(it.buffer)).collect(),
-                ages_ms: image.program.streams.iter().map(|it| age_ms(it.output)).collect(),
                 linked,
             };
             cells::Observer::open(&port.path, &port.shape().layout())
@@ -358,6 +364,8 @@ impl HostBundle {
             !inputs.positions.contains_key(input) && !flags.contains(&it.name)
         });
         let names = inputs.signals.iter().map(|it| it.column.name.as_str());
+        let here = inputs.signals.iter().chain(&streams.signals);
+        let here = HashSet::<_>::from_iter(here.map(|it| it.column.name.as_str()));
         let catalogue = Catalogue {
             numbers: owners::enrol(&self.data, names).at(&self.data.join(owners::FILE))?,
             format: catalogue::FORMAT,
@@ -368,8 +376,7 @@ impl HostBundle {
             clock_offsets: catalogue::clock_offsets(),
             max_age_ms: field.max_age_ms,
             fed: fed.map(|(_, column)| column.name.clone()).collect(),
-            has_all_streams: self.is_local()
-                || streams.signals.len().max(1) == self.settings.ages_ms.len(),
+            modbus: field.modbus.for_gateways(|name| here.contains(name)),
             inputs: inputs.signals,
             streams: streams.signals,
             ports,
@@ -406,7 +413,7 @@ impl HostBundle {
             numbers: Vec::new(),
             fed: Vec::new(),
             streams: Vec::new(),
-            has_all_streams: true,
+            modbus: Vec::new(),
             ports: Vec::new(),
             links: None,
         };

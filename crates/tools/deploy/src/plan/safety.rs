@@ -72,7 +72,8 @@ impl Safety {
             keep_seconds,
             superseded: _,
         } = settings;
-        let FieldSettings { inputs, safe, valid, undriven, max_age_ms, links, apart } = field;
+        let FieldSettings { inputs, safe, valid, undriven, max_age_ms, links, apart, modbus } =
+            field;
         let Links { area: _, by_input, limit, network_ms: _, peers: _, railway: _ } = links;
         let LinkLimit { oldest_ms, same_tick_ms } = limit;
 
@@ -108,6 +109,7 @@ impl Safety {
             let area = area.as_ref().map(|it| format!(" in area {it}")).unwrap_or_default();
             add(LINK, input, format!("{signal}{area}"));
         }
+        modbus.settings().into_iter().for_each(|(what, value)| add("Modbus map", &what, value));
         apart.iter().for_each(|(input, part)| add("part of a scan", input, part.to_string()));
 
         let mode = match mode {

@@ -6,6 +6,7 @@
 use machine::program::{Program, Source};
 use petgraph::unionfind::UnionFind;
 use std::collections::HashMap;
+use std::hash::Hash;
 
 /// See [`field::catalogue::Port::steps`].
 pub struct Steps<'a> {
@@ -14,9 +15,8 @@ pub struct Steps<'a> {
 }
 
 impl<'a> Steps<'a> {
-    /// `fed` gives an input's name, unless a driver has it. The feeder's fields of one record count as
-    /// joined, since they stall together.
-    pub fn new(program: &'a Program, fed: impl Fn(u32) -> Option<&'a str>) -> Self {
+    /// Inputs that have the same `group` count as joined, since they stall together.
+    pub fn new<T: Hash + Eq>(program: &'a Program, group: impl Fn(u32) -> Option<T>) -> Self {
         let mut joined = UnionFind::new(program.buffers.len());
         let (mut records, mut origins) = (HashMap::new(), HashMap::new());
         for (buffer, it) in (0..).zip(&program.buffers) {
@@ -25,7 +25,7 @@ impl<'a> Steps<'a> {
                 Source::Stage(stage) => stage.reads.iter().for_each(|it| join(it.buffer)),
                 Source::Mirror(origin) => join(*origins.entry(origin).or_insert(buffer)),
                 Source::Sensor { input, .. } => {
-                    if let Some(record) = fed(*input).and_then(trace::record_of) {
+                    if let Some(record) = group(*input) {
                         join(*records.entry(record).or_insert(buffer));
                     }
                 }

@@ -150,9 +150,6 @@ impl Attempts<'_, '_> {
             Outcome::Displaced => return Err(Error::Displaced),
             Outcome::TaskFailed => failure.expect("a task has failed"),
             Outcome::Rejected(cause) => Error::NotEnded { tick: self.tick, cause },
-            Outcome::Unfit(host, cause) => {
-                Error::Unfit { name: next.sites[&host].name.clone(), cause }
-            }
             Outcome::NoPort(host, cause) => {
                 Error::NoPort { name: next.sites[&host].name.clone(), cause }
             }

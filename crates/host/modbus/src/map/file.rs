@@ -1,15 +1,17 @@
-//! The map file: which bit or register of which device each signal is. Whatever it leaves open, or
-//! says in a way that has two readings, is refused.
+//! The map as a file. Whatever it leaves open, or says in a way that has two readings, is refused.
 
+use super::{
+    Duty, Fault, Limits, MAX_BITS, MAX_REGISTERS, Map, Mapped, Place, Row, Spelling, Table,
+};
 use crate::Error;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use trace::{Hint, Kind, excerpt};
 
-const HEADER: [&str; 19] = [
+const HEADER: [&str; 22] = [
     "signal",
     "device",
     "table",
@@ -29,143 +31,53 @@ const HEADER: [&str; 19] = [
     "timeout_ms",
     "watchdog_ms",
     "late_answers",
+    "route",
+    "idle_ms",
+    "scan_ms",
 ];
+/// Those from here on are a device's limits.
+const LIMITS: usize = 10;
 const REQUIRED: usize = 4;
 /// Columns that are not read, besides those whose names begin with `#`.
 const NOTES: [&str; 4] = ["note", "comment", "remark", "description"];
 const PORT: u16 = 502;
-/// The most that the specification lets one request read.
-const MAX_BITS: i128 = 2_000;
-const MAX_REGISTERS: i128 = 125;
 
-/// All that the map says of one `host:port`.
-#[derive(Clone, Debug, Default)]
-pub struct Mapped {
-    pub server: String,
-    /// The first that names it.
-    pub line: u64,
-    pub limits: Limits,
-    pub rows: Vec<Row>,
-}
-
-/// Each is None if no row gives it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Limits {
-    /// Whether it has only functions 5 and 6 for writing.
-    pub has_single_writes: Option<bool>,
-    pub registers: Option<usize>,
-    pub bits: Option<usize>,
-    pub requests: Option<usize>,
-    pub connect_wait_ms: Option<usize>,
-    pub answer_ms: Option<usize>,
-    pub timeout_ms: Option<usize>,
-    pub watchdog_ms: Option<usize>,
-    /// Whether it may pass a late answer off as that to another request.
-    pub has_late_answers: Option<bool>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Table {
-    Coil,
-    Discrete,
-    Holding,
-    Input,
-}
-
-impl Table {
-    const ALL: [(Self, &str); 4] = [
-        (Self::Coil, "coil"),
-        (Self::Discrete, "discrete"),
-        (Self::Holding, "holding"),
-        (Self::Input, "input"),
-    ];
-
-    pub fn has_bits(self) -> bool {
-        matches!(self, Self::Coil | Self::Discrete)
-    }
-
-    pub fn is_writable(self) -> bool {
-        matches!(self, Self::Coil | Self::Holding)
-    }
-
-    /// The digit with which a manual's five- and six-digit numbers for this table begin.
-    fn prefix(self) -> char {
-        match self {
-            Self::Coil => '0',
-            Self::Discrete => '1',
-            Self::Input => '3',
-            Self::Holding => '4',
+impl Map {
+    /// A file with no rows takes the map out of a plan.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let sheet = trace::open_sheet(path, HEADER, REQUIRED)?;
+        let mut map = Self { file: path.display().to_string(), devices: Vec::new() };
+        if let Some((line, column)) = sheet.unread.iter().find(|(_, column)| !is_note(column)) {
+            return Err(map.refuse((*line, unknown_column(column))));
+        } else if let Some(row) = sheet.title.into_iter().find(|row| parse(row.clone()).is_ok()) {
+            return Err(map.refuse((row.line, trace::Problem::AboveHeader.to_string())));
         }
+        map.devices = devices(sheet.rows).map_err(|fault| map.refuse(fault))?;
+        Ok(map)
     }
 }
 
-impl fmt::Display for Table {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(Self::ALL[*self as usize].1)
-    }
-}
-
-/// One bit or register of a device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Place {
-    pub unit: u8,
-    pub table: Table,
-    pub address: u16,
-}
-
-#[derive(Clone, Debug)]
-pub struct Row {
-    pub line: u64,
-    pub signal: String,
-    pub place: Place,
-    has_unit: bool,
-    pub spelling: Spelling,
-    /// Whether `fallback` says that the output holds its last value, if it says anything.
-    pub holds: Option<bool>,
-}
-
-/// The cells that say how a value is coded. Their meaning depends on the signal's type.
-#[derive(Clone, Debug, Default)]
-pub struct Spelling {
-    pub format: String,
-    pub order: String,
-    pub on: String,
-    pub codes: String,
-}
-
-pub fn fault(map: &Path, line: u64, cause: impl fmt::Display) -> Error {
-    Error::Map(format!("{}:{line}: {cause}", map.display()))
-}
-
-/// Each device's rows are in the order of their places.
-pub fn read(map: &Path) -> Result<Vec<Mapped>, Error> {
-    let sheet = trace::open_sheet(map, HEADER, REQUIRED)?;
-    if let Some((line, column)) = sheet.unread.iter().find(|(_, column)| !is_note(column)) {
-        return Err(fault(map, *line, unknown_column(column)));
-    }
-    if let Some(row) = sheet.title.into_iter().find(|row| parse(row.clone()).is_ok()) {
-        return Err(fault(map, row.line, trace::Problem::AboveHeader));
-    }
-    let mut devices = BTreeMap::<String, Mapped>::new();
-    for row in sheet.rows {
+fn devices(rows: impl IntoIterator<Item = trace::Row<22>>) -> Result<Vec<Mapped>, Fault> {
+    let (mut devices, mut with_units) = (BTreeMap::<String, Mapped>::new(), HashSet::new());
+    for row in rows {
         let line = row.line;
-        let (server, limits, row) = parse(row).map_err(|cause| fault(map, line, cause))?;
+        with_units.extend((!row.cells[REQUIRED].is_empty()).then_some(line));
+        let (server, limits, row) = parse(row).map_err(|cause| (line, cause))?;
         let device =
             devices.entry(server.clone()).or_insert(Mapped { server, line, ..Mapped::default() });
-        device.limits.add(limits).map_err(|cause| fault(map, line, cause))?;
+        device.limits.add(limits).map_err(|cause| (line, cause))?;
         device.rows.extend(row);
     }
     for device in devices.values_mut() {
-        device.check_units().map_err(|(line, cause)| fault(map, line, cause))?;
+        if device.rows.is_empty() {
+            let cause = format!("no signal is on {}, whose limits these are", device.server);
+            return Err((device.line, cause));
+        }
+        check_units(&device.rows, |row| with_units.contains(&row.line))?;
         device.rows.sort_by_key(|row| row.place);
     }
-    if let Some(idle) = devices.values().find(|device| device.rows.is_empty()) {
-        let cause = format!("no signal is on {}, whose limits these are", idle.server);
-        return Err(fault(map, idle.line, cause));
-    } else if devices.is_empty() {
-        return Err(Error::Map(format!("{} maps no signal", map.display())));
-    }
-    Ok(devices.into_values().collect())
+    let devices = Vec::from_iter(devices.into_values());
+    check_names(&devices).map(|()| devices)
 }
 
 fn is_note(column: &str) -> bool {
@@ -187,7 +99,7 @@ fn unknown_column(column: &str) -> String {
 }
 
 /// A row with only a device and its limits has no signal.
-fn parse(row: trace::Row<19>) -> Result<(String, Limits, Option<Row>), String> {
+fn parse(row: trace::Row<22>) -> Result<(String, Limits, Option<Row>), String> {
     let [signal, device, table, address, unit, format, order, on, codes, fallback, limits @ ..] =
         row.cells;
     let (server, limits) = (server(&device)?, Limits::parse(limits)?);
@@ -204,13 +116,23 @@ fn parse(row: trace::Row<19>) -> Result<(String, Limits, Option<Row>), String> {
     let (address, unit) = (parse_address(table, &address)?, optional("unit", &unit, 0..=255)?);
     let place = Place { unit: unit.unwrap_or(1) as u8, table, address };
     let spelling = Spelling { format, order, on, codes };
-    let holds = match fallback.to_ascii_lowercase().as_str() {
-        "" => None,
-        "safe" => Some(false),
-        "hold" => Some(true),
-        _ => return Err("column `fallback`: write safe or hold".into()),
+    let holds = either("fallback", &fallback, ["safe", "hold"])?.map(|is_safe| !is_safe);
+    let duty = match signal.starts_with(|it: char| it.is_ascii_digit()) {
+        false => Duty::Input,
+        true if spelling != Spelling::default() || holds.is_some() || !table.is_writable() => {
+            return Err(
+                "a number under `signal` is for a coil or holding register that always has \
+                        that value, and takes no `type`, `order`, `on`, `codes` or `fallback`"
+                    .into(),
+            );
+        }
+        true => {
+            let most = if table.has_bits() { 1 } else { u16::MAX };
+            Duty::Spare(number("signal", &signal, 0..=most.into())? as u64)
+        }
     };
-    let row = Row { line: row.line, signal, place, has_unit: unit.is_some(), spelling, holds };
+    let kind = Kind::Int { min: 0, max: u16::MAX.into() };
+    let row = Row { line: row.line, signal, place, spelling, holds, kind, duty };
     Ok((server, limits, Some(row)))
 }
 
@@ -235,7 +157,13 @@ fn optional(
 /// Manuals call the first holding register 40001 or 400001, and some devices do have an address 40001.
 fn parse_address(table: Table, text: &str) -> Result<u16, String> {
     let digits = text.split('.').next().unwrap_or(text);
-    let counted = digits.strip_prefix(table.prefix()).filter(|rest| matches!(rest.len(), 4 | 5));
+    let prefix = match table {
+        Table::Coil => '0',
+        Table::Discrete => '1',
+        Table::Input => '3',
+        Table::Holding => '4',
+    };
+    let counted = digits.strip_prefix(prefix).filter(|rest| matches!(rest.len(), 4 | 5));
     if let Some(address) = counted.and_then(|rest| rest.parse::<u16>().ok()?.checked_sub(1)) {
         let literal =
             digits.parse::<u16>().map(|it| format!(", or {it:#06x} for that very address"));
@@ -248,7 +176,7 @@ fn parse_address(table: Table, text: &str) -> Result<u16, String> {
 }
 
 /// The system's resolver would read `010.0.0.5` as 8.0.0.5, and `10.5` as 10.0.0.5.
-fn server(device: &str) -> Result<String, String> {
+pub fn server(device: &str) -> Result<String, String> {
     if device.is_empty() {
         return Err("column `device` is empty".into());
     } else if let Ok(address) = device.parse::<IpAddr>() {
@@ -271,49 +199,74 @@ fn server(device: &str) -> Result<String, String> {
     Ok(format!("{host}:{port}"))
 }
 
-/// What the two hosts of a pair know a device by, since each may have a port of its own there.
-pub fn host_of(server: &str) -> Option<&str> {
-    server.rsplit_once(':').map(|it| it.0)
-}
-
 /// Refuses two names of one device, whose rows could overlap unseen. Look-ups end at the first that
 /// fails, since each may then take seconds.
-pub fn check_names(map: &Path, devices: &[Mapped]) -> Result<(), Error> {
+fn check_names(devices: &[Mapped]) -> Result<(), Fault> {
     let mut names = HashMap::new();
     let resolved = devices.iter().map_while(|it| Some((it, it.server.to_socket_addrs().ok()?)));
     for (device, address) in resolved.flat_map(|(it, all)| all.map(move |address| (it, address))) {
         if let Some(other) = names.insert(address, device).filter(|it| it.server != device.server) {
             let (one, two) = (&other.server, &device.server);
             let cause = format!("{one} and {two} are one device: give it one name");
-            return Err(fault(map, device.line.max(other.line), cause));
+            return Err((device.line.max(other.line), cause));
         }
     }
     Ok(())
 }
 
+/// For a column with two words, of which the first stands for true.
+fn either(column: &str, text: &str, words: [&str; 2]) -> Result<Option<bool>, String> {
+    match words.iter().position(|word| text.eq_ignore_ascii_case(word)) {
+        None if !text.is_empty() => Err(format!("column `{column}`: write {}", words.join(" or "))),
+        found => Ok(found.map(|at| at == 0)),
+    }
+}
+
+const WRITES: [&str; 2] = ["single", "multiple"];
+const LATE_ANSWERS: [&str; 2] = ["possible", "never"];
+const ROUTES: [&str; 2] = ["direct", "any"];
+
+impl fmt::Display for Limits {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let word = |it: Option<bool>, words: [&str; 2]| it.map(|it| words[usize::from(!it)].into());
+        let count = |it: Option<usize>| it.map(|it| it.to_string());
+        let cells: [Option<String>; HEADER.len() - LIMITS] = [
+            word(self.has_single_writes, WRITES),
+            count(self.registers),
+            count(self.bits),
+            count(self.requests),
+            count(self.connect_wait_ms),
+            count(self.answer_ms),
+            count(self.timeout_ms),
+            count(self.watchdog_ms),
+            word(self.has_late_answers, LATE_ANSWERS),
+            word(self.is_direct, ROUTES),
+            count(self.idle_ms),
+            count(self.scan_ms),
+        ];
+        let given = HEADER[LIMITS..].iter().zip(cells);
+        let given = given.filter_map(|(column, cell)| Some(format!("{column} {}", cell?)));
+        out.write_str(&Vec::from_iter(given).join(", "))
+    }
+}
+
 impl Limits {
-    fn parse(cells: [String; 9]) -> Result<Self, String> {
-        let [writes, registers, bits, requests, wait, answer, timeout, watchdog, late] = cells;
+    fn parse(cells: [String; HEADER.len() - LIMITS]) -> Result<Self, String> {
+        let [writes, registers, bits, requests, wait, answer, timeout, watchdog, rest @ ..] = cells;
+        let [late, route, idle, scan] = rest;
         Ok(Self {
-            has_single_writes: match writes.to_ascii_lowercase().as_str() {
-                "" => None,
-                "single" => Some(true),
-                "multiple" => Some(false),
-                _ => return Err("column `writes`: write single or multiple".into()),
-            },
-            registers: optional("max_registers", &registers, 1..=MAX_REGISTERS)?,
-            bits: optional("max_bits", &bits, 1..=MAX_BITS)?,
+            has_single_writes: either("writes", &writes, WRITES)?,
+            registers: optional("max_registers", &registers, 1..=MAX_REGISTERS as i128)?,
+            bits: optional("max_bits", &bits, 1..=MAX_BITS as i128)?,
             requests: optional("max_requests", &requests, 1..=1_000_000)?,
             connect_wait_ms: optional("connect_wait_ms", &wait, 0..=10_000)?,
             answer_ms: optional("answer_ms", &answer, 1..=10_000)?,
             timeout_ms: optional("timeout_ms", &timeout, 1..=10_000)?,
             watchdog_ms: optional("watchdog_ms", &watchdog, 1..=60_000)?,
-            has_late_answers: match late.to_ascii_lowercase().as_str() {
-                "" => None,
-                "possible" => Some(true),
-                "never" => Some(false),
-                _ => return Err("column `late_answers`: write possible or never".into()),
-            },
+            has_late_answers: either("late_answers", &late, LATE_ANSWERS)?,
+            is_direct: either("route", &route, ROUTES)?,
+            idle_ms: optional("idle_ms", &idle, 1..=60_000)?,
+            scan_ms: optional("scan_ms", &scan, 1..=50)?,
         })
     }
 
@@ -338,37 +291,23 @@ impl Limits {
         add("answer_ms", &mut self.answer_ms, row.answer_ms)?;
         add("timeout_ms", &mut self.timeout_ms, row.timeout_ms)?;
         add("late_answers", &mut self.has_late_answers, row.has_late_answers)?;
+        add("route", &mut self.is_direct, row.is_direct)?;
+        add("idle_ms", &mut self.idle_ms, row.idle_ms)?;
+        add("scan_ms", &mut self.scan_ms, row.scan_ms)?;
         add("watchdog_ms", &mut self.watchdog_ms, row.watchdog_ms)
-    }
-
-    pub fn most_read(self, table: Table) -> usize {
-        match table.has_bits() {
-            true => self.bits.unwrap_or(MAX_BITS as usize),
-            false => self.registers.unwrap_or(MAX_REGISTERS as usize),
-        }
-    }
-
-    /// A write has a longer header than the answer to a read.
-    pub fn most_written(self, table: Table) -> usize {
-        self.most_read(table).min(match self.has_single_writes {
-            Some(true) => 1,
-            _ if table.has_bits() => 1_968,
-            _ => 123,
-        })
     }
 }
 
-impl Mapped {
-    /// A spreadsheet's empty cell often means "as above". Behind a gateway, unit 0 is every unit.
-    fn check_units(&self) -> Result<(), (u64, String)> {
-        let vague = self.rows.iter().find(|row| !row.has_unit || row.place.unit == 0);
-        let Some(row) = vague else { return Ok(()) };
-        let other = self.rows.iter().find(|other| other.place.unit != row.place.unit);
-        let Some(Row { line, place: Place { unit, .. }, .. }) = other else { return Ok(()) };
-        let what = if row.has_unit { "0 would reach every unit" } else { "it is empty" };
-        Err((
-            row.line,
-            format!("column `unit`: {what}, and line {line} has unit {unit} of this device"),
-        ))
-    }
+/// A spreadsheet's empty cell often means "as above". Behind a gateway, unit 0 is every unit.
+fn check_units(rows: &[Row], has_unit: impl Fn(&Row) -> bool) -> Result<(), Fault> {
+    let Some(row) = rows.iter().find(|row| !has_unit(row) || row.place.unit == 0) else {
+        return Ok(());
+    };
+    let other = rows.iter().find(|other| other.place.unit != row.place.unit);
+    let Some(Row { line, place: Place { unit, .. }, .. }) = other else { return Ok(()) };
+    let what = if has_unit(row) { "0 would reach every unit" } else { "it is empty" };
+    Err((
+        row.line,
+        format!("column `unit`: {what}, and line {line} has unit {unit} of this device"),
+    ))
 }

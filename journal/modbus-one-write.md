@@ -1,0 +1,40 @@
+# One write sets all of a unit's lamps
+
+## Problem
+
+Five of the sixteen known wrong answers had one cause. A unit has one watchdog, any write feeds it, and a write set only some of the unit's lamps. So one lamp's write could keep another lit: that of a dead gateway,
+of a row that one host's map lacked, or of a second request. We had patched each case with heartbeats, doubts for each unit, rescues, inherited lamps, a registry of running gateways and a check for rivals.
+Each patch inferred what the other writer had left, and the last ones caused a regression.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A digest of each unit's rows in the heartbeat | Argued. It mends one row of five, and adds a rule. |
+| The map is in the plan, and every write sets all lamps from one leader | Built. [We had rejected it](bugs/n-split-leads-feed-one-watchdog.md) because it refuses a device with 16 heads of four controllers. But those outputs can be placed on one, and the refusal prints the rows. |
+| A deposed gateway writes the safe values once, as before | Argued. It keeps the invariant, but needs word of the other gateway, and was the cause of every fight and of the blink at each cut link. It now falls silent. The cost is that a pair with no leader shows what the watchdog leaves. |
+| Switch off any address between two lamps | Argued. An unmapped coil may be another system's. The user declares it as a spare. |
+| A gateway whose range has shrunk stays silent for one watchdog time | Argued. A new gateway cannot know the last range, and the silence drops the unit's other lamps. The plan knows both maps, so it refuses, and prints spares with the old safe values. Two changes within one watchdog time, with no write between them, would still get past that. |
+| Refuse an output that holds on a unit with lamps | Argued. A point machine beside its signal is common. Such outputs lie at the ends of the range, and the write is cut short before one that has no value. |
+| Write an output that holds by itself, just after the lamps | Argued. It is safe with a deadline, but needs a second proof. |
+
+With the invariant, the *margin* had no job left. It was the time in which a living gateway could replace a value, and the rule for the watchdog is stricter for every ordinary device. We deleted it, with its two deadlines.
+A refused write used to be halved until the sound heads had writes of their own. That is gone too, so a pulled module now costs its whole unit.
+
+## Late writes
+
+Through a tunnel, a pulled cable lit an old Green at 12 of 12 pulls, since [the kernel's fuse](modbus-kernel-queues.md) spoils only a packet that nobody has copied.
+
+| Option | Verdict |
+|---|---|
+| Make a late write harmless | We found no way in plain Modbus. A request has no time or sequence that a device checks, and the reset of its connection queues behind it. |
+| Declare the route direct, and look | Built. The gateway asks the kernel for the route and the link's kind, and sets a hop limit of 1. It does not exit on a detour, since a cable that is out can make the default route match for a while. |
+| Declare that the device drops an idle connection | Built. Our first thought missed that a connection's last handshake packet can be held up along with its first write, and that a held request starts the idle time anew. So a lit write follows an answer, and a read is sent first if need be. |
+| Drop the fuse | No. On a direct route it is all that spoils a write in the queue for ARP. A device with `idle_ms` needs no fuse, so that is the way to run under Podman. |
+
+## What went wrong on the way
+
+- With its writes waiting for a late lamp, a device with no inputs asked only its dead unit. That looked like a silent connection, and the wait after connecting tripped the sound units' watchdogs. The simulation found it at seed 173. The spare slot now waits too.
+- The gateway first left its report of faults among the ports. The supervisor took the removal of that file for a lost port, and restarted every node.
+- The plan's check of records first joined an input record's fields whether a gateway or the feeder had them. An existing test caught that.
+- A refusal first printed `f` for the element `f[0]`, which a more specific row of the placement then overrode.

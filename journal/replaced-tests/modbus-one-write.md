@@ -1,0 +1,20 @@
+# Replaced tests: one write for a unit's lamps
+
+[The redesign](../modbus-one-write.md) moved every map into the plan, and each refusal from the gateway to `plan`, `run` or `change`. Maps whose lamps took several requests now have several units, or outputs that hold.
+Tests in which no instance leads have a device with a real watchdog, and ask for Green to be out where they asked for Red.
+
+| Old | New | What differs |
+|---|---|---|
+| `two_gateways.rs` and `pair.rs` of the simulation, `watchdogs.rs` and `rivals.rs` | `panels.rs`, `no_lamp_outlasts_its_value_however_streams_lag_leads_move_and_gateways_pause_or_die`, and the check of every simulated write | Their maps are refused, or cannot be given. Three tests that were expected to fail went with their bugs. |
+| Eight tests of a new leader or gateway in `late_values.rs` | The two there that begin with `a_new_leader` | They have no heartbeat. The lamps must keep the limit, and their neighbours stay lit, as before. |
+| `a_head_is_not_left_to_…`, three tests | `a_green_is_not_left_to_a_leader_whose_gateway_cannot_reach_the_lamp` | The hosts cannot have different maps, and no gateway waits to be relieved. |
+| `…writes_red_once_and_falls_silent`, `…is_not_written_again_at_once`, `…falls_only_once_too` | `a_gateway_that_cannot_learn_who_leads_falls_silent_and_blinks_no_lamp` | Stricter: it writes no Red. |
+| Three tests of a late Green with no leader | `a_late_green_is_put_out_although_no_instance_leads_and_whichever_gateway_sent_it` | The watchdog puts it out, and no gateway may feed that. |
+| `addresses_that_are_refused_keep_no_neighbour_from_its_values`, and its simulation | `a_unit_that_refuses_every_write_is_left_alone_until_its_watchdog_has_tripped` | Weaker by design: a write is never split, so the neighbours fall. |
+| `…behind_one_request_that_is_suddenly_slow_on_a_serial_line`, `an_age_limit_that_leaves_no_time_for_a_slow_request_is_refused`, and three cases of the margin's refusal | `no_green_is_written_that_the_watchdog_could_not_put_out_in_time` | There is no margin. |
+| `one_unit_that_keeps_dying_…` | The same | It now runs with a watchdog, and bounds the time between writes by that, since writes wait for late lamps. |
+| `such_a_device_drops_no_lamp_either_when_the_leads_of_its_four_controllers_part` | `such_a_gateway_…_its_units_controllers_part` | Each controller has a unit. A blink at the start is no longer excused. |
+| Tests of a gateway that runs on under a plan that its map does not fit, or is started ahead | Those in `changes.rs`, `records.rs`, `devices.rs` and `units.rs` | The change is refused, or brings the new map. |
+| Tests of planned ages with fixed figures, and of other gateways' slow scans | Two in `deadlines.rs` | They take the figures from `plan`, and try both sides of each. |
+| `a_driver_that_loses_a_second_lead_is_still_counted_on`, and those of heartbeats and doubts | None | Their code is gone. |
+| `chaos --trains` | The same | Each controller's lamps are a unit with a real watchdog, written every 30 ms. |
