@@ -187,7 +187,13 @@ impl Cells {
             let cells = &mut self.logs[log];
             let Some(election) = &mut cells.election else { continue };
             let suspected = election.suspects();
-            cells.revisit |= election.count(cells.heard.map(|(_, holding)| holding), hosts);
+            // A recorder that was cut off has suspected everybody, and its last echo stands until it has started again.
+            let peers = [0, 1].map(|peer| {
+                let ((starts, holding), seat) = (cells.heard[peer], ledger.peers[peer]);
+                let is_present = starts[seat] >= ledger.disk.starts[seat];
+                Holding { suspects: holding.suspects && is_present, ..holding }
+            });
+            cells.revisit |= election.count(peers, hosts);
             if election.suspects() && !suspected {
                 catch_up.hurry(log);
             }

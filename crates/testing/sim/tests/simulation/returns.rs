@@ -165,3 +165,26 @@ fn storm(seed: u64) {
 fn no_uneven_heal_opens_an_era_even_on_machines_that_stall() {
     (0..12).into_par_iter().for_each(storm);
 }
+
+/// The site's recorders last said that they suspect every leader, and cannot finish their start.
+#[test]
+fn a_recorder_that_has_been_written_off_helps_to_depose_nobody() {
+    let takeovers = |is_heard: bool| {
+        let mut sites = Sites::new(0);
+        sites.cut_off(1, 8 * SECOND);
+        let links = sites.links(1).into_iter().filter(|it| is_recorder(it.0) && is_recorder(it.1));
+        sites
+            .take(links.filter(|_| is_heard).map(|(from, to)| (0, Step::Mend(from, to))).collect());
+        let cluster = &mut sites.hosts.cluster;
+        cluster.run_for(SECOND).unwrap();
+        let epoch = cluster.writer(NodeId::Controller(6)).unwrap().epoch();
+        // Only one of the two recorders that serve misses its beats.
+        let link = (NodeId::Controller(6), NodeId::Recorder { zone: 2, seat: 1 });
+        cluster.cut(link.0, link.1);
+        cluster.run_for(100 * MILLISECOND).unwrap();
+        cluster.mend(link.0, link.1);
+        cluster.run_for(SECOND).unwrap();
+        cluster.writer(NodeId::Controller(6)).unwrap().epoch().counter - epoch.counter
+    };
+    assert_eq!([false, true].map(takeovers), [0, 0]);
+}
