@@ -49,7 +49,7 @@ impl Reason {
     ) -> String {
         let (who, zone) = (recorder(self.by), self.by.zone);
         match self.cause {
-            Cause::Stopped => format!("{who} found that its zone had no two recorders serving"),
+            Cause::Stopped => format!("{who} saw fewer than two recorders serving that zone"),
             Cause::Recall => {
                 format!("{who} had been written off, and came back to find only one peer serving")
             }

@@ -234,6 +234,8 @@ impl Opener {
             }
             Answer::Report(report) if report.era == era && member.report() != Some(report) => {
                 match &mut self.round {
+                    // This opener is an image of its own memory, and has marked the era before.
+                    Round::Promise(_) if report.lineage.last() >= era => return,
                     Round::Promise(has_news) => *has_news = true,
                     Round::Mark(_) | Round::Accept(_) => {}
                     // A start that comes after the era has opened must rejoin it.

@@ -68,3 +68,25 @@ pub fn recorders_are_put_back_to_before_a_power_cut(restored: &[usize]) -> Outco
     let goes_on = restored.iter().any(|&seat| world.zones[0].era(seat) == old_era);
     if goes_on { Err(Harm::TwoHistories) } else { Ok(()) }
 }
+
+/// The others have been marked for the era that it is still asking them to promise, and have started again.
+#[test]
+fn an_opener_that_is_put_back_to_before_its_marks_asks_for_a_later_era() -> Outcome {
+    use super::scripts::{asks, is_go};
+    use crate::message::Question;
+    let mut world = World::running()?;
+    world.zones[0].recorders[0].as_mut().unwrap().doubt();
+    while !world.messages.iter().any(|it| asks(it, |it| matches!(it, Question::Promise { .. }))) {
+        world.run(1)?;
+    }
+    let image = world.image();
+    while !world.messages.iter().any(is_go) {
+        world.run(1)?;
+    }
+    world.messages.clear();
+    (0..3).for_each(|seat| world.boot_recorder(1, seat));
+    world.roll_back_recorder(0, 0, &image);
+    // No answer tells it that its clock has gone back.
+    world.zones[0].slept[0] = Default::default();
+    world.heal()
+}
