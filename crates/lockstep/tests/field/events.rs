@@ -49,7 +49,7 @@ fn an_output_with_no_safe_value_is_not_said_to_fall_to_one() {
     field.scan(CLEAR);
     field.until(is_live(15));
     site.order("run", Action::Hold, "hut");
-    assert_eq!(site.await_event("run", "fall", &["place"])["text"], "place went stale");
+    site.await_event("run", "fall", &["place went stale, after hut died"]);
 }
 
 #[test]

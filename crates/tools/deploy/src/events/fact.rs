@@ -176,6 +176,26 @@ pub enum Fact {
     FellAgain {
         falls: Vec<(String, String, u32)>,
     },
+    /// A part of this host has begun to hold values up, by so much at first.
+    Late {
+        part: Part,
+        late_ms: u32,
+    },
+    OnTime {
+        part: Part,
+        worst_ms: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Part {
+    /// Its processors, its medium, or most of its links.
+    Host,
+    /// To this host.
+    Link(String),
+    /// A recorder's.
+    Disk,
 }
 
 /// A controller, whether its standby leads, and those of its streams that stand still.

@@ -9,7 +9,7 @@ mod notice;
 
 pub use asking::Index;
 pub use boots::{Boot, boots, unheard};
-pub use fact::{Awaited, Command, Fact, Mishap, Placement, Standing, Term};
+pub use fact::{Awaited, Command, Fact, Mishap, Part, Placement, Standing, Term};
 pub use gather::Gathered;
 pub use logbook::{Excerpts, Lengths, Logbook, Page};
 pub use notice::{Attempt, Notice};
@@ -36,6 +36,8 @@ pub struct Recent {
     pub boot: u64,
     /// For the next survey.
     pub cursor: u64,
+    /// How long ago a lamp here last fell.
+    pub fell_ms: Option<u64>,
     /// Since the supervisor began.
     pub takeovers: u64,
     /// Each node here that is back from a fault so lately that its speeds still show it, as often as it is.

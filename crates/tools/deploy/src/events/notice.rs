@@ -34,6 +34,8 @@ pub enum Notice {
     Revoked(net::Badge),
     /// The host has had so many leaders resign, since its cells were so late or its link to that host had a fault.
     Left { to: String, leads: u32, late_ms: Option<u32>, link: Option<String> },
+    /// A recorder here serves in this era, whose reason arose in its zone.
+    EraOpened { era: [u64; 2], why: String },
 }
 
 /// One attempt to set or pulse an input, with all that it takes to find that attempt in the log.

@@ -1,24 +1,37 @@
-//! What hosts saw go wrong as a stall began.
+//! What hosts saw go wrong as a stall began, or as a lamp fell.
 //!
-//! The faults of the stalled streams' own leaders and their hosts are its causes. Without any, it is the other fault that
-//! lasted longest, and without that, what a leader waited for.
+//! The faults of the streams' own leaders and of their hosts are its causes. Without any, it is the other fault that
+//! lasted longest, and without that, what a leader waited for and what was latest.
 
+use super::delays::Delay;
 use super::faults::{Fault, Faults};
 use super::hosts::{self, Absence};
-use super::places::Places;
-use super::stalls::Stall;
 use super::timeline::Timeline;
 use super::{AFTER_MS, BEFORE_MS, Event, first_and_more, sorted};
-use deploy::events::{Awaited, Fact, STALL_MS};
+use deploy::events::{Awaited, Fact, Mishap, STALL_MS};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Range;
 use trace::counted;
 
 pub(super) struct Suspects<'a> {
-    faults: &'a Faults<'a>,
-    absences: &'a [Absence<'a>],
+    labels: &'a Faults<'a>,
+    faults: Spans<&'a Fault<'a>>,
+    absences: Spans<&'a Absence<'a>>,
+    delays: Spans<&'a Delay<'a>>,
     /// In order: when an instance began to wait, and for what.
     waits: Vec<(u64, &'a str, &'a [Awaited])>,
+}
+
+/// What a cause is sought for.
+pub(super) struct Effect<'a> {
+    /// From when its first stream was hit until its last was.
+    pub began: Range<u64>,
+    /// A fault that was over by then is no cause, and all that lasted until the second time are as good.
+    pub outlasted: [u64; 2],
+    /// The instances that led its streams, and their hosts.
+    pub leaders: HashSet<&'a str>,
+    pub hosts: HashSet<&'a str>,
 }
 
 #[derive(Default)]
@@ -37,31 +50,67 @@ struct Trouble<'a> {
     name: &'a str,
     fault: Option<&'a Fault<'a>>,
     is_own: bool,
-    began: u64,
-    ended: u64,
+    time: Range<u64>,
     witnesses: usize,
     has_stood_still: bool,
 }
 
+/// Finds the things of one moment among those of years. Few last long.
+struct Spans<T> {
+    short: Vec<(Range<u64>, T)>,
+    long: Vec<(Range<u64>, T)>,
+}
+
+impl<T> Spans<T> {
+    const LONG_MS: u64 = 600_000;
+
+    /// They are in the order of their starts.
+    fn new(all: impl Iterator<Item = (Range<u64>, T)>) -> Self {
+        let (short, long) =
+            all.partition(|it| it.0.end.saturating_sub(it.0.start) <= Self::LONG_MS);
+        Self { short, long }
+    }
+
+    /// Those that had begun by the second time, and were not over at the first.
+    fn during(&self, [from, to]: [u64; 2]) -> impl Iterator<Item = &(Range<u64>, T)> {
+        let first = self.short.partition_point(|it| it.0.start + Self::LONG_MS < from);
+        let begun = [&self.long[..], &self.short[first..]]
+            .map(|all| all.iter().take_while(move |it| it.0.start <= to));
+        begun.into_iter().flatten().filter(move |it| it.0.end >= from)
+    }
+}
+
 impl<'a> Suspects<'a> {
-    pub fn new(timeline: &Timeline<'a>, faults: &'a Faults, absences: &'a [Absence]) -> Self {
+    pub fn new(
+        timeline: &Timeline<'a>,
+        faults: &'a Faults,
+        absences: &'a [Absence],
+        delays: &'a [Delay],
+    ) -> Self {
         let mut waits = Vec::from_iter(timeline.all.iter().filter_map(|it| match it.fact {
             Fact::Waits { node, awaited } => Some((it.at, &**node, &awaited[..])),
             Fact::Stalled { node, awaited, .. } => Some((it.at, node, awaited.as_slice())),
             _ => None,
         }));
         waits.sort_by_key(|it| it.0);
-        Self { faults, absences, waits }
+        // Nothing ends a resignation that no takeover has followed.
+        let limit = |it: &Fault| {
+            if it.mishap == Mishap::Resigned { it.began.at + BEFORE_MS } else { u64::MAX }
+        };
+        Self {
+            labels: faults,
+            faults: Spans::new(
+                faults.all.iter().map(|it| (it.began.at..it.stalls_until().min(limit(it)), it)),
+            ),
+            absences: Spans::new(absences.iter().map(|it| (it.span.began()..it.span.ended, it))),
+            delays: Spans::new(delays.iter().map(|it| (it.span.began()..it.span.ended, it))),
+            waits,
+        }
     }
 
-    pub fn cause_of(&self, stall: &Stall, places: &Places) -> Cause {
-        let (began, latest) = (stall.span.began(), stall.last_began + AFTER_MS);
-        let earliest = began.saturating_sub(BEFORE_MS);
-        let leaders = Vec::from_iter(stall.leaders());
-        let hosts = leaders.iter().filter_map(|(plan, it)| Some(places.instance(*plan, it)?.host));
-        let (hosts, leaders) =
-            (HashSet::from_iter(hosts), HashSet::from_iter(leaders.iter().map(|it| &*it.1)));
-
+    pub fn cause_of(&self, effect: &Effect) -> Cause {
+        let Effect { began, outlasted: [least, enough], leaders, .. } = effect;
+        let (earliest, latest) = (began.start.saturating_sub(BEFORE_MS), began.end + AFTER_MS);
         let place = |time| self.waits.partition_point(|it| it.0 < time);
         let waits =
             self.waits[place(earliest)..place(latest)].iter().filter(|it| leaders.contains(it.1));
@@ -76,65 +125,60 @@ impl<'a> Suspects<'a> {
         let [hung, unsaved, held] =
             [Awaited::Itself, Awaited::Recorders, Awaited::Change].map(waiting);
 
-        let mut troubles = self.troubles(began + STALL_MS / 2..latest, [&leaders, &hosts]);
+        let mut troubles = self.troubles([*least, latest], effect);
         // Only a feeder or a medium keeps an input away.
         let is_enough = unsaved.is_empty() && (!inputs.is_empty() || !held.is_empty());
         let feeds = |it: &Trouble| {
             it.fault.is_some() && ["feed-", "med-"].iter().any(|kind| it.name.starts_with(kind))
         };
-        troubles.retain(|it| it.is_own || it.began >= earliest && (!is_enough || feeds(it)));
-        // Its end is seen a moment late, so all that last until then are as good.
-        let end = stall.span.ended.saturating_sub(AFTER_MS);
+        troubles.retain(|it| it.is_own || it.time.start >= earliest && (!is_enough || feeds(it)));
         troubles.sort_by_key(|it| {
-            let merit = (it.is_own, it.ended.min(end), it.fault.is_some(), it.witnesses);
-            (Reverse(merit), it.began.abs_diff(began))
+            let merit = (it.is_own, it.time.end.min(*enough), it.fault.is_some(), it.witnesses);
+            (Reverse(merit), it.time.start.abs_diff(began.start))
         });
-        let words = match &troubles[..] {
+        let mut cause = Cause::default();
+        cause.words = match &troubles[..] {
             [first, others @ ..] => return self.blame(first, others),
             _ if !hung.is_empty() => format!(", while {} did not run", first_and_more(&hung)),
             _ if !unsaved.is_empty() => ", waiting for the recorders".into(),
             _ if !held.is_empty() => ", held by a change".into(),
-            _ if !inputs.is_empty() => format!(", waiting for input {}", first_and_more(&inputs)),
+            _ if !inputs.is_empty() => {
+                cause.signals = inputs;
+                format!(", waiting for input {}", first_and_more(&cause.signals))
+            }
             _ => String::new(),
         };
-        let signals =
-            if is_enough && hung.is_empty() && held.is_empty() { inputs } else { Vec::new() };
-        Cause { subject: words.clone(), words, signals, nodes: sorted(hung), hosts: Vec::new() }
+        let delays = self.delays.during([began.start.saturating_sub(STALL_MS), latest.max(*least)]);
+        if let Some((_, delay)) =
+            delays.max_by_key(|it| it.1.weight()).filter(|_| !is_enough && hung.is_empty())
+        {
+            cause.words += &format!(", while {} was late", delay.name(&[delay.span.first.host]));
+            cause.hosts = delay.hosts().map(String::from).collect();
+        }
+        Cause { subject: cause.words.clone(), nodes: sorted(hung), ..cause }
     }
 
-    /// Those that had begun by the end of this time, and were not over at its start.
-    fn troubles(
-        &self,
-        time: std::ops::Range<u64>,
-        [leaders, hosts]: [&HashSet<&str>; 2],
-    ) -> Vec<Trouble<'a>> {
-        let new = |name, fault, is_own, began, ended| Trouble {
+    fn troubles(&self, time: [u64; 2], Effect { leaders, hosts, .. }: &Effect) -> Vec<Trouble<'a>> {
+        let new = |name, fault, is_own, time: &Range<u64>| Trouble {
             name,
             fault,
             is_own,
-            began,
-            ended,
+            time: time.clone(),
             witnesses: 0,
             has_stood_still: false,
         };
         let mut absent = BTreeMap::new();
-        let absences = self.absences.iter().take_while(|it| it.span.began() <= time.end);
-        for it @ &Absence { host, span } in absences.filter(|it| it.span.ended >= time.start) {
-            let own = absent.entry(host).or_insert(new(
-                host,
-                None,
-                hosts.contains(host),
-                span.began(),
-                0,
-            ));
-            (own.ended, own.witnesses) = (own.ended.max(span.ended), own.witnesses + 1);
+        for (time, it) in self.absences.during(time) {
+            let own =
+                absent.entry(it.host).or_insert(new(it.host, None, hosts.contains(it.host), time));
+            own.time = own.time.start.min(time.start)..own.time.end.max(time.end);
+            own.witnesses += 1;
             own.has_stood_still |= it.is_standstill();
         }
-        let faults = self.faults.all.iter().take_while(|it| it.began.at <= time.end);
-        let faults = faults.filter(|it| it.stalls_until() >= time.start);
-        let faults = faults.map(|it| {
-            new(it.node, Some(it), leaders.contains(it.node), it.began.at, it.stalls_until())
-        });
+        let faults = self
+            .faults
+            .during(time)
+            .map(|(time, it)| new(it.node, Some(*it), leaders.contains(it.node), time));
         faults.chain(absent.into_values()).collect()
     }
 
@@ -149,7 +193,7 @@ impl<'a> Suspects<'a> {
         }
         let (mut words, more) = match first.fault {
             Some(it) => {
-                let label = self.faults.label(it.node, it.began.at);
+                let label = self.labels.label(it.node, it.began.at);
                 (format!(", after {label} {}", it.words()), nodes.len() + hosts.len() - 1)
             }
             None => {
@@ -175,7 +219,8 @@ impl Cause {
     }
 
     pub fn add_to(&self, event: Event) -> Event {
-        let [nodes, hosts, signals] = [&self.nodes, &self.hosts, &self.signals].map(Vec::clone);
+        let [nodes, hosts] = [&self.nodes, &self.hosts].map(Vec::clone);
+        let signals = if event.signals.is_empty() { self.signals.clone() } else { event.signals };
         Event { text: event.text + &self.words, nodes, hosts, signals, ..event }
     }
 }

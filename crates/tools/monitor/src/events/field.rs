@@ -1,5 +1,6 @@
 //! Inputs that took their safe values, and outputs that fell to theirs.
 
+use super::causes::{Effect, Suspects};
 use super::groups::{LOOK_MS, Likeness, Span};
 use super::leads::Leads;
 use super::timeline::{Life, Timeline};
@@ -94,7 +95,7 @@ enum Sort {
     Again,
 }
 
-pub(super) fn falls(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
+pub(super) fn falls(timeline: &Timeline, suspects: &Suspects, grouping: Grouping) -> Vec<Event> {
     let (mut told, mut things) = (HashSet::new(), Vec::new());
     for &seen in &timeline.all {
         match seen.fact {
@@ -137,6 +138,18 @@ pub(super) fn falls(timeline: &Timeline, grouping: Grouping) -> Vec<Event> {
                 format!("{names} fell {} within 10 s", counted(count as usize, "more time"))
             }
         };
-        Event { signals, controllers, count: Some(count), ..span.first.event("fall", text) }
+        // A lamp outlasts the start of a gap by up to its age limit.
+        let cause = suspects.cause_of(&Effect {
+            began: span.began()..span.began(),
+            outlasted: [span.began().saturating_sub(STALL_MS), span.began()],
+            leaders: falls.iter().map(|it| it.1.as_str()).collect(),
+            hosts: falls.iter().map(|it| it.0.host).collect(),
+        });
+        cause.add_to(Event {
+            signals,
+            controllers,
+            count: Some(count),
+            ..span.first.event("fall", text)
+        })
     }))
 }

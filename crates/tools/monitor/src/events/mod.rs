@@ -5,6 +5,7 @@
 
 mod bursts;
 mod causes;
+mod delays;
 mod doubts;
 mod faults;
 mod field;
@@ -222,11 +223,15 @@ impl Events {
         all.extend(hosts::absence_events(absences, context));
         all.extend(faults.events(grouping));
         all.extend(takeovers::events(timeline, places, &mut faults, context));
-        let (leads, suspects) =
-            (leads::Leads::of(timeline), causes::Suspects::new(timeline, &faults, absences));
+        let delays = delays::all(timeline);
+        all.extend(delays::events(&delays, grouping));
+        let (leads, suspects) = (
+            leads::Leads::of(timeline),
+            causes::Suspects::new(timeline, &faults, absences, &delays),
+        );
         all.extend(stalls::events(timeline, (places, &leads), &suspects, grouping));
         all.extend(field::substitutions(timeline, &leads, context));
-        all.extend(field::falls(timeline, grouping));
+        all.extend(field::falls(timeline, &suspects, grouping));
         all.extend(notices(timeline));
         all.extend(timeline.all.iter().filter_map(wrong_clock));
         all.extend(gaps::events(observations, timeline, context));

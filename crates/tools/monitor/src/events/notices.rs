@@ -66,6 +66,7 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
             let hosts = [host.into()].into_iter().chain(link.clone()).collect();
             Event { hosts, ..new("left", text) }
         }
+        Notice::EraOpened { era, why } => new("era", format!("era {} opened: {why}", era[0])),
         Notice::ClockStepped { by_ms } => {
             let way = if *by_ms < 0 { "back" } else { "forward" };
             let by = seconds(by_ms.unsigned_abs());
@@ -79,6 +80,7 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
 pub(super) fn subject(notice: &Notice) -> Option<String> {
     match notice {
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
+        Notice::EraOpened { era, .. } => Some(format!("era {era:?}")),
         Notice::Revoked(badge) => Some(format!("{badge:?}")),
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
         Notice::InDoubt(Attempt { id, .. }) => Some(format!("{id} in doubt")),

@@ -2,15 +2,15 @@
 //!
 //! Up to three hosts tell of each stream's standstill. It lasts from the first start that they give to the first end.
 
-use super::causes::{Cause, Suspects};
+use super::causes::{Cause, Effect, Suspects};
 use super::groups::{End, LOOK_MS, Span};
 use super::leads::Leads;
 use super::places::Places;
 use super::timeline::{Life, Timeline};
-use super::{Event, Grouping, controller_of, sorted};
+use super::{AFTER_MS, Event, Grouping, controller_of, sorted};
 use deploy::events::{Fact, STALL_MS, Standing};
 use deploy::{Instance, STANDBY_SUFFIX};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use trace::counted;
 
 /// A stall reaches the next streams within this time.
@@ -32,10 +32,10 @@ struct Part<'a> {
 }
 
 /// Standstills that began one after another, and ended together.
-pub(super) struct Stall<'a> {
+struct Stall<'a> {
     parts: Vec<Part<'a>>,
-    pub span: Span<'a>,
-    pub last_began: u64,
+    span: Span<'a>,
+    last_began: u64,
     first_ended: u64,
 }
 
@@ -55,7 +55,7 @@ pub(super) fn events<'a>(
     let mut all = Vec::<(Stall, Cause)>::new();
     let mut open = Vec::<usize>::new();
     for stall in stalls {
-        let cause = suspects.cause_of(&stall, places);
+        let cause = stall.cause(suspects, places);
         open.retain(|&it| all[it].0.span.ended >= stall.span.began());
         let is_its = |&&at: &&usize| match cause.is_known() {
             true => all[at].1.is_same(&cause),
@@ -227,12 +227,22 @@ impl<'a> Stall<'a> {
         all.into_values()
     }
 
-    /// The instances that led its streams, each with its plan.
-    pub fn leaders(&self) -> impl Iterator<Item = (u64, String)> {
-        let mut all = Vec::from_iter(self.parts.iter().map(|it| (it.key.0, it.key.1, it.is_away)));
-        all.sort_unstable();
-        all.dedup();
-        all.into_iter().map(|it| (it.0, it.1.to_owned() + if it.2 { STANDBY_SUFFIX } else { "" }))
+    fn cause(&self, suspects: &Suspects, places: &Places) -> Cause {
+        let leaders =
+            BTreeSet::from_iter(self.parts.iter().map(|it| (it.key.0, it.key.1, it.is_away)));
+        let name = |(plan, name, is_away): (u64, &str, bool)| {
+            (plan, name.to_owned() + if is_away { STANDBY_SUFFIX } else { "" })
+        };
+        let (leaders, began) = (Vec::from_iter(leaders.into_iter().map(name)), self.span.began());
+        suspects.cause_of(&Effect {
+            began: began..self.last_began,
+            outlasted: [began + STALL_MS / 2, self.span.ended.saturating_sub(AFTER_MS)],
+            hosts: leaders
+                .iter()
+                .filter_map(|(plan, it)| Some(places.instance(*plan, it)?.host))
+                .collect(),
+            leaders: leaders.iter().map(|it| &*it.1).collect(),
+        })
     }
 
     fn event(&self, cause: &Cause, timeline: &Timeline) -> Event {

@@ -3,7 +3,7 @@
 use super::Survey;
 use crate::events::{Context, Events, Grouping, Models};
 use deploy::Cluster;
-use deploy::events::{Fact, Observation, Recent};
+use deploy::events::{Observation, Recent};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
@@ -44,16 +44,6 @@ impl History {
         self.hosts.insert(host, (recent.cursor, recent.boot));
         self.is_partial |= recent.is_partial;
         self.add(std::mem::take(&mut recent.observations));
-    }
-
-    pub fn has_falls_within(&self, span_ms: u64) -> bool {
-        let now_ms = deploy::events::unix_ms();
-        let is_fall =
-            |it: &&Observation| matches!(it.fact, Fact::Fell { .. } | Fact::FellUnnamed { .. });
-        self.arrivals.iter().filter(is_fall).any(|it| {
-            let ahead_ms = it.stamp.map_or(0, |it| it.ahead_ms);
-            it.time_ms.saturating_add_signed(-ahead_ms).abs_diff(now_ms) < span_ms
-        })
     }
 
     /// For a run that has stopped.

@@ -215,12 +215,13 @@ impl Surveyor {
 
         let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
         let mut health = vec![None; self.pulses.len()];
-        let (mut checkers, mut recovered) = (Vec::new(), Vec::new());
+        let (mut checkers, mut recovered, mut has_fresh_falls) = (Vec::new(), Vec::new(), false);
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
             let mut abandoned = None;
             let (mut takeovers, mut faults, mut unreached, mut build, mut boot) =
                 Default::default();
             let answer = answer.map(|(status, (controllers, reports), mut recent)| {
+                has_fresh_falls |= recent.fell_ms.is_some_and(|it| it < FRESH_MS);
                 self.history.hear(number, &mut recent);
                 (takeovers, unreached) = (recent.takeovers, recent.unreached);
                 checkers.extend(recent.checking.map(|it| (host.name.clone(), it)));
@@ -275,7 +276,7 @@ impl Surveyor {
             keep_ticks: self.cluster.settings.keep_ticks(),
             links: self.cluster.settings.field.links.clone(),
             recovered,
-            has_fresh_falls: self.history.has_falls_within(FRESH_MS),
+            has_fresh_falls,
             away: BTreeSet::new(),
             unknown_leads: BTreeSet::new(),
         };

@@ -25,6 +25,8 @@ pub struct Lamps {
 /// A host's falls that have not been written down yet.
 #[derive(Default)]
 pub struct Tally {
+    /// The time of the last fall, whether or not it is counted here.
+    pub latest: Option<u64>,
     first: u64,
     counts: BTreeMap<(String, String), u32>,
 }
@@ -60,6 +62,7 @@ impl Lamps {
         for &(place, time) in bell.latest.iter().filter(|fall| !self.bell.latest.contains(fall)) {
             let Some((stream, is_stale)) = self.streams.get(place).cloned() else { continue };
             let (boot_ms, owed) = (time.as_millis() as u64, self.owed.entry(place).or_default());
+            tally.latest = tally.latest.max(Some(boot_ms));
             if *owed < now + (DATED - 1) * DATED_EVERY_MS + 1 {
                 *owed = now.max(*owed) + DATED_EVERY_MS;
                 note(boot_ms, Fact::Fell { node: node.into(), stream, boot_ms, is_stale });
@@ -70,6 +73,7 @@ impl Lamps {
             unnamed = unnamed.saturating_sub(1);
         }
         if unnamed > 0 {
+            tally.latest = Some(now);
             note(now, Fact::FellUnnamed { node: node.into(), count: unnamed });
         }
         self.bell = bell;

@@ -5,6 +5,7 @@
 mod ages;
 mod clock;
 mod copies;
+mod delays;
 mod findings;
 mod flow;
 mod lamps;
@@ -24,7 +25,8 @@ pub use copies::{copy, hand_over, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
 use deploy::events::{
-    Excerpts, Fact, Index, Logbook, Notice, Observation, Page, Placement, Recent, STALL_MS, Stamp,
+    Excerpts, Fact, Index, Logbook, Notice, Observation, Page, Part, Placement, Recent, STALL_MS,
+    Stamp,
 };
 use deploy::share::{self, Member};
 use latest::Latest;
@@ -52,6 +54,7 @@ pub struct EventLog {
     latest: Mutex<Latest>,
     lookout: Mutex<Lookout>,
     silences: Mutex<Silences>,
+    delays: Mutex<delays::Delays>,
     /// When a zone with a recorder here last saved anything. The next plan's streams stand still from then on.
     last_saved: Mutex<Option<u64>>,
     pub copies: Copies,
@@ -111,6 +114,7 @@ impl EventLog {
             latest: Latest::new().into(),
             lookout: Mutex::default(),
             silences: Mutex::default(),
+            delays: Mutex::default(),
             last_saved: Mutex::default(),
         });
         let last = log.logbook.last_of(&log.host);
@@ -224,8 +228,17 @@ impl EventLog {
         lock(&self.lookout).look(bundle, now_ms(), reports, |time, fact| self.note_at(time, fact));
     }
 
+    fn note_delays(&self, delays: Vec<(Part, u32)>) {
+        lock(&self.delays).look(now_ms(), delays, |time, fact| self.note_at(time, fact))
+    }
+
     pub fn recent(&self, cursor: u64) -> Recent {
-        Recent { boot: self.boot, ..lock(&self.latest).since(cursor, Reading::now().steady_ms) }
+        let fell_ms = lock(&self.lookout).tally.latest.map(|it| now_ms().saturating_sub(it));
+        Recent {
+            boot: self.boot,
+            fell_ms,
+            ..lock(&self.latest).since(cursor, Reading::now().steady_ms)
+        }
     }
 
     /// A full disk must not end the host.
@@ -297,6 +310,8 @@ pub async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
         host.observe();
         let waits = silences::waits(&host);
         lock(&log.silences).look(now, waits, |time, fact| log.note_at(time, fact));
+        let silent = lock(&log.silences).suspects();
+        log.note_delays(delays::of_media(&host, |it| silent.contains(it)));
     }
 }
 

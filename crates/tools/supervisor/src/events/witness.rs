@@ -5,7 +5,7 @@
 use super::flow::{Counts, Flow, Turn};
 use super::{Host, PERIOD, lock, now_ms};
 use deploy::Instance;
-use deploy::events::{Fact, Standing};
+use deploy::events::{Fact, Notice, Part, Standing};
 use deploy::share::Job;
 use futures_util::future::join_all;
 use net::Endpoint;
@@ -70,6 +70,8 @@ impl Zone<'_> {
         };
         let began = now_ms();
         let mut answers = Vec::from_iter(ask(self.own).await);
+        host.events
+            .note_delays(answers.iter().map(|it| (Part::Disk, it.1.disk.commit_ms)).collect());
         if !self.flow.is_shown_by(&count(&answers)) {
             let silent = lock(&host.events.silences).suspects();
             let peers =
@@ -85,7 +87,13 @@ impl Zone<'_> {
             log.2 = epochs.fold(log.2, Epoch::max);
         }
         answers.retain(|it| it.1.phase == Phase::Serving);
-        self.era = self.follow_era(&mut answers, count);
+        let era = self.follow_era(&mut answers, count);
+        if let Some(Epoch { counter, nonce }) = era.filter(|_| era != self.era)
+            && let Some(why) = answers.iter().find_map(|it| it.1.why.clone())
+        {
+            host.events.note(Fact::Notice(Notice::EraOpened { era: [counter, nonce], why }));
+        }
+        self.era = era;
 
         let now = answers.iter().map(|it| it.2).max().unwrap_or_else(now_ms);
         let lacking = self.peers.iter().filter(|&&peer| answers.iter().all(|it| it.0 != peer));

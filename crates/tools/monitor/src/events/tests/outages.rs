@@ -1,7 +1,7 @@
 //! Stalls, and hosts that fall silent. Controller n has the streams 10n and 10n + 1.
 
 use super::*;
-use deploy::events::Standing;
+use deploy::events::{Part, Standing};
 
 fn silence(host: &str, from: u64, to: u64) -> Vec<(u64, Fact)> {
     let ended = Fact::SilenceEnded { host: host.into(), is_heard: true };
@@ -213,4 +213,31 @@ fn both_accounts_of_a_stall_in_an_earlier_release_are_one() {
     ];
     let expected = ["2 streams stalled for 9 s, after host east fell silent"];
     assert_eq!(stalls(&[east, silence("west", 10_000, 18_000)], &west), expected);
+}
+
+#[test]
+fn a_fall_names_a_fault_or_else_the_latest_host_link_or_disk() {
+    let late = |part: Part, worst_ms| {
+        vec![
+            (9_000, Fact::Late { part: part.clone(), late_ms: 1 }),
+            (12_000, Fact::OnTime { part, worst_ms }),
+        ]
+    };
+    let cause = |time, west: &[Vec<(u64, Fact)>]| {
+        let fell =
+            Fact::Fell { node: "c0".into(), stream: "a".into(), boot_ms: 7, is_stale: false };
+        texts("fall", &ALL, &[(time, fell)], &west.concat())[0]
+            .replace("a fell to its safe value", "")
+    };
+    let all = [
+        late(Part::Link("east".into()), 90),
+        late(Part::Disk, 120),
+        late(Part::Host, 80),
+        died(9_600, "c1"),
+    ];
+    assert_eq!(cause(10_000, &all[..1]), ", while the link from host west to host east was late");
+    assert_eq!(cause(10_000, &all[..2]), ", while the disk of host west was late");
+    assert_eq!(cause(10_000, &all[..3]), ", while host west was late");
+    assert_eq!([cause(10_000, &all), cause(20_000, &all)], [", after c1 died", ""]);
+    assert_eq!(texts("late", &ALL, &[], &all[2]), ["host west was 80 ms late for 3 s"]);
 }

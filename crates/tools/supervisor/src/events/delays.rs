@@ -1,0 +1,72 @@
+//! Writes down when the host, one of its links or its disk becomes late, and when that is over.
+
+use super::Host;
+use deploy::events::{Fact, Part};
+use std::collections::BTreeMap;
+
+/// One that is late again within this time has never been on time.
+const CALM_MS: u64 = 5_000;
+
+/// The least delay that is worth telling.
+fn least_ms(part: &Part) -> u32 {
+    match part {
+        Part::Host => 15,
+        Part::Link(_) => 50,
+        Part::Disk => 100,
+    }
+}
+
+/// By the measure that moves leads. A link to a silent host is not late.
+pub fn of_media(host: &Host, is_silent: impl Fn(&String) -> bool) -> Vec<(Part, u32)> {
+    let (bundle, media) = (&host.bundle, host.instruments().panels());
+    let (hosts, now_ns) = (bundle.hosts_by_segment(), node::clock::now_ns());
+    let mut all = Vec::new();
+    // The panel of a medium that does not run stays as it was.
+    for report in media.iter().filter(|it| now_ns < it.at_ns + super::PERIOD.as_nanos() as u64) {
+        all.push((Part::Host, report.strain.recent_us / 1_000));
+        all.extend(report.links.iter().filter_map(|link| {
+            let (fault, number) = (link.fault?, hosts.get(&link.peer.segment)?);
+            let name = &bundle.network.directory.hosts.get(number)?.name;
+            (*number != bundle.number() && !is_silent(name))
+                .then(|| (Part::Link(name.clone()), fault.late_ms))
+        }));
+    }
+    all
+}
+
+/// Each part that is late: when it last was, and its worst delay.
+#[derive(Default)]
+pub struct Delays(BTreeMap<Part, (u64, u32)>);
+
+impl Delays {
+    pub fn look(&mut self, now: u64, delays: Vec<(Part, u32)>, mut note: impl FnMut(u64, Fact)) {
+        for (part, late_ms) in delays.into_iter().filter(|it| it.1 >= least_ms(&it.0)) {
+            let (last, worst) = self.0.entry(part.clone()).or_insert_with(|| {
+                note(
+                    now.saturating_sub(super::PERIOD.as_millis() as u64),
+                    Fact::Late { part, late_ms },
+                );
+                (now, 0)
+            });
+            (*last, *worst) = (now, late_ms.max(*worst));
+        }
+        for (part, (last, worst_ms)) in self.0.extract_if(.., |_, it| now >= it.0 + CALM_MS) {
+            note(last, Fact::OnTime { part, worst_ms });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_is_late_now_and_then_takes_two_lines() {
+        let (mut delays, mut facts) = (Delays::default(), Vec::new());
+        for (second, ms) in (0..).zip([3, 20, 0, 90, 0, 0, 30].into_iter().chain([9; 9])) {
+            delays.look(1_000 * second, vec![(Part::Host, ms)], |time, it| facts.push((time, it)));
+        }
+        let late = Fact::Late { part: Part::Host, late_ms: 20 };
+        assert_eq!(facts, [(500, late), (6_000, Fact::OnTime { part: Part::Host, worst_ms: 90 })]);
+    }
+}
