@@ -43,6 +43,9 @@ Real processes, 48 controllers of `junctions` on six hosts, on a debug build and
 | It is cut | a stall of 4 s | 47.9 Hz | 49.9 Hz | 360 ms | 0 |
 | A medium runs for 2 ms in 42 | 23 Hz | 46.9 Hz | 49.4 Hz | 181 ms | 0 |
 
+A second run at 82% loss, on later code, left only after 2 s, and 3 lamps fell meanwhile. A link's fault must last a second, since one stall of that link holds its average up for over half of that.
+With disks that stall, `status` said `slow_disk` in 41 of 60 answers and `healthy` in the rest. It had said that no disk lags in 34.
+
 The slow medium's host left after 0.94 s. In the simulator, four cuts left gaps of 320 to 383 ms, with the order to resign after 220 to 290 ms.
 
 The recorded stalls of 63 rented machines under the product's load, replayed with the real protocol, 640 controllers and narrow windows. Each row is 25 s after 10 s of settling:

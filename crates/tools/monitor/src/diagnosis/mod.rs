@@ -213,14 +213,14 @@ impl<'a> Diagnosis<'a> {
         }
         let lost = if self.survey.is_unanswered() { Vec::new() } else { self.lost_standbys() };
         counts.extend(lost.iter().map(|cause| (cause, [0, 0])));
-        // A fault that is known accounts for the falls, and for the lateness around it.
-        if counts.is_empty() {
-            counts.extend(lateness::faults(self.survey, &self.late).map(|cause| (cause, [0, 0])));
-        }
         let mut slowed: BTreeMap<&Cause, Vec<&Slow>> = BTreeMap::new();
         for slow in self.slow.iter().flatten() {
             slowed.entry(&slow.cause).or_default().push(slow);
             counts.entry(&slow.cause).or_default();
+        }
+        // A fault that is known accounts for the falls, and for the lateness around it.
+        if counts.is_empty() {
+            counts.extend(lateness::faults(self.survey, &self.late).map(|cause| (cause, [0, 0])));
         }
         let is_complete = !self.stream_states.contains(&StreamState::Unknown);
         let finding = |(cause, [waiting, held_back]): (&Cause, [usize; 2])| {

@@ -89,6 +89,7 @@ impl Survey {
             // Its host would hand the lead straight back. A home that is left is kept away, so a standby's cannot.
             let would_bounce = || {
                 strains(host).is_grossly_over(strains(leaders_host))
+                    || has_fault(segment, leaders_segment)
                     || neighbours.get(&leader).is_some_and(|it| it.iter().any(lags))
             };
             Some(if is_faulty(goal) && !is_faulty(goal.other()) {

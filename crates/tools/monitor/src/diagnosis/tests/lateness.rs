@@ -65,6 +65,7 @@ fn a_lossy_link_is_one_fault_although_the_leads_have_left_it() {
     }
     let link = "the link between host east and host west is late, by 90 ms, and loses 82%";
     assert_eq!(survey.summary(), format!("{link}; no stream waits on it"));
+    assert_eq!(Diagnosis::of(&survey.running_at(30, [50; 6])).verdict().causes.len(), 1);
 }
 
 #[test]
@@ -87,6 +88,10 @@ fn no_lead_is_switched_home_to_a_host_that_would_hand_it_straight_back() {
     };
     let mut survey = with_strains(0, 20_000);
     assert_eq!(hindrance(&survey, deploy::Instance::Home), None);
+    let fault = LinkFault { late_ms: 90, overdue_ms: 0 };
+    survey.media.get_mut(&2).unwrap().faults.insert(1, fault);
+    assert!(hindrance(&survey, deploy::Instance::Home).unwrap().contains("a bad link"));
+    survey.media.get_mut(&2).unwrap().faults.clear();
     survey.media.get_mut(&2).unwrap().strain.recent_us = 40_000;
     assert!(hindrance(&survey, deploy::Instance::Home).unwrap().contains("is late"));
     assert_eq!(hindrance(&survey, deploy::Instance::Standby), None);
