@@ -99,10 +99,20 @@ impl Channel {
         self.timekeeper = Timekeeper::new(origin_ns, period_ns, jitter_ns);
     }
 
-    /// Asks the processor's cache for what the next trigger uses.
+    /// As [`Controller::is_idle`].
+    #[inline(never)]
+    pub fn is_idle(&self) -> bool {
+        self.controller.is_idle()
+    }
+
+    /// Asks the processor's cache for what the next trigger uses, apart from the channel itself.
     #[inline(never)]
     pub fn warm(&self) {
-        self.ports.iter().for_each(End::warm);
+        if !self.controller.is_idle() {
+            self.ports[0].warm();
+        }
+        self.ports[1].warm();
+        port::cache::warm_at(&self.parts, self.turn);
         self.controller.warm();
     }
 

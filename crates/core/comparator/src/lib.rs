@@ -85,6 +85,12 @@ impl Comparator {
         self.a.controller()
     }
 
+    /// As [`Controller::is_idle`].
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.a.is_idle()
+    }
+
     /// As [`Controller::resign`].
     pub fn resign(&mut self) {
         self.a.resign();

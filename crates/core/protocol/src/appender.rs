@@ -50,6 +50,14 @@ impl Appender {
         }
     }
 
+    /// Asks the cache for the ends of the log.
+    #[inline]
+    pub fn warm(&self) {
+        self.writer.warm();
+        self.tips.warm();
+        (0..2).for_each(|line| port::cache::warm_at(self.open.bytes(), 64 * line));
+    }
+
     /// Call it once the writer has started, and before the first record.
     pub fn resume(&mut self) {
         self.tips.clear();

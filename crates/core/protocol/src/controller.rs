@@ -20,6 +20,12 @@
 //! | 8 | Log the exported rows, close the entry, go on with a snapshot, and show rows and acknowledgements. | A snapshot follows every record that it covers, and the [gate](crate::gate) names the end of the log. A controller that has met a sign of two histories then asks for an audit, and drops the engine. |
 //! | 9 | Show the other instance its reports, the drivers its role, the recorders its entries and note, and observers its health. | Nothing more is appended. The note says which lamps the drivers have written, and what a [probe](crate::probe) has found. |
 //! | 10 | Show the drivers the outputs. | They are in the other port. No cell of either leaves before the trigger has ended. |
+//!
+//! # An idle standby
+//!
+//! A standby is *idle* once a whole trigger has brought no news from the recorders, and no reason to probe or invite. Another
+//! such trigger would change nothing. So until a recorder's cell changes, it only follows its drivers and reports its health.
+//! Every lease and every count is still looked at in each trigger, and it writes the same cells as if it took all steps.
 
 use crate::absence::Absence;
 use crate::age::{Bridge, Dial};
@@ -56,7 +62,7 @@ const SLOW_REPLAY: usize = 10_000;
 
 #[derive(Clone, Debug)]
 pub struct Controller {
-    image: ControllerImage,
+    image: Box<ControllerImage>,
     nonce: u64,
     tick_limit: Option<u64>,
     barred: Box<crate::Barred>,
@@ -69,7 +75,8 @@ pub struct Controller {
     lapses: Lapses,
     /// Only with a standby.
     probe: Option<Probe>,
-    running: Option<(Running, Routes)>,
+    is_idle: bool,
+    running: Option<Box<(Running, Routes)>>,
     /// For each buffer, the last tick at which it has met a sign of two histories.
     forks: Box<[Option<Tick>]>,
     /// It outlasts the engine, which a dispute may end.
@@ -198,7 +205,7 @@ impl Controller {
         let io = ProcessIo::new(image, nonce);
         let forks = vec![None; image.program.buffers.len()].into();
         Self {
-            image: image.clone(),
+            image: Box::new(image.clone()),
             nonce,
             tick_limit,
             barred: Box::default(),
@@ -209,6 +216,7 @@ impl Controller {
             absence: Absence::default(),
             lapses: Lapses::default(),
             probe: Probe::new(image, nonce),
+            is_idle: false,
             running: None,
             inviter: Inviter::new(&image.routes, nonce),
             reported_in: None,
@@ -218,14 +226,23 @@ impl Controller {
         }
     }
 
-    /// Asks the processor's cache for what the next trigger uses.
+    /// Whether it is an [idle standby](self#an-idle-standby), whose next trigger will probably do little.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    /// Asks the processor's cache for what the next trigger uses, apart from the controller itself.
     #[inline]
     pub fn warm(&self) {
-        warm(core::slice::from_ref(self));
-        warm(&self.image.feed);
         self.io.warm();
-        self.log.writer.warm();
-        if let Some((running, routes)) = &self.running {
+        if let Some(boxed) = &self.running {
+            let (running, routes) = &**boxed;
+            warm(core::slice::from_ref(&**boxed));
+            warm(core::slice::from_ref(&*self.image));
+            self.io.warm_outputs();
+            self.log.warm();
+            warm(&self.image.feed);
             routes.warm();
             running.receivers.warm();
             running.engine.warm();
@@ -266,7 +283,7 @@ impl Controller {
 
     /// A hash of one part of what it has loaded. It is the same in two channels that are in step.
     pub fn digest(&self, part: ProgramPart) -> u64 {
-        let engine = self.running.as_ref().map(|(running, _)| &running.engine);
+        let engine = self.running.as_deref().map(|(running, _)| &running.engine);
         part.digest(&self.image, self.io.field(), engine)
     }
 
@@ -274,13 +291,16 @@ impl Controller {
     pub fn hold(&mut self, tick: Option<u64>) {
         self.summary.hold = tick;
         let limit = self.limit();
-        self.running.iter_mut().for_each(|(running, _)| running.engine.end_at(limit));
+        self.running
+            .as_deref_mut()
+            .into_iter()
+            .for_each(|(running, _)| running.engine.end_at(limit));
     }
 
     /// Fires nothing within these ticks until the next call.
     pub fn bar(&mut self, ticks: &crate::Barred) {
         *self.barred = *ticks;
-        self.running.iter_mut().for_each(|(running, _)| running.engine.bar(ticks));
+        self.running.as_deref_mut().into_iter().for_each(|(running, _)| running.engine.bar(ticks));
     }
 
     fn limit(&self) -> Option<u64> {
@@ -289,6 +309,7 @@ impl Controller {
 
     /// While its machine is marked as faulty, it leads only if the other instance cannot.
     pub fn mark_faulty(&mut self, is_faulty: bool) {
+        self.is_idle &= self.is_faulty == is_faulty;
         self.is_faulty = is_faulty;
     }
 
@@ -322,60 +343,94 @@ impl Controller {
         if let Some(stall) = self.lapses.observe(now).filter(|_| self.running.is_some()) {
             self.summary.stood_still_ms = Some(stall);
         }
-        self.sample_log(port, now, &clock);
-        self.follow_era(port);
-        self.io.inputs().judge_drivers(&self.log.writer, now);
-        let feed = &self.image.feed;
-        if let Some((running, routes)) = &mut self.running {
-            self.io.sample(feed, port, &mut running.engine, now);
-            self.log.count_room();
-            self.io.inputs().offer(port, &mut running.engine, &mut self.log, now);
-            running.exchange(
-                &mut self.log,
-                &mut routes.follow(&self.image.routes, port),
-                (count, now),
-                &clock,
-            );
-            self.io.show(feed, port, Some((&mut running.engine, &mut self.log)), now);
-            running.finish(&mut self.log, &mut routes.route_cells(&self.image.routes, port));
-            self.has_dispute |= running.engine.has_dispute();
-            // An audit has passed since a fork that it meets again, so that is a node's fault.
-            if let Some((buffer, tick)) = running.engine.take_fork()
-                && self.forks[buffer] < Some(tick)
-            {
-                self.forks[buffer] = Some(tick);
-                self.log.writer.doubt();
-                self.running = None;
-            }
-        } else if self.log.writer.is_idle() && !self.io.probes {
-            self.io.stand_by(feed, port);
+        let has_news = self.running.is_some() || self.log.writer.has_news(port);
+        let is_idle = self.is_idle && !has_news;
+        if is_idle {
+            self.log.ages.hear_nothing(now);
+            self.summary.log_silence = self.summary.log_silence.saturating_add(1);
         } else {
-            self.io.show(feed, port, None, now);
+            self.sample_log(port, now, &clock);
+            self.follow_era(port);
+        }
+        self.io.inputs().judge_drivers(&self.log.writer, now);
+        if self.running.is_some() {
+            self.lead(port, (count, now), &clock);
+        } else if is_idle || self.log.writer.is_idle() && !self.io.probes {
+            self.io.stand_by(&self.image.feed, port);
+        } else {
+            self.io.show(&self.image.feed, port, None, now);
         }
         if let Some(field) = &mut field {
             self.io.inputs().show(port, *field, self.running.is_some(), now);
             self.io.show_role(*field, &self.log.writer, now);
         }
+        let note = self.log.writer.note();
         if self.summary.is_paired {
-            let unheard = self.probe(port, now);
-            self.inviter.step(
-                (&self.image.routes, port),
-                &mut self.log,
-                (now, &clock),
-                self.io.probes,
-            );
+            let unheard =
+                if is_idle { Unheard::default() } else { self.call_neighbours(port, now, &clock) };
             self.compare_instances(unheard, now);
             self.stay_away();
         }
-        self.log.writer.show(port);
-        self.report(port, now);
-        if let Some(field) = field {
-            let engine = self.running.as_mut().map(|(running, _)| &mut running.engine);
-            self.io.show_field(field, engine, &self.log);
+        if !is_idle || self.log.writer.note() != note {
+            self.log.writer.show(port);
+        }
+        let is_quiet = !has_news && !self.io.probes && !self.homing.probes();
+        self.is_idle = is_quiet && (is_idle || self.log.writer.is_at_rest());
+        if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
+            self.report(port, now);
+        }
+        self.summary.triggers += 1;
+        if let Some((field, running)) = field.zip(self.running.as_mut()) {
+            self.io.show_field(field, &mut running.0.engine, &self.log);
         }
     }
 
-    #[inline]
+    /// Steps 3 to 8.
+    #[inline(never)]
+    fn lead(
+        &mut self,
+        port: &mut impl Port,
+        (count, now): (u64, Duration),
+        clock: impl Fn() -> Duration,
+    ) {
+        let Some((running, routes)) = self.running.as_deref_mut() else { return };
+        let feed = &self.image.feed;
+        self.io.sample(feed, port, &mut running.engine, now);
+        self.log.count_room();
+        self.io.inputs().offer(port, &mut running.engine, &mut self.log, now);
+        running.exchange(
+            &mut self.log,
+            &mut routes.follow(&self.image.routes, port),
+            (count, now),
+            &clock,
+        );
+        self.io.show(feed, port, Some((&mut running.engine, &mut self.log)), now);
+        running.finish(&mut self.log, &mut routes.route_cells(&self.image.routes, port));
+        self.has_dispute |= running.engine.has_dispute();
+        // An audit has passed since a fork that it meets again, so that is a node's fault.
+        if let Some((buffer, tick)) = running.engine.take_fork()
+            && self.forks[buffer] < Some(tick)
+        {
+            self.forks[buffer] = Some(tick);
+            self.log.writer.doubt();
+            self.running = None;
+        }
+    }
+
+    /// Probes or invites them, if there is a reason to.
+    #[inline(never)]
+    fn call_neighbours(
+        &mut self,
+        port: &mut impl Port,
+        now: Duration,
+        clock: impl Fn() -> Duration,
+    ) -> Unheard {
+        let unheard = self.probe(port, now);
+        self.inviter.step((&self.image.routes, port), &mut self.log, (now, clock), self.io.probes);
+        unheard
+    }
+
+    #[inline(never)]
     fn sample_log(&mut self, port: &mut impl Port, now: Duration, clock: impl Fn() -> Duration) {
         let committed = self.log.committed();
         let others = self.summary.is_paired.then(|| self.log.writer.other_note()).flatten();
@@ -398,7 +453,7 @@ impl Controller {
                     routes.answer_standing_invitations();
                     self.summary.took_over_ms = Some(now.as_millis() as u64);
                 }
-                self.running = Some((running, routes));
+                self.running = Some(Box::new((running, routes)));
             }
             Some(Event::Superseded) => {
                 let lacks_more = others.is_some_and(|it| it.lacks < self.io.note().lacks);
@@ -417,7 +472,7 @@ impl Controller {
             self.log.ages.time_receipts(lengths, next);
         }
         if self.log.ages.note_receipts(lengths) || leap.is_some() {
-            self.running.iter_mut().for_each(|(running, _)| running.thaw(clock()));
+            self.running.as_deref_mut().into_iter().for_each(|(running, _)| running.thaw(clock()));
         }
         let settled = self.running.is_some() && self.log.committed() == self.log.next_index();
         let answered = settled || self.log.committed() > committed;
@@ -492,21 +547,22 @@ impl Controller {
     fn probe(&mut self, port: &mut impl Port, now: Duration) -> Unheard {
         let Some(probe) = &mut self.probe else { return Unheard::default() };
         let (writer, io, image) = (&self.log.writer, &mut self.io, &self.image);
-        let (counter, is_wanted) = if let Some((Running { engine, .. }, _)) = &self.running {
-            (Some(writer.epoch().counter), io.is_unfed() || engine.longest_idle() >= io.round())
-        } else if let Some(era) = writer.stands_by_in() {
-            let is_sounder = |it: Note| it.timing == Timing::Faulty && !self.is_faulty;
-            let is_asked =
-                writer.other_notes().any(|it| it.unheard.count().is_some() || is_sounder(it));
-            let is_wanted = is_asked || self.homing.probes();
-            if is_wanted {
-                port.enter_era(era);
-            }
-            (None, is_wanted)
-        } else {
-            probe.forget();
-            (None, false)
-        };
+        let (counter, is_wanted) =
+            if let Some((Running { engine, .. }, _)) = self.running.as_deref() {
+                (Some(writer.epoch().counter), io.is_unfed() || engine.longest_idle() >= io.round())
+            } else if let Some(era) = writer.stands_by_in() {
+                let is_sounder = |it: Note| it.timing == Timing::Faulty && !self.is_faulty;
+                let is_asked =
+                    writer.other_notes().any(|it| it.unheard.count().is_some() || is_sounder(it));
+                let is_wanted = is_asked || self.homing.probes();
+                if is_wanted {
+                    port.enter_era(era);
+                }
+                (None, is_wanted)
+            } else {
+                probe.forget();
+                (None, false)
+            };
         if is_wanted {
             let round = (io.round(), now);
             let is_fed = |port: &mut _, since| io.is_fed(&image.feed, port, since);
@@ -515,10 +571,14 @@ impl Controller {
             probe.stop((&image.routes, port), counter);
         }
         io.probes = is_wanted;
-        self.running.iter_mut().for_each(|(_, routes)| routes.resamples = is_wanted);
+        self.running
+            .as_deref_mut()
+            .into_iter()
+            .for_each(|(_, routes)| routes.resamples = is_wanted);
         probe.unheard()
     }
 
+    #[cold]
     fn recover(&mut self, now: Duration) -> Running {
         let image = &self.image;
         let mut engine = Engine::new(image.controller, &image.program, self.limit());
@@ -554,7 +614,7 @@ impl Controller {
     }
 
     fn other_instance(&self) -> Option<OtherInstance> {
-        let (_, routes) = self.running.as_ref().filter(|_| self.summary.is_paired)?;
+        let (_, routes) = self.running.as_deref().filter(|_| self.summary.is_paired)?;
         let notes = || self.log.writer.other_notes();
         Some(OtherInstance {
             is_away: notes().any(|it| it.timing == Timing::Away),
@@ -564,31 +624,28 @@ impl Controller {
         })
     }
 
+    #[inline(never)]
     fn report(&mut self, port: &mut impl Port, now: Duration) {
-        if self.summary.triggers.is_multiple_of(HEALTH_INTERVAL) {
-            self.summary.at_ms = Some(now.as_millis() as u64);
-            self.summary.committed = self.log.writer.claim();
-            self.summary.running = self.running.is_some();
-            self.summary.latest = self.log.writer.latest();
-            self.summary.stands_by = self.log.writer.stands_by();
-            self.summary.lacks = self.io.note().lacks;
-            if self.summary.is_paired {
-                (self.summary.lacked, self.summary.undriven) =
-                    (self.io.lacked(), self.io.undriven());
-            }
-            self.summary.substitutes = self.log.substitutes;
-            self.summary.falls = self.io.falls();
-            let other = self.other_instance().map(Item::Other);
-            let engine = self.running.as_mut().map(|(Running { engine, speedometer, .. }, _)| {
-                let speeds = speedometer.read(now, self.summary.triggers, engine.rings());
-                engine.health(&mut self.log).chain(speeds)
-            });
-            let items = [Item::Summary(self.summary)]
-                .into_iter()
-                .chain(other)
-                .chain(engine.into_iter().flatten());
-            health::show(port, self.image.health.clone(), items);
+        self.summary.at_ms = Some(now.as_millis() as u64);
+        self.summary.committed = self.log.writer.claim();
+        self.summary.running = self.running.is_some();
+        self.summary.latest = self.log.writer.latest();
+        self.summary.stands_by = self.log.writer.stands_by();
+        self.summary.lacks = self.io.note().lacks;
+        if self.summary.is_paired {
+            (self.summary.lacked, self.summary.undriven) = (self.io.lacked(), self.io.undriven());
         }
-        self.summary.triggers += 1;
+        self.summary.substitutes = self.log.substitutes;
+        self.summary.falls = self.io.falls();
+        let other = self.other_instance().map(Item::Other);
+        let engine = self.running.as_deref_mut().map(|(Running { engine, speedometer, .. }, _)| {
+            let speeds = speedometer.read(now, self.summary.triggers, engine.rings());
+            engine.health(&mut self.log).chain(speeds)
+        });
+        let items = [Item::Summary(self.summary)]
+            .into_iter()
+            .chain(other)
+            .chain(engine.into_iter().flatten());
+        health::show(port, self.image.health.clone(), items);
     }
 }

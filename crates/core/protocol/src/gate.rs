@@ -43,6 +43,11 @@ impl Tips {
         Self(Vec::with_capacity(KEPT_TIPS))
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        port::cache::warm_at(&self.0, 0);
+    }
+
     pub fn clear(&mut self) {
         self.0.clear();
     }

@@ -103,8 +103,18 @@ impl ProcessIo {
         &self.field.linked
     }
 
+    /// Asks the cache for what any instance uses.
+    #[inline]
     pub fn warm(&self) {
+        self.inputs.warm();
+        self.outputs.warm_role();
+    }
+
+    /// The same for what only a leader uses.
+    #[inline]
+    pub fn warm_outputs(&self) {
         warm_at(&self.scratch, 0);
+        self.outputs.warm();
     }
 
     /// Call it for each new engine, before [`Self::sample`].
@@ -287,12 +297,7 @@ impl ProcessIo {
         }
     }
 
-    pub fn show_field(
-        &mut self,
-        port: &mut impl Port,
-        engine: Option<&mut Engine>,
-        log: &Appender,
-    ) {
-        engine.into_iter().for_each(|engine| self.outputs.show(port, engine, log));
+    pub fn show_field(&mut self, port: &mut impl Port, engine: &mut Engine, log: &Appender) {
+        self.outputs.show(port, engine, log);
     }
 }

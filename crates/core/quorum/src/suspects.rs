@@ -30,6 +30,11 @@ impl Suspects {
         self.shunned
     }
 
+    /// Whether no recorder has a strike. The passing of triggers then changes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.strikes == [0; SEATS]
+    }
+
     /// The word of this recorder alone has cost the writer an epoch.
     pub fn strike(&mut self, seat: usize) {
         self.strikes[seat] = self.strikes[seat].saturating_add(1);

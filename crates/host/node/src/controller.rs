@@ -109,11 +109,14 @@ impl Process {
             code,
         } = self;
         loop {
+            let is_idle = channels.is_idle();
             timer.wait_at(port);
             warm(std::slice::from_ref(channels));
-            code::warm_process();
-            field_port.warm();
-            port.warm();
+            if !is_idle {
+                code::warm_process();
+                field_port.warm();
+                port.warm();
+            }
             if take(&resigns) {
                 channels.resign();
             }

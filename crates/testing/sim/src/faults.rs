@@ -190,6 +190,12 @@ impl Cluster {
     }
 
     /// What a controller's home last said of itself.
+    /// As [`protocol::Controller::is_idle`].
+    pub fn is_idle(&self, instance: NodeId) -> bool {
+        let boot = self.boots[self.newest[&instance]].as_ref().map(|it| &it.machine);
+        matches!(boot, Some(Machine::Controller(it)) if it.is_idle())
+    }
+
     pub fn health(&self, controller: u32) -> Option<Health> {
         self.health_of(NodeId::Controller(controller))
     }

@@ -122,6 +122,12 @@ impl LogAges {
         leaps.map(credible).max()
     }
 
+    /// In place of that, at a trigger at which no recorder's cell has changed.
+    #[inline]
+    pub fn hear_nothing(&mut self, now: Duration) {
+        self.last_trigger = Stamp::at(now);
+    }
+
     /// Takes up the echoes that no longer wait. Returns whether a freeze may have gone unseen.
     #[inline]
     pub fn note_receipts(&mut self, lengths: [u64; SEATS]) -> bool {

@@ -119,6 +119,13 @@ impl Inputs {
         }
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        port::cache::warm(&self.lines);
+        port::cache::warm(&self.staged);
+        self.reports.iter().for_each(Reports::warm);
+    }
+
     /// Takes the other instance's challenge, and then each driver's new scan, if all of it is there.
     pub fn sample(
         &mut self,

@@ -14,8 +14,11 @@ use alloc::vec::Vec;
 use core::ops::Range;
 use core::time::Duration;
 use port::bytes::{Pen, Take};
+use port::cache::{warm, warm_at};
 use port::{MAX_PAYLOAD, Port};
 use quorum::{Lamps, Writer};
+
+const USUAL_STREAM_BYTES: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct Outputs {
@@ -66,6 +69,20 @@ impl Outputs {
             scratch: Vec::with_capacity(MAX_PAYLOAD),
             draft: vec![0; 2 * MAX_PAYLOAD + gate::HEAD_BYTES].into(),
         }
+    }
+
+    /// Asks the cache for what [`Self::show_role`] uses.
+    #[inline]
+    pub fn warm_role(&self) {
+        self.pulses.warm();
+        warm_at(&self.scratch, 0);
+    }
+
+    /// The same for [`Self::show`].
+    #[inline]
+    pub fn warm(&self) {
+        warm(&self.runs);
+        warm(&self.draft[..self.draft.len().min(USUAL_STREAM_BYTES * self.runs.len())]);
     }
 
     fn is_wanted(&mut self, port: &mut impl Port) -> bool {
@@ -123,6 +140,7 @@ impl Outputs {
         self.lead.written
     }
 
+    #[inline(never)]
     pub fn show(&mut self, port: &mut impl Port, engine: &mut Engine, log: &Appender) {
         if !self.is_wanted(port) {
             return;

@@ -197,6 +197,13 @@ impl Pulses {
         Self { seats: Default::default(), used: 0, served: lamps.clone(), lamps }
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        for part in self.lamps.iter().chain(&self.served) {
+            port::cache::warm(&part[..self.used]);
+        }
+    }
+
     pub fn sample(&mut self, shape: Shape, port: &mut impl Port, now: Duration, stands_by: bool) {
         let (first, parts) = (shape.pulse_cells(0).start, self.lamps.len());
         for at in 0..MAX_DRIVERS * parts {
@@ -230,7 +237,7 @@ impl Pulses {
     pub fn lacks(&self, shape: Shape) -> u32 {
         let words = self.served.iter().flat_map(|part| part[..self.used].as_flattened());
         let most = ((MAX_DRIVERS * shape.streams) as u32).min(Lacks::MOST_LAMPS);
-        most.saturating_sub(words.map(|it| it.count_ones()).sum())
+        most.saturating_sub(words.filter(|&&it| it != 0).map(|it| it.count_ones()).sum())
     }
 
     /// The age at which each lamp of that stream falls.

@@ -122,6 +122,11 @@ impl Reports {
         })
     }
 
+    #[inline]
+    pub fn warm(&self) {
+        port::cache::warm(&self.parts);
+    }
+
     /// For a new leader, whose `term` no other has had.
     pub fn lead(&mut self, term: u64) {
         self.term = term;

@@ -5,6 +5,7 @@ use crate::SEATS;
 use crate::epoch::{Epoch, EraTag};
 use crate::frames::{Call, Status};
 use crate::note::Note;
+use port::Port;
 
 impl Writer {
     /// The highest epoch that it knows a recorder to have promised.
@@ -21,6 +22,18 @@ impl Writer {
     /// Whether it stands by, and no recorder has warned that it may be elected soon.
     pub fn is_idle(&self) -> bool {
         self.stands_by() && !self.statuses.iter().flatten().any(|status| status.alert().is_some())
+    }
+
+    /// Whether it is idle, and suspects no recorder. Once a trigger has had no [news](Self::has_news), further calls of
+    /// [`sample`](Self::sample) and [`show`](Self::show) then do nothing until there is news, or its note changes.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_idle() && self.suspects.is_empty()
+    }
+
+    /// Whether any recorder's status may have changed since the last [`sample`](Self::sample).
+    #[inline]
+    pub fn has_news(&self, port: &impl Port) -> bool {
+        self.wiring.links.iter().any(|link| port.changed(link.status))
     }
 
     /// The era in which two recorders have warned of that.
@@ -70,6 +83,11 @@ impl Writer {
     /// For the recorders and the other instance, from the next [`show`](Self::show) on.
     pub fn set_note(&mut self, note: Note) {
         self.note = note;
+    }
+
+    #[inline]
+    pub fn note(&self) -> Note {
+        self.note
     }
 
     /// The other instance's last note on which two recorders have agreed.

@@ -108,6 +108,25 @@ fn slow(kind: Kind) -> Hosts {
 }
 
 #[test]
+fn a_standby_is_idle_in_calm_running_and_so_is_a_leader_that_has_been_replaced() {
+    let mut hosts = hosts(Kind::Junctions);
+    let (home, standby) = (NodeId::Controller(0), NodeId::Standby(0));
+    let assert_only_idle = |cluster: &mut sim::Cluster, idle| {
+        cluster.run_for(2 * SECOND).unwrap();
+        for _ in 0..100 {
+            cluster.run_for(20 * MILLISECOND).unwrap();
+            assert_eq!(
+                [home, standby].map(|it| cluster.is_idle(it)),
+                [home, standby].map(|it| it == idle)
+            );
+        }
+    };
+    assert_only_idle(&mut hosts.cluster, standby);
+    hosts.cluster.resign(home);
+    assert_only_idle(&mut hosts.cluster, home);
+}
+
+#[test]
 fn calm_running_writes_no_cell_for_a_standby_and_none_twice_for_one_trigger() {
     for mut hosts in [hosts(Kind::Junctions), slow(Kind::Line)] {
         let writes = hosts.cluster.writes_in(10 * SECOND).unwrap();
