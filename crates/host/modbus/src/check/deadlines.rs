@@ -246,8 +246,10 @@ impl Fit<'_> {
         let start = if timing.reads == 0 { timing.connecting() } else { Duration::ZERO };
         let [handover, slow_handover] = match lamps().any(|it| self.is_paired(it)) {
             true => {
-                let room = self.plan.max_age.saturating_sub(age + timing.write_gap() + start);
-                [room.clamp(USUAL_TAKEOVER, TAKEOVER) + start, TAKEOVER + start]
+                // A slow takeover must be allowed for, unless that would take the room for restarts.
+                let needed = age + self.age(point) / 2 + timing.write_gap() + start + TAKEOVER;
+                let least = if needed <= self.plan.max_age { TAKEOVER } else { USUAL_TAKEOVER };
+                [least + start, TAKEOVER + start]
             }
             false => [Duration::ZERO; 2],
         };
