@@ -8,6 +8,8 @@ use rustix::process::Pid;
 /// A higher rank takes the core from a lower rank at once. Units allow no priority above 4.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Rank {
+    /// No real-time priority.
+    Ordinary = 0,
     /// Work that may keep the core for many ticks: a large controller, with its replays, or a recorder that catches up.
     Bulk = 1,
     Controller = 2,
@@ -36,8 +38,9 @@ pub fn raise(rank: Rank) {
     let is_nice = rustix::process::getpriority_process(None).is_ok_and(|it| it > 0);
     if crate::ration::is_small_machine() && !is_nice {
         let param = libc::sched_param { sched_priority: rank as libc::c_int };
+        let policy = if rank == Rank::Ordinary { libc::SCHED_OTHER } else { libc::SCHED_RR };
         // SAFETY: the call only reads `param`.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &param) };
+        unsafe { libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &param) };
     }
 }
 

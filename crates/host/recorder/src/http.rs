@@ -158,7 +158,7 @@ async fn judge(
     let verdict = tokio::task::spawn_blocking(move || {
         let (summary, _turn) = (net::unpack(&body, MAX_SUMMARY_BYTES), turn);
         let summary = summary.map_err(|error| Error::BadRequest(error.to_string()))?;
-        shared.reader.judge(&summary, host.is_some())
+        Ok(shared.reader.judge(&summary))
     });
     verdict.await.expect("a read does not panic").map(Json)
 }

@@ -101,7 +101,12 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let (mut woken_by, mut alert_until) = (None, Instant::now());
     loop {
         let began = Instant::now();
-        rank_as(if core.era().is_some() { Rank::Service } else { Rank::Bulk });
+        rank_as(match core.era() {
+            // Real-time work may leave the sealer no core. Commits then share its lot, and so cannot outrun it.
+            _ if store.is_volume_overdue() => Rank::Ordinary,
+            Some(_) => Rank::Service,
+            None => Rank::Bulk,
+        });
         let mut questions = Vec::new();
         for message in woken_by.take().into_iter().chain(peers.inbox.try_iter()) {
             if let Message::Request(request, _) = &message {

@@ -135,6 +135,38 @@ impl Head {
     }
 }
 
+/// Packs each block as soon as it is full. Values that change at every tick take many times more room until then.
+#[derive(Default)]
+struct Blocks {
+    columns: Vec<(Extent, u64)>,
+    /// Each column's values, times and substitutes.
+    open: Vec<[Steps; 3]>,
+    parts: Vec<Vec<u8>>,
+}
+
+impl Blocks {
+    fn add(&mut self, column: (Extent, u64), steps: [Steps; 3]) {
+        self.columns.push(column);
+        self.open.push(steps);
+        if self.open.len() == BLOCK {
+            self.close();
+        }
+    }
+
+    fn close(&mut self) {
+        let block = std::mem::take(&mut self.open);
+        if !block.is_empty() {
+            self.parts.push(pack(&Vec::from_iter(block.iter().map(|it| &it[0]))));
+            self.parts.push(pack(&Vec::from_iter(block.iter().flat_map(|it| &it[1..]))));
+        }
+    }
+
+    fn take_parts(&mut self) -> Vec<Vec<u8>> {
+        self.close();
+        std::mem::take(&mut self.parts)
+    }
+}
+
 impl Volume {
     /// The volume after `last`. Each column comes with its values since then.
     pub fn after(
@@ -168,7 +200,8 @@ impl Volume {
         let (earlier, mut sums) = (last.map(Head::sums).unwrap_or_default(), Vec::new());
         let mut commands = last.map(|it| it.contents.commands.carried()).unwrap_or_default();
         let mut lulls = Some(Finder::after(last));
-        let steps = |(extent, run): (Extent, Run)| {
+        let (mut inputs, mut outputs) = (Blocks::default(), Blocks::default());
+        for (extent, run) in columns {
             commands.add(extent.column, run.commands);
             if let Column::Output(output) = extent.column {
                 match lulls.as_mut().zip(owner(extent.column)) {
@@ -180,17 +213,15 @@ impl Volume {
                 sums.push(before.map_or(Sum::at(first), |it| it.1).with(first, &run.values));
             }
             let steps = [&run.values, &run.times_ms, &run.substitutes].map(|it| Steps::of(it));
-            ((extent, run.values.len() as u64), steps)
-        };
-        let (inputs, outputs): (Vec<_>, Vec<_>) =
-            columns.map(steps).partition(|it| it.0.0.column.is_input());
-        for block in inputs.chunks(BLOCK).chain(outputs.chunks(BLOCK)) {
-            parts.push(pack(&Vec::from_iter(block.iter().map(|it| &it.1[0]))));
-            parts.push(pack(&Vec::from_iter(block.iter().flat_map(|it| &it.1[1..]))));
+            let blocks = if extent.column.is_input() { &mut inputs } else { &mut outputs };
+            blocks.add((extent, run.values.len() as u64), steps);
         }
+        parts.extend(inputs.take_parts());
+        let kept = parts.len();
+        parts.extend(outputs.take_parts());
         let contents = Contents {
             number,
-            columns: inputs.iter().chain(&outputs).map(|it| it.0).collect(),
+            columns: [inputs.columns, outputs.columns].concat(),
             cuts,
             checkpoint: checkpoint.map(|it| it.0).or(latest),
             base: base.max(last.and_then(|it| it.contents.base)),
@@ -200,7 +231,6 @@ impl Volume {
         };
         let ends = contents.columns.iter().map(|it| it.0.next).chain(contents.checkpoint);
         let reach = ends.chain(links.iter().chain(&contents.base).map(|it| it.reach)).max();
-        let kept = 1 + 2 * inputs.len().div_ceil(BLOCK);
         Self::new((reach.unwrap_or(0), links), Label::Ticks(contents.into()), &parts, kept)
     }
 

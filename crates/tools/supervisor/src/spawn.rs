@@ -47,7 +47,9 @@ pub(crate) fn node(role: Role, file: &Path, gate: Option<&io::PipeReader>) -> io
     let stdin = gate.map_or(Ok(Stdio::null()), |gate| gate.try_clone().map(Stdio::from))?;
     command.arg(parent()).args(gate.map(|_| "--wait")).stdin(stdin);
     if role.fires() && file.metadata().is_ok_and(|it| it.len() >= LARGE_JOB_BYTES) {
-        use_huge_pages(&mut command);
+        tune_malloc(&mut command, HUGE_PAGES);
+    } else if role == Role::Recorder {
+        tune_malloc(&mut command, RETURN_LARGE_BLOCKS);
     }
     let mut start = || command.spawn();
     let child = if role.fires() { at_fixed_addresses(start) } else { start() }?;
@@ -82,12 +84,16 @@ fn at_fixed_addresses<T>(start: impl FnOnce() -> T) -> T {
     started
 }
 
-/// A large controller touches thousands of small pages at each trigger. An older C library ignores the setting, and the
-/// user's own settings come later, and so prevail.
-fn use_huge_pages(command: &mut Command) {
+/// A large controller touches thousands of small pages at each trigger.
+const HUGE_PAGES: &str = "hugetlb=1";
+/// Otherwise each thread that has made or judged a volume keeps the most that it ever had.
+const RETURN_LARGE_BLOCKS: &str = "mmap_threshold=131072";
+
+/// An older C library ignores the setting, and the user's own settings come later, and so prevail.
+fn tune_malloc(command: &mut Command, setting: &str) {
     const SETTINGS: &str = "GLIBC_TUNABLES";
     let own = std::env::var(SETTINGS).map(|it| format!(":{it}")).unwrap_or_default();
-    command.env(SETTINGS, format!("glibc.malloc.hugetlb=1{own}"));
+    command.env(SETTINGS, format!("glibc.malloc.{setting}{own}"));
 }
 
 pub(crate) fn cleaner(dir: &Path) -> io::Result<Child> {

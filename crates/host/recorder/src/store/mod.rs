@@ -75,9 +75,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Journal bytes between volumes. More gives larger volumes, and takes more memory.
 pub const CHECKPOINT_BYTES: u64 = 16 << 20;
 
-/// For so long after a volume was late, background work has the usual priority.
-const HURRY: Duration = Duration::from_secs(600);
-
 /// The longest that a store with nothing to commit goes without a look at its files.
 pub const UNCHECKED: Duration = Duration::from_millis(100);
 
@@ -132,8 +129,6 @@ pub struct Store {
     is_serving: bool,
     /// Whether it has asked for a checkpoint since the last.
     is_long: bool,
-    /// When a volume was last late.
-    behind: Option<Instant>,
     /// When the journal's last record was written, if it holds a commit.
     exposed: Option<Instant>,
     /// Last, so that its lock outlives the open files.
@@ -252,7 +247,6 @@ impl Store {
             is_furnished,
             is_serving: false,
             is_long: false,
-            behind: None,
             exposed: None,
             directory,
         })
@@ -316,17 +310,17 @@ impl Store {
         // The recorders take turns, so that the first to be due seals, and the others adopt its volume.
         let turn = self.settings.identity.seat;
         let due = self.settings.checkpoint_bytes / 4 * (4 + u64::from(turn));
-        // That is before the last seat's turn, whose volume then waits for no idle processor, here or at its judges.
-        if self.journal.written() >= self.settings.checkpoint_bytes / 8 * 11 {
-            self.behind = Some(Instant::now());
-        }
-        self.reader.is_behind.store(self.behind.is_some_and(|it| it.elapsed() < HURRY), Relaxed);
         // In a stopped zone, nobody would tell the others of a new head.
         let is_due = self.journal.written() >= due && !self.reader.is_offline.load(Relaxed);
         if is_due && !std::mem::replace(&mut self.is_long, true) {
             let _ = self.reader.jobs.send(Job::Shorten);
         }
         Ok(())
+    }
+
+    /// Whether the journal has grown past the turns of the first two seats, and halfway to the last.
+    pub fn is_volume_overdue(&self) -> bool {
+        self.journal.written() >= self.settings.checkpoint_bytes / 8 * 11
     }
 
     /// Waits until the sealer has done all that it can.

@@ -32,8 +32,7 @@ impl Reader {
         read: Option<Name>,
         sources: &Sources,
     ) -> Result<Option<Offer>> {
-        let fetched = || self.at_leisure(|| sources.volume(name).ok()?.head());
-        let head = self.library.head(name).map_or_else(|_| fetched(), |it| Ok(Some(it)))?;
+        let head = self.library.head(name).ok().or_else(|| sources.volume(name).ok()?.head());
         let Some(head) = head.filter(|head| self.layout.fits(head)) else { return Ok(None) };
         self.repair.note_peers_floor(head.floor());
         let chain = Arc::new(Sealed::new(&self.layout, Some(head)));

@@ -42,8 +42,6 @@ pub struct Reader {
     pub(super) floor: Floor,
     /// Whether its store is only being read, so that no controller waits for a commit.
     pub(crate) is_offline: AtomicBool,
-    /// Whether the journal has lately grown past its time for a volume, as on a machine with no time to spare.
-    pub(super) is_behind: AtomicBool,
     pub(super) stopwatch: Stopwatch,
     pub(super) usage: Usage,
     pub(super) repair: Repair,
@@ -94,7 +92,6 @@ impl Reader {
             floor: Floor::new(settings.floor, &mirror.sealed),
             shelf,
             is_offline: AtomicBool::default(),
-            is_behind: AtomicBool::default(),
             stopwatch: Stopwatch::default(),
             usage: Usage::default(),
             repair: Repair::new(settings.inherited.clone(), mirror.state.disk.whole),
@@ -125,11 +122,10 @@ impl Reader {
         self.clock.hear(request.from(), request.sent(), node::clock::since_boot());
     }
 
-    /// Does background work. No thread keeps the low priority, since a busy machine would be slow to end it,
+    /// Does work for which nothing waits. No thread keeps the low priority, since a busy machine would be slow to end it,
     /// and the next process waits for this one's lock.
     pub(super) fn at_leisure<T: Send>(&self, work: impl FnOnce() -> T + Send) -> Result<T> {
-        let is_urgent = self.is_offline.load(Relaxed) || self.is_behind.load(Relaxed);
-        match is_urgent || !node::idle::has_time() {
+        match self.is_offline.load(Relaxed) || !node::idle::has_time() {
             true => Ok(work()),
             false => node::idle::run(work).map_err(Error::Thread),
         }

@@ -256,8 +256,7 @@ impl Reader {
     ) -> Result<Result<Volume, Error>> {
         loop {
             let sources = sources.giving_up(lost.clone());
-            let secure = || self.shelf.secure(name, &sources, &mut |it| self.usage.add(it));
-            match self.at_leisure(secure)? {
+            match self.shelf.secure(name, &sources, &mut |it| self.usage.add(it)) {
                 Err(Error::Lost(link)) if link != name && may_give_up => _ = lost.insert(link),
                 Err(error @ Error::File { .. }) => return Err(error.into()),
                 outcome => return Ok(outcome),

@@ -1,5 +1,7 @@
 //! The thread that moves a store's chain on, by sealing a volume or by adopting a peer's, and that
 //! writes the checkpoints. It also keeps the mirror's queue short while no client reads.
+//!
+//! Memory grows until a volume is made, judged and adopted, so none of that waits for an idle processor.
 
 use super::checkpoint::{Checkpoint, CheckpointFile};
 use super::offers::Offer;
@@ -150,7 +152,9 @@ impl Work {
         let mut sealed = rest.sealed.clone();
         if *seal != Seal::Plain || sealed.head.is_none() || !rest.is_empty() {
             let marks = self.marks(seal)?;
-            let volume = self.reader.at_leisure(|| rest.bind(marks))??;
+            let volume = rest.bind(marks)?;
+            // The verdict may take a while.
+            drop(rest);
             if !self.reader.may_seal(&volume, is_needed)? {
                 return self.write(sealed).map(|()| None);
             }
@@ -219,7 +223,7 @@ impl Work {
         let base = own.base().filter(|_| !has_gap && own.floor() > chain.floor());
         let further = Vec::from_iter((0..gaps.len()).filter(|&log| is_further(&chain, log)));
         chain.check()?;
-        let (verdicts, is_outvoted) = self.reader.judge_chain(&own, &chain)?;
+        let (verdicts, is_outvoted) = self.reader.judge_chain(&own, &chain);
         // Where its own chain is further, it has no digest at the peer's cut. If its own volumes cannot be read,
         // a later offer will have those ticks.
         let is_unproven = |&log: &usize| is_outvoted || verdicts[log] != Verdict::Agrees;
@@ -291,37 +295,5 @@ impl Work {
         }
         self.report(Report::Checkpoint { record, firsts, sealed });
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use crate::store::{Identity, Settings, Store};
-    use quorum::{Batch, DiskMeta, Store as _};
-
-    #[test]
-    fn a_volume_that_is_late_waits_for_no_idle_processor() {
-        for (checkpoint_bytes, is_late) in [(1 << 20, false), (8, true)] {
-            let root = tempfile::tempdir().unwrap();
-            let (columns, origins, inherited, floor, earlier_plans, trail) = Default::default();
-            let (dir, identity) = (root.path().into(), Identity { run: 1, zone: 0, seat: 0 });
-            let settings = Settings {
-                controllers: vec![0],
-                dir,
-                identity,
-                columns,
-                checkpoint_bytes,
-                origins,
-                inherited,
-                floor,
-                earlier_plans,
-                trail,
-            };
-            let mut store = Store::open(&settings).unwrap();
-            store.commit(&Batch { disk: Some(DiskMeta::default()), ..Batch::default() }).unwrap();
-            store.tend().unwrap();
-            let is_idle = store.reader.at_leisure(|| std::thread::current().name() == Some("idle"));
-            assert_eq!(is_idle.unwrap(), !is_late);
-        }
     }
 }

@@ -62,10 +62,10 @@ impl Reader {
     }
 
     /// Of the ticks that it would serve with this floor.
-    fn summarize(&self, volume: &Volume, floor: u64) -> Result<Option<Summary>> {
+    fn summarize(&self, volume: &Volume, floor: u64) -> Option<Summary> {
         let pruned = self.pruned();
         let least = |column: Column| if column.is_input() { floor } else { floor.max(pruned) };
-        self.at_leisure(|| volume.summary(least))
+        volume.summary(least)
     }
 
     /// Whether a volume that it has made may go into its chain. A volume that `is_needed` to give the zone a second
@@ -74,7 +74,7 @@ impl Reader {
         let wrong =
             |who| Error::Faulty(format!("it has made a volume with other values than {who}"));
         let summary =
-            self.summarize(volume, self.floor.tick())?.ok_or_else(|| wrong("its logs have"))?;
+            self.summarize(volume, self.floor.tick()).ok_or_else(|| wrong("its logs have"))?;
         match &self.poll_peers(&summary, Poll::UntilOneAgrees)[..] {
             verdicts if verdicts.iter().any(|it| it.agrees()) => Ok(true),
             [Verdict::Differs, Verdict::Differs] if self.is_serving() => {
@@ -82,17 +82,13 @@ impl Reader {
             }
             verdicts if verdicts.contains(&Verdict::Differs) => Ok(false),
             _ if !is_needed && self.has_jury() => Ok(false),
-            _ => Ok(!self.judge_logs(&summary, true)?.contains(&Verdict::Differs)),
+            _ => Ok(!self.judge_logs(&summary).contains(&Verdict::Differs)),
         }
     }
 
     /// By log, its verdict on the volumes of a peer's chain that are not in its own. Also returns whether both
     /// peers have outvoted it, in which case the verdicts are theirs.
-    pub(super) fn judge_chain(
-        &self,
-        own: &Sealed,
-        theirs: &Sealed,
-    ) -> Result<(Vec<Verdict>, bool)> {
+    pub(super) fn judge_chain(&self, own: &Sealed, theirs: &Sealed) -> (Vec<Verdict>, bool) {
         let (mut verdicts, mut is_outvoted) = (vec![Verdict::Agrees; own.cuts.len()], false);
         let gaps = Vec::from_iter(self.mirror().views.iter().map(|view| view.has_gap));
         let floor = self.floor.with(own.floor().max(theirs.floor()));
@@ -109,10 +105,10 @@ impl Reader {
                 verdicts.iter_mut().for_each(|it| *it = Verdict::Unsure.max(*it));
                 break;
             };
-            let Some(summary) = self.summarize(&volume, floor)? else {
-                return Ok((vec![Verdict::Differs; verdicts.len()], false));
+            let Some(summary) = self.summarize(&volume, floor) else {
+                return (vec![Verdict::Differs; verdicts.len()], false);
             };
-            let found = self.judge_logs(&summary, true)?;
+            let found = self.judge_logs(&summary);
             if found.contains(&Verdict::Differs)
                 && self.is_serving()
                 && self.poll_peers(&summary, Poll::Both).iter().filter(|it| it.agrees()).count()
@@ -131,15 +127,14 @@ impl Reader {
                 next = volume.links().last().map(|&link| (link, number - 1));
             }
         }
-        Ok((verdicts, is_outvoted))
+        (verdicts, is_outvoted)
     }
 
     /// The readers of a stopped zone, but for one whose chain both of the others contradict.
     pub(crate) fn without_outvoted(zone: [&Arc<Self>; quorum::SEATS]) -> Vec<Arc<Self>> {
         let chains = zone.map(|reader| reader.mirror().sealed.clone());
         let contradicts = |judge: usize, seat: usize| {
-            let found = zone[judge].judge_chain(&chains[judge], &chains[seat]);
-            found.is_ok_and(|(verdicts, _)| verdicts.contains(&Verdict::Differs))
+            zone[judge].judge_chain(&chains[judge], &chains[seat]).0.contains(&Verdict::Differs)
         };
         let seats = || 0..quorum::SEATS;
         let outvoted =
@@ -147,9 +142,8 @@ impl Reader {
         seats().filter(|&seat| Some(seat) != outvoted).map(|seat| zone[seat].clone()).collect()
     }
 
-    /// Its verdict for a client or a peer. It agrees only with what it has settled. A client may be waiting
-    /// in the middle of a change, while a peer's question is `at_leisure`.
-    pub fn judge(&self, summary: &Summary, at_leisure: bool) -> Result<Verdict> {
+    /// Its verdict for a client or a peer. It agrees only with what it has settled.
+    pub fn judge(&self, summary: &Summary) -> Verdict {
         let began = Instant::now();
         let is_behind = || {
             let mirror = self.mirror();
@@ -157,18 +151,18 @@ impl Reader {
         };
         while is_behind() {
             if began.elapsed() >= SETTLING {
-                return Ok(Verdict::Unsure);
+                return Verdict::Unsure;
             }
             std::thread::sleep(PAUSE);
         }
-        Ok(match self.judge_logs(summary, at_leisure)?.into_iter().max() {
+        match self.judge_logs(summary).into_iter().max() {
             // Its disk may be of another history.
             Some(Verdict::Differs) if !self.is_serving() => Verdict::Unsure,
             Some(Verdict::Agrees) | None if !self.has_previous(summary) => {
                 Verdict::AgreesOnAnotherChain
             }
             verdict => verdict.unwrap_or(Verdict::Agrees),
-        })
+        }
     }
 
     fn has_previous(&self, summary: &Summary) -> bool {
@@ -178,23 +172,22 @@ impl Reader {
         })
     }
 
-    fn judge_logs(&self, summary: &Summary, at_leisure: bool) -> Result<Vec<Verdict>> {
+    fn judge_logs(&self, summary: &Summary) -> Vec<Verdict> {
         let (logs, homes) = (self.layout.origins.len(), &self.layout.homes);
         let last_agreed = || self.jury.last_agreed.lock().expect("nothing panics with it");
         if (summary.cuts.len(), summary.columns.len()) != (logs, homes.len())
             || summary.columns.iter().any(|it| !homes.contains_key(&it.extent.column))
         {
-            return Ok(vec![Verdict::Differs; logs]);
+            return vec![Verdict::Differs; logs];
         } else if last_agreed().as_ref() == Some(summary) {
-            return Ok(vec![Verdict::Agrees; logs]);
+            return vec![Verdict::Agrees; logs];
         }
         let (sealed, evidence) = self.evidence(summary);
-        let compare = || self.compare(summary, &sealed, &evidence);
-        let verdicts = if at_leisure { self.at_leisure(compare)? } else { compare() };
+        let verdicts = self.compare(summary, &sealed, &evidence);
         if verdicts.iter().all(|&it| it == Verdict::Agrees) {
             *last_agreed() = Some(summary.clone());
         }
-        Ok(verdicts)
+        verdicts
     }
 
     /// It copies the entries, so that no client waits for the mirror while they are decoded.

@@ -34,7 +34,7 @@ fn forge(store: &Store, seat: &Settings, column: Column, spoil: Spoil) -> Volume
 fn connect(store: &Store, peers: [&Store; 2]) {
     let peers = peers.map(|peer| Arc::downgrade(peer.reader()));
     store.reader().poll_peers_with(move |summary, _| {
-        peers.iter().filter_map(|peer| peer.upgrade()?.judge(summary, false).ok()).collect()
+        peers.iter().filter_map(|peer| Some(peer.upgrade()?.judge(summary))).collect()
     });
 }
 
@@ -63,7 +63,7 @@ fn a_volume_with_true_digests_and_false_contents_is_neither_confirmed_nor_adopte
             let forged = forge(&stores[0], &seats[0], column, spoil);
             let judge = &mut stores[1];
             let summary = forged.summary(|_| 0).unwrap();
-            assert_eq!(judge.reader().judge(&summary, false).unwrap(), verdict, "{column:?}");
+            assert_eq!(judge.reader().judge(&summary), verdict, "{column:?}");
             judge.reader().hear_head(0, Some(forged.name()));
             judge.reader().repair(&sources(&seats)).unwrap();
             judge.flush().unwrap();
