@@ -2,7 +2,7 @@
 
 ## Problem
 
-At three real sites `junctions` made 37.1 Hz. Machines seldom stood still, but datagrams were up to 274 ms late, and narrow windows turned each delay into lost ticks for the whole railway. With no fault at all, the age p99 also crept from 131 to 166 ms in 140 s.
+At three real sites `junctions` made 37.1 Hz. Machines seldom stood still, but datagrams were up to 274 ms late, and narrow windows turned each delay into lost ticks for the whole railway. We also blamed the windows for ages that crept upwards, but that had [another cause](creeping-ages.md).
 
 Wide windows alone fill with old rows. [Just in time](just-in-time.md) drains them, but it also drains the slack that the next delay needs. [Levellers](levellers.md) reached only the sensors of one core.
 
