@@ -49,7 +49,7 @@ pub fn run(args: &Args) -> Result<()> {
         ensure!(!named(&trial.setup.hosts, name).is_empty(), "there is no host or domain `{name}`");
     }
     let outcome = machine::probe_during(&trial, "local", None, || deploy(args, &trial))
-        .and_then(|()| report::print(&[trial.records], &[]));
+        .and_then(|()| report::print(&[trial.records], None));
     scratch.disable_cleanup(outcome.is_err() && args.out.is_none());
     outcome
         .with_context(|| format!("the trial has failed, and its files are in {}", root.display()))

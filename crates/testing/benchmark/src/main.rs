@@ -69,6 +69,9 @@ enum Step {
         /// When a fault began or ended, in Unix seconds [default: each death and silence of a host].
         #[arg(long, value_name = "TIME")]
         fault: Vec<f64>,
+        /// No fault was caused, so any silence of a host belongs to the calm time.
+        #[arg(long, conflicts_with = "fault")]
+        calm: bool,
     },
 }
 
@@ -102,6 +105,8 @@ fn take(step: Step) -> Result<()> {
             Conductor::begin(&trial)?.measure(&load, |_| Ok(()))
         }
         Step::Finish(place) => audit::finish(&Trial::open(place)?),
-        Step::Report { records, fault } => report::print(&records, &fault),
+        Step::Report { records, fault, calm } => {
+            report::print(&records, (calm || !fault.is_empty()).then_some(&fault))
+        }
     }
 }

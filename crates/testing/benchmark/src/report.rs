@@ -26,8 +26,9 @@ struct Report<'a> {
     breaks: Vec<Break>,
 }
 
-/// Fails after printing if a value was wrong, a client failed or a host's record is missing.
-pub fn print(dirs: &[PathBuf], faults: &[f64]) -> Result<()> {
+/// Fails after printing if a value was wrong, a client failed or a host's record is missing. With no list of `faults`, it
+/// looks for them in the records.
+pub fn print(dirs: &[PathBuf], faults: Option<&[f64]>) -> Result<()> {
     let entries = &record::read_all(dirs)?;
     let (setup, window, begin_ms) =
         select!(entries, Entry::Window { setup, from, to, begin_ms } => (setup, *from..*to, begin_ms))
@@ -37,7 +38,7 @@ pub fn print(dirs: &[PathBuf], faults: &[f64]) -> Result<()> {
         select!(entries, Entry::Compared { values, wrong, first_wrong } => (values, wrong, first_wrong))
             .next_back()
             .context("the record of the step `finish` is missing")?;
-    if let Some(fault) = faults.iter().find(|&&it| !window.contains(&(it as u64))) {
+    if let Some(fault) = faults.into_iter().flatten().find(|&&it| !window.contains(&(it as u64))) {
         bail!("the fault at {fault} is not in the measured time, {window:?}");
     }
     let report = Report { entries, setup, window, breaks: lamps::breaks(entries) };
@@ -84,12 +85,13 @@ fn or_dash(figure: Option<impl ToString>) -> String {
 
 impl Report<'_> {
     /// The calm time, and then the time from each fault or repair to the next.
-    fn phases(&self, faults: &[f64]) -> Vec<Phase> {
+    fn phases(&self, faults: Option<&[f64]>) -> Vec<Phase> {
         let mut starts = Vec::from_iter(
             select!(self.entries, Entry::Phase { second, label, is_fault } => (*second, label.clone(), *is_fault)),
         );
-        starts.extend(faults.iter().map(|&time| (time as u64, "fault".into(), true)));
-        if starts.is_empty() {
+        starts
+            .extend(faults.into_iter().flatten().map(|&time| (time as u64, "fault".into(), true)));
+        if starts.is_empty() && faults.is_none() {
             starts.extend(self.found_faults().into_iter().map(|it| (it.0, it.1, true)));
         }
         starts.sort();
