@@ -16,7 +16,14 @@ const FULL_LAG = 100;
 /** A rate over two seconds wanders by this share of the plan's, which is not worth a colour. */
 const RATE_NOISE = 0.05;
 /** The causes that have marks of their own, or would light up the whole map. */
-const NO_ROOTS = ["starting", "standby_lost", "substituted", "busy_host", "late_host", "link_fallen"];
+const NO_ROOTS = [
+  "starting",
+  "standby_lost",
+  "substituted",
+  "busy_host",
+  "late_host",
+  "link_fallen",
+];
 
 export class ClusterMap {
   /** @type {{ x: number, y: number }[]} */
