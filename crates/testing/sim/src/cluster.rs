@@ -58,6 +58,7 @@ enum Event {
     Deliver { cell: u32, sample: Sample },
     Resend,
     Change,
+    Done(NodeId, quorum::Done),
     Request(Route, Request),
     Reply(Route, Reply),
 }
@@ -70,7 +71,16 @@ struct Route {
     plan: usize,
 }
 
+#[derive(Default)]
+pub struct Timing {
+    pub is_on: bool,
+    pub busy: BTreeMap<NodeId, u64>,
+    pub bytes: usize,
+    pub lines: Vec<String>,
+}
+
 pub struct Cluster {
+    pub timing: Timing,
     pub(crate) wiring: Wiring,
     pub(crate) conditions: Conditions,
     pub(crate) tick_limit: Option<u64>,
@@ -120,9 +130,15 @@ impl Cluster {
         setup: Setup,
         has_standby: impl Fn(u32) -> bool,
     ) -> Self {
-        let zone_of: Vec<_> =
+        let mut zone_of: Vec<_> =
             (0..programs.len()).map(|it| (it / setup.controllers_per_zone) as u32).collect();
         let zones = zone_of.last().map_or(0, |last| last + 1);
+        // A centre goes to the zone of its middle neighbour.
+        for (at, program) in programs.iter().enumerate().filter(|it| it.1.buffers.len() > 1_000) {
+            let mut to = Vec::from_iter(program.buffers.iter().flat_map(|it| &it.exports).map(|it| it.mirror.controller));
+            to.sort();
+            zone_of[at] = to[to.len() / 2] / setup.controllers_per_zone as u32;
+        }
         let of_zone = |zone| Standby { feeder: zones + zone, route_wait: Duration::ZERO };
         let standbys = (0..).zip(zone_of.iter().map(of_zone));
         let standbys = standbys.filter(|it| has_standby(it.0)).collect();
@@ -137,6 +153,7 @@ impl Cluster {
         let inputs = logs().map(|log| log.inputs.len()).sum();
         let outputs = logs().map(|log| log.outputs.len()).sum();
         let mut cluster = Self {
+            timing: Timing::default(),
             saved: Saved::new(inputs, outputs),
             wiring,
             conditions: setup.conditions,
@@ -286,6 +303,7 @@ impl Cluster {
                     Some(carrier) => image.among(recorder, |node| carrier.borrow().host_of(node)),
                     None => recorder,
                 };
+                let recorder = recorder.with_helper();
                 let is_intact = self.footprints.remove(&node).is_some_and(|it| it == store);
                 let recorder = if is_intact { recorder.intact() } else { recorder };
                 let saved_before = image
@@ -345,6 +363,13 @@ impl Cluster {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end_ns) {
             self.now_ns = next.key().0;
             match next.remove() {
+                Event::Trigger { boot } if self.boots[boot].as_ref().is_some_and(|it| self.timing.busy.get(&it.node) > Some(&self.now_ns)) => {
+                    self.schedule(self.timing.busy[&self.boots[boot].as_ref().unwrap().node], Event::Trigger { boot })
+                }
+                Event::Request(route, request) if self.timing.busy.get(&route.to) > Some(&self.now_ns) => {
+                    self.schedule(self.timing.busy[&route.to], Event::Request(route, request))
+                }
+                Event::Done(node, done) => self.recorder(node).into_iter().fold(Some(done), |done, it| { it.recorder.finish(done?); None }).map_or((), drop),
                 Event::Trigger { boot } => self.trigger(boot)?,
                 Event::Deliver { cell, sample } => {
                     let reader = self.medium.borrow().reader(cell);
@@ -503,6 +528,8 @@ impl Cluster {
             (Machine::Recorder(it), NodeId::Recorder { zone, seat }) => {
                 let clock = it.dial.at(boot.schedule.reading(now_ns));
                 it.recorder.set_awaited(self.follows_saved);
+                let began = std::time::Instant::now();
+                if self.timing.is_on { it.recorder.guard(|| ()); }
                 match it.recorder.step_with_clock(
                     &mut boot.port,
                     &mut it.store,
@@ -513,16 +540,28 @@ impl Cluster {
                         if self.medium.borrow().has_written() {
                             next_ns = next_ns.max(now_ns + self.fsync_ns);
                         }
+                        let took = began.elapsed().as_nanos() as u64;
+                        let jobs = Vec::from_iter(std::iter::from_fn(|| it.recorder.next_job()));
                         let image = recorder_image(&self.wiring, zone, seat);
                         if self.follows_saved {
                             self.saved.read(it, (boot.plan, image), clock, now_ns)?;
                         }
                         let plan = boot.plan;
+                        self.charge(node, took, "step");
+                        for job in jobs {
+                            let began = std::time::Instant::now();
+                            let done = job.run();
+                            let took = began.elapsed().as_nanos() as u64 * u64::from(self.timing.is_on);
+                            self.timing.lines.push(format!("{} job {node:?} {} ms", now_ns / MILLISECOND, took / MILLISECOND));
+                            self.schedule(now_ns + took, Event::Done(node, done));
+                        }
                         for request in requests {
+                            self.timing.bytes += postcard::to_stdvec(&request).unwrap().len();
                             let quorum::Address { zone, seat } = request.to();
                             let route =
                                 Route { from: node, to: NodeId::Recorder { zone, seat }, plan };
-                            self.send(|| Event::Request(route, request.clone()));
+                            let at = self.timing.busy.get(&node).map_or(0, |&it| it).max(now_ns);
+                            self.send_at(at + MILLISECOND / 4, || Event::Request(route, request.clone()));
                         }
                     }
                     Err(_) => self.kill(node),
@@ -544,9 +583,15 @@ impl Cluster {
 
     fn answer(&mut self, route @ Route { from, to, .. }: Route, request: &Request) {
         let Some(boot) = self.reach(route) else { return };
+        let began = std::time::Instant::now();
         match boot.recorder.answer(&mut boot.store, request) {
             Ok(Some(reply)) => {
-                self.send(|| Event::Reply(Route { from: to, to: from, ..route }, reply.clone()))
+                let bytes = postcard::to_stdvec(&reply).unwrap();
+                assert!(postcard::from_bytes::<Reply>(&bytes).unwrap() == reply);
+                self.timing.bytes += bytes.len();
+                self.charge(to, began.elapsed().as_nanos() as u64, "answer");
+                let at = self.timing.busy.get(&to).map_or(0, |&it| it).max(self.now_ns);
+                self.send_at(at + MILLISECOND / 4, || Event::Reply(Route { from: to, to: from, ..route }, reply.clone()))
             }
             Ok(None) => {}
             Err(_) => self.kill(to),
@@ -571,8 +616,13 @@ impl Cluster {
         }
     }
 
-    fn send(&mut self, event: impl Fn() -> Event) {
-        self.send_at(self.now_ns + MILLISECOND / 4, event);
+    fn charge(&mut self, node: NodeId, took: u64, what: &str) {
+        if self.timing.is_on {
+            self.timing.busy.insert(node, self.now_ns + took);
+            if took > 15 * MILLISECOND {
+                self.timing.lines.push(format!("{} {what} {node:?} {} ms", self.now_ns / MILLISECOND, took / MILLISECOND));
+            }
+        }
     }
 
     /// Schedules an arrival, after the network's delay, and perhaps its echo.
