@@ -86,7 +86,10 @@ fn all_that_happens_on_one_machine_outlives_a_crash_a_stop_a_backup_and_a_restor
     assert_eq!((&changed["model"], changed["tick"].to_string() + "\n"), (&new.into(), change));
     assert_eq!((&all[0]["model"], of_kind(&all, "change").len()), (&old.into(), 1));
     assert!(of_kind(&all, "start")[1].ends_with("after a crash"));
-    assert!(of_kind(&all, "era")[0].ends_with("had no two recorders serving"), "{all:#?}");
+    assert!(
+        of_kind(&all, "era")[0].ends_with("fewer than two recorders serving that zone"),
+        "{all:#?}"
+    );
     assert_eq!(all.last().unwrap()["text"], "the run stopped");
     assert_eq!(site.events("backup"), all);
     let mut listed = site.status().unwrap()["incidents"].as_array().unwrap().clone();
