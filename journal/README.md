@@ -153,6 +153,7 @@ outdated, with the test that keeps its scenario.
 | [digests](digests.md) | How are memory images and revived inputs told, which counts cannot see? |
 | [damaged-stores](damaged-stores.md) | Is a damaged store mended, or set aside? |
 | [returning-site](returning-site.md) | Why did a site that came back stop the others, and when is an era needed? |
+| [replay-by-zones](replay-by-zones.md) | How does an era open in a second at 5,000 controllers? |
 | [faulty-recorder](faulty-recorder.md) | How is a recorder that computes wrongly outvoted? |
 | [salvage](salvage.md) | How is history read from a zone that refuses to start? |
 | [endorsed-checkpoints](endorsed-checkpoints.md) | When may a replay begin at a state that a checker has stored? |
