@@ -57,7 +57,7 @@ Where the 1.10 s goes:
 | The rows of the borders | 156 |
 | Mark and Go | 128 |
 
-The limit is about 0.3 s: seven round trips, and the largest interlocking's replay. The counts stand in the way. They read 14 MB of summaries, of which nearly all is the plan's graph, and so is the same at every era.
+The limit is argued to be about 0.3 s: seven round trips, and the largest interlocking's replay. The counts stand in the way. They build the plan's whole graph from the reports at every era, on one thread.
 
 ## Wrong guesses, and what the checks found
 

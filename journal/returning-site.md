@@ -58,3 +58,32 @@ All of this only withholds promises and recalls. To the other rules that is the 
 |---|---|
 | `quorum`, `linked::returns` | 81 orders of a heal over four kinds of traffic, from three beginnings, with the site standing still from four rounds, or from each of 140 with `--ignored`. An opener stands still after each of its first 14 rounds. Each new rule is taken out once. |
 | `sim`, `returns` | Real controllers with standbys at three sites. Each node's cells and messages heal at random times within 5 s, and on odd seeds every recorder stalls too. |
+
+A model that had not written these changes read them, and the replaced tests.
+
+## What else a return costs
+
+These runs had 80 controllers of a line in two zones, on eight hosts in network namespaces, with four cores and one shared disk. A site with 24 homes was cut off for 25 s. A gap is the longest in any of five streams.
+
+| Links | Calm, ms | The 12 s after the heal, ms | While the homes took their leads back, ms |
+|---|---|---|---|
+| Unlimited, three runs | 50, 45, 100 | 50, 50, 60 | 376, under 70, 60 |
+| 20 Mbit/s out of each serving recorder's host | 30 | 115 | |
+| 12 Mbit/s | 35 | 315 | |
+
+The second run had gaps of up to 575 ms before any home asked, and a bare fsync beside it stalled at the same times and for as long. The first had no such probe, and all five streams had its gap alike, so that was probably the disk too.
+At 12 Mbit/s the probe stalled for up to 121 ms.
+
+**A stale suspicion.** A recorder that is cut off suspects every leader. Its last echo arrived at the heal, and stood until its start was over. One serving recorder that missed a leader's beats for 100 ms then deposed it, which
+the simulator showed. A suspicion now counts only from a start that has not been written off or followed by another.
+
+**Going home** already waits while a gap would cost one of the leader's own lamps, and while the home's host is strained. It left no gap beyond calm running here, so it was not changed. A rule that waits for a second of even
+ticks was rejected on paper: one disturbance would restart the wait of all its neighbours, and they would then go home together. A controller with no lamps of its own, such as a centre, still goes home whatever that costs its neighbours' lamps.
+
+**Catching up** filled the serving recorders' links, and receipts waited behind it.
+
+| Option | Verdict |
+|---|---|
+| Smaller replies of a fixed size | At 40 ms round trips, 32 KiB a reply is less than a large zone writes, so the recorder would never catch up. |
+| The asker sizes its requests by their delay | A reply's time includes two steps and their fsyncs, so a slow disk would look like a full link. |
+| **A peer gives twice the entries that it has taken since its last reply** | It needs no estimate, it scales with the zone, and the gap always closes. A zone that stands still for 150 ms gets full speed, since it may be waiting for that recorder. |
