@@ -72,5 +72,5 @@ The limit is argued to be about 0.3 s: seven round trips, and the largest interl
 
 ## Second reading
 
-A model that had not written the change read the log's part of it, and had no objection. It found that a recorder which has a whole log did not compare it with the base's digest, which it now does. It did not read the zone's own
+A model that had not written the change read the log's part of it, and had no objection. It found that a recorder which has a whole log takes the opener's word that it is the base, and does not compare the digests itself. That check is written, beside [the pace of catching up](returning-site.md#what-else-a-return-costs), and is not in the product yet. It did not read the zone's own
 replay in `protocol`, which the simulator's restores and its replay at the end of every scenario check.

@@ -80,7 +80,7 @@ the simulator showed. A suspicion now counts only from a start that has not been
 **Going home** already waits while a gap would cost one of the leader's own lamps, and while the home's host is strained. It left no gap beyond calm running here, so it was not changed. A rule that waits for a second of even
 ticks was rejected on paper: one disturbance would restart the wait of all its neighbours, and they would then go home together. A controller with no lamps of its own, such as a centre, still goes home whatever that costs its neighbours' lamps.
 
-**Catching up** filled the serving recorders' links, and receipts waited behind it.
+**Catching up** fills the serving recorders' links, and receipts wait behind it. This is unfinished: the last option below is written, and is not in the product yet.
 
 | Option | Verdict |
 |---|---|
