@@ -61,7 +61,6 @@ outdated, with the test that keeps its scenario.
 | [controller-cpu](controller-cpu.md) | Where do a controller's CPU time and memory go? |
 | [cache-misses](cache-misses.md) | Why did a link cost microseconds, and what did prefetching and layout save? |
 | [cold-lines](cold-lines.md) | What does a cache miss cost, and which hints pay? |
-| [one-copy-of-the-cells](one-copy-of-the-cells.md) | What does one inbox for both channels gain, and how is so small a gain measured? |
 | [crowded-machines](crowded-machines.md) | What happens with thousands of controllers on one machine? |
 | [cost-of-a-trigger](cost-of-a-trigger.md) | What else is cold when a process wakes, and what made links and operations cheap? |
 | [trigger-allocations](trigger-allocations.md) | How is a trigger shown to allocate nothing? |

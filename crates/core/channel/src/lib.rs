@@ -1,4 +1,4 @@
-//! One of a controller's two channels: the state machine, with its own end of each port.
+//! One of a controller's two channels: the state machine, with its own copy of the cells.
 //!
 //! This crate and those below it are compiled twice, and the `comparator` crate runs the two results side by side.
 //! So that each channel keeps its own machine code, no public function here is generic or inlined. So that the
@@ -9,17 +9,14 @@
 
 extern crate alloc;
 
-mod ports;
+mod mailbox;
 mod timekeeper;
-
-pub use ports::{Place, Samples, take_written};
 
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
-use alloc::vec::Vec;
 use core::time::Duration;
-use port::{Cells, Layout, Sealed};
-use ports::End;
+use mailbox::Mailbox;
+use port::Sealed;
 use protocol::field::FieldImage;
 use protocol::health::Health;
 use protocol::{Claim, Controller, ControllerImage, ProgramPart, ROTATION, Start, Witnessed};
@@ -44,40 +41,28 @@ pub struct Job {
 #[derive(Clone, Debug)]
 pub struct Channel {
     controller: Controller,
-    ports: [End; PORTS],
+    ports: [Sealed<Mailbox>; PORTS],
     timekeeper: Timekeeper,
     parts: Box<[ProgramPart]>,
     /// Its place in the rotation through the parts.
     turn: usize,
 }
 
-/// A port whose incoming cells are the outgoing cells of the last boot.
-struct Left<'a>(&'a dyn Fn(usize, &mut [u8]) -> usize);
-
-impl Cells for Left<'_> {
-    fn changed(&self, _: usize) -> bool {
-        true
-    }
-
-    fn read(&mut self, cell: usize, into: &mut [u8]) -> usize {
-        self.0(cell, into)
-    }
-
-    fn write(&mut self, cell: usize, _: &[u8]) {
-        unreachable!("it has no outgoing cell {cell}");
-    }
-}
-
 impl Channel {
     /// `job` begins with a [`Job`] in postcard's format. `left` copies what the last boot left in an outgoing cell
-    /// of the first port, and gives its length. `nonce` is as for a [`Controller`]. None if the bytes do not decode.
+    /// of a port, and gives its length. `nonce` is as for a [`Controller`]. None if the bytes do not decode.
     #[inline(never)]
-    pub fn load(job: &[u8], nonce: u64, left: &dyn Fn(usize, &mut [u8]) -> usize) -> Option<Self> {
+    pub fn load(
+        job: &[u8],
+        nonce: u64,
+        left: &dyn Fn(usize, usize, &mut [u8]) -> usize,
+    ) -> Option<Self> {
         let Job { image, field, run, tick_limit, committed } = postcard::from_bytes(job).ok()?;
-        let ports = [&image.layout, &field.shape().layout()].map(|layout| End::new(layout, run));
-        let observed = Layout { outgoing: Vec::new(), incoming: image.layout.outgoing.clone() };
-        let last =
-            Health::sample(&mut Sealed::new(Left(left), &observed, run), image.health.clone());
+        let ports = [(0, &image.layout), (1, &field.shape().layout())].map(|(port, layout)| {
+            Sealed::new(Mailbox::new(layout, |cell, into| left(port, cell, into)), layout, run)
+        });
+        let (observed, layout) = ports[0].raw().observed(&image.layout);
+        let last = Health::sample(&mut Sealed::new(observed, &layout, run), image.health.clone());
         let witnessed = Witnessed::new(committed, last);
         let mut controller = Controller::new(&image, nonce, tick_limit, witnessed);
         controller.connect(field);
@@ -102,14 +87,29 @@ impl Channel {
     /// Asks the processor's cache for what the next trigger uses.
     #[inline(never)]
     pub fn warm(&self) {
-        self.ports.iter().for_each(End::warm);
+        for port in &self.ports {
+            port.warm();
+            port.raw().warm();
+        }
         self.controller.warm();
+        self.ports.iter().for_each(|port| port.raw().warm_contents());
     }
 
     /// How many incoming and outgoing cells a port has.
     #[inline(never)]
     pub fn cells(&self, port: usize) -> (usize, usize) {
-        self.ports[port].seals.cells()
+        self.ports[port].raw().cells()
+    }
+
+    /// Takes the new contents of an incoming cell. The channel checks their seal when it samples them.
+    #[inline(never)]
+    pub fn deliver(&mut self, port: usize, cell: usize, bytes: &[u8]) {
+        self.ports[port].cells().deliver(cell, bytes);
+    }
+
+    #[inline(never)]
+    pub fn delivered(&self, port: usize, cell: usize) -> &[u8] {
+        self.ports[port].raw().delivered(cell)
     }
 
     /// As [`Controller::resign`].
@@ -144,12 +144,12 @@ impl Channel {
         self.timekeeper.accepts(count, now, own)
     }
 
-    /// As [`Controller::trigger`]. `now` was read after all the `samples`.
+    /// As [`Controller::trigger`]. `now` was read after every sample that has been delivered.
     #[inline(never)]
-    pub fn trigger(&mut self, samples: [Samples; PORTS], count: u64, now: Duration) {
+    pub fn trigger(&mut self, count: u64, now: Duration) {
+        self.ports.iter_mut().for_each(|port| port.cells().forget_written());
         let [port, field] = &mut self.ports;
-        let (mut port, mut field) = (port.open(samples[0]), field.open(samples[1]));
-        self.controller.trigger(&mut port, Some(&mut field), count, || now);
+        self.controller.trigger(port, Some(field), count, || now);
     }
 
     /// As [`Controller::has_dispute`].
@@ -158,17 +158,16 @@ impl Channel {
         self.controller.has_dispute()
     }
 
-    /// What the last trigger wrote to each port, for [`take_written`].
+    /// The `nth` of the cells of `port` that the last trigger wrote, and its sealed contents.
     #[inline(never)]
-    pub fn outboxes(&mut self) -> [&mut [u8]; PORTS] {
-        self.ports.each_mut().map(End::outbox)
+    pub fn written(&self, port: usize, nth: usize) -> Option<(usize, &[u8])> {
+        self.ports[port].raw().written(nth)
     }
 
-    /// Whether an outgoing cell may hold these bytes: it has not been shown yet, or they have its seal.
+    /// As [`Sealed::may_hold`].
     #[inline(never)]
     pub fn may_hold(&self, port: usize, cell: usize, bytes: &[u8]) -> bool {
-        let seals = &self.ports[port].seals;
-        !seals.is_shown(cell) || seals.open_own(cell, bytes).is_some()
+        self.ports[port].may_hold(cell, bytes)
     }
 
     /// A hash of the next parts of its program. [`ROTATION`] calls cover all of it.

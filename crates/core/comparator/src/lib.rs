@@ -3,20 +3,15 @@
 //! Each outgoing cell gets channel A's payload and channel B's seal. So its reader compares the channels once
 //! more, and a fault in this crate can lose a cell, but cannot forge one.
 
-#![cfg_attr(not(test), no_std)]
-
-extern crate alloc;
+#![no_std]
 
 mod fault;
-mod inbox;
 
 pub use channel::{Job, PORTS};
 pub use fault::Fault;
 
-use channel::take_written;
 use core::time::Duration;
-use inbox::Inbox;
-use port::{Cells, MAX_SAMPLE, SEAL_BYTES};
+use port::{Cells, MAX_PAYLOAD, SEAL_BYTES};
 use protocol::Controller;
 
 /// A file's bytes for each channel, from a read of its own.
@@ -52,25 +47,27 @@ pub trait Host {
 pub struct Comparator {
     a: channel::Channel,
     b: channel_b::Channel,
-    inboxes: [Inbox; PORTS],
     triggers: usize,
-    scratch: [u8; MAX_SAMPLE],
+    scratch: [u8; SEAL_BYTES + MAX_PAYLOAD],
 }
 
 /// Both channels, before they know where their plan begins.
 pub struct Loaded(Comparator);
 
 impl Loaded {
-    /// None if the job does not decode. `port` is the one that the medium carries.
-    pub fn new([a, b]: Copies, Boot { nonce, timetable }: Boot, port: &dyn Cells) -> Option<Self> {
-        let left = |cell, into: &mut [u8]| port.read_back(cell, into);
+    /// None if the job does not decode.
+    pub fn new(
+        [a, b]: Copies,
+        Boot { nonce, timetable }: Boot,
+        ports: [&dyn Cells; PORTS],
+    ) -> Option<Self> {
+        let left = |port: usize, cell, into: &mut [u8]| ports[port].read_back(cell, into);
         let mut a = channel::Channel::load(a, nonce, &left)?;
         let mut b = channel_b::Channel::load(b, nonce, &left)?;
         let Timetable { origin_ns, period_ns, jitter_ns } = timetable;
         a.expect_triggers(origin_ns, period_ns, jitter_ns);
         b.expect_triggers(origin_ns, period_ns, jitter_ns);
-        let inboxes = core::array::from_fn(|port| Inbox::new(a.cells(port).0));
-        Some(Self(Comparator { a, b, inboxes, triggers: 0, scratch: [0; _] }))
+        Some(Self(Comparator { a, b, triggers: 0, scratch: [0; _] }))
     }
 
     /// As [`channel::Channel::begin`].
@@ -118,36 +115,60 @@ impl Comparator {
         count: u64,
         host: &mut impl Host,
     ) -> Result<(), Fault> {
-        self.inboxes.iter().for_each(Inbox::warm);
         self.b.warm();
-        for (inbox, cells) in self.inboxes.iter_mut().zip(&mut ports) {
-            inbox.sample(*cells, self.triggers, &mut self.scratch);
-        }
-        let (samples, now) = (self.inboxes.each_ref().map(Inbox::samples), host.now());
+        (0..PORTS).for_each(|port| self.sample(port, ports[port]));
+        let now = host.now();
 
         Fault::Timer.unless(self.b.is_on_time(count, now, (host.now(), host.timer_ns())))?;
-        self.b.trigger(samples, count, now);
+        self.b.trigger(count, now);
         self.a.warm();
         // Damage from before this check is found by it. Later damage has not touched channel B's results.
         Fault::Code.unless(host.is_shared_code_intact())?;
         Fault::Timer.unless(self.a.is_on_time(count, now, (host.now(), host.timer_ns())))?;
-        self.a.trigger(samples, count, now);
+        self.a.trigger(count, now);
 
         Fault::ChannelsDiffer.unless(!self.b.has_dispute())?;
-        let (of_a, of_b) = (self.a.outboxes(), self.b.outboxes());
-        Fault::ChannelsDiffer.unless(of_a == of_b)?;
-        for ((mut of_a, mut of_b), cells) in of_a.into_iter().zip(of_b).zip(&mut ports) {
-            while let Some(((cell, sample), (_, sealed))) =
-                take_written(&mut of_a).zip(take_written(&mut of_b))
-            {
-                sample[..SEAL_BYTES].copy_from_slice(&sealed[..SEAL_BYTES]);
-                cells.write(cell, sample);
-            }
-        }
+        Fault::ChannelsDiffer.unless((0..PORTS).all(|port| self.agree(port)))?;
+        ports.iter_mut().enumerate().for_each(|(port, cells)| self.show(port, *cells));
 
         Fault::Program.unless(self.a.next_digest() == self.b.next_digest())?;
         self.triggers = self.triggers.wrapping_add(1);
         Fault::Cell.unless((0..PORTS).all(|port| self.is_next_cell_intact(port, ports[port])))
+    }
+
+    #[inline]
+    fn sample(&mut self, port: usize, cells: &mut (impl Cells + ?Sized)) {
+        let (incoming, _) = self.a.cells(port);
+        // One cell in rotation is read although it has not changed, in case its last read was faulty.
+        let again = self.triggers.checked_rem(incoming);
+        for cell in 0..incoming {
+            let has_changed = cells.changed(cell);
+            if has_changed || Some(cell) == again {
+                let length = cells.read(cell, &mut self.scratch);
+                let bytes = &self.scratch[..length];
+                if has_changed || bytes != self.a.delivered(port, cell) {
+                    self.a.deliver(port, cell, bytes);
+                    self.b.deliver(port, cell, bytes);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn agree(&self, port: usize) -> bool {
+        let pairs = (0..).map(|nth| (self.a.written(port, nth), self.b.written(port, nth)));
+        pairs.take_while(|(a, b)| a.is_some() || b.is_some()).all(|(a, b)| a == b)
+    }
+
+    #[inline]
+    fn show(&mut self, port: usize, cells: &mut (impl Cells + ?Sized)) {
+        let pairs = (0..).map_while(|nth| self.a.written(port, nth).zip(self.b.written(port, nth)));
+        for ((cell, of_a), (_, of_b)) in pairs {
+            let (seal, payload) = self.scratch[..of_a.len()].split_at_mut(SEAL_BYTES);
+            seal.copy_from_slice(&of_b[..SEAL_BYTES]);
+            payload.copy_from_slice(&of_a[SEAL_BYTES..]);
+            cells.write(cell, &self.scratch[..of_a.len()]);
+        }
     }
 
     /// A steady cell is never written again, and only its writer can tell that it is damaged.

@@ -10,11 +10,9 @@ pub mod bytes;
 pub mod cache;
 mod layout;
 mod sealed;
-mod seals;
 
 pub use layout::{Cell, Layout, NodeId};
-pub use sealed::Sealed;
-pub use seals::{SEAL_BYTES, Seals, put_sample};
+pub use sealed::{SEAL_BYTES, Sealed};
 
 /// Builds with the same number run side by side. Builds with different numbers refuse each other's requests and hear
 /// nothing of each other's cells. `scripts/record-protocol` raises it when a message has changed.
@@ -23,8 +21,6 @@ pub const PROTOCOL: u32 = 8;
 /// The most that a state machine may write in one cell. With its seal, the cell's number and a
 /// datagram's header and tag, it fits 1,200 bytes.
 pub const MAX_PAYLOAD: usize = 1_120;
-/// The same with its seal.
-pub const MAX_SAMPLE: usize = SEAL_BYTES + MAX_PAYLOAD;
 
 /// The most full cells that a medium sends to one other medium in a tick.
 pub const MAX_CELLS_A_TICK: usize = 640;

@@ -80,7 +80,7 @@ impl Process {
         let code = Rotation::new(code::of_channels(), ROTATION);
         let timer = Timer::new(clock);
         let boot = Boot { nonce: rand::random(), timetable: timer.timetable() };
-        let loaded = Loaded::new(jobs, boot, &ports[0]).ok_or(Error::Undecodable)?;
+        let loaded = Loaded::new(jobs, boot, [&ports[0], &ports[1]]).ok_or(Error::Undecodable)?;
         let [a, b] = starts()?;
         let channels = loaded.begin([&a, &b]).ok_or(Error::Undecodable)?;
         let (hold, machine) = (Hold::beside(&port), ThisMachine { shared_code });

@@ -84,7 +84,7 @@ impl Channels {
         let job = postcard::to_stdvec(job).expect("a job serializes");
         let blank = Memory { carried: None, shown: &mut BTreeMap::new() };
         let boot = Boot { nonce, timetable: schedule.timetable() };
-        let loaded = Loaded::new([&job; 2], boot, &blank);
+        let loaded = Loaded::new([&job; 2], boot, [&blank; 2]);
         let comparator = loaded.and_then(|it| it.begin([&[0]; 2])).expect("a job decodes");
         Self { comparator, shown: Default::default() }
     }
