@@ -43,6 +43,8 @@ outdated, with the test that keeps its scenario.
 | [concentrators](concentrators.md) | How do a junction's many neighbours reach it without relays? |
 | [just-in-time](just-in-time.md) | How can windows be wide without making values old? |
 | [levellers](levellers.md) | Why does a line grow old with time, and what keeps its sensors level? |
+| [reserve](reserve.md) | How does a late delivery cost no tick, without making values old? |
+| [inherited-ticks](inherited-ticks.md) | How may a takeover make up its ticks, without making a timer run fast? |
 | [gatherers](gatherers.md) | How are the lamps at a junction kept off slow routes? |
 | [direct-cores](direct-cores.md) | Which routes does a large core's traffic take? |
 | [even-ticks](even-ticks.md) | Why does a stage stay a tick late, and what does that cost in reaction? |

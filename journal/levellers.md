@@ -1,5 +1,7 @@
 # Sensors that keep level
 
+[A reserve](reserve.md) and levelling by time have since replaced these.
+
 ## Problem
 
 At three real sites, `line` had an age p99 of 249 ms against a target of 200. Earlier [breakdowns](ages-at-three-sites.md) gave only sums, so we had the simulator note when each row reached each buffer.

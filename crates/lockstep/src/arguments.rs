@@ -191,6 +191,9 @@ pub struct TuningArgs {
     /// Give every read this many rows beyond its delay, instead of sizing each.
     #[arg(long, help_heading = TUNING, value_name = "ROWS", value_parser = clap::value_parser!(u32).range(1..=1_000))]
     pub uniform_windows: Option<u32>,
+    /// Rows that each window adds for late deliveries between hosts [default: 8].
+    #[arg(long, help_heading = TUNING, value_name = "ROWS", conflicts_with = "uniform_windows", value_parser = clap::value_parser!(u32).range(0..=12))]
+    pub reserve: Option<u32>,
     /// Ticks that a stage may have earned and not used [default: 4].
     #[arg(long, help_heading = TUNING, value_name = "TICKS", value_parser = clap::value_parser!(u32).range(1..=1_000))]
     pub bank: Option<u32>,

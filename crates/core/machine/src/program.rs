@@ -12,6 +12,8 @@
 //! Everything is a *buffer*: a FIFO with one row of values per tick, filled by a sensor, by a
 //! stage, or by the medium. A read of a buffer by a stage is one arc of the marked graph.
 
+mod stored;
+
 use crate::{Instruction, Op, Tables, Value};
 use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
@@ -94,7 +96,7 @@ pub struct Buffer {
     pub exports: Vec<Export>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Source {
     /// One scalar input of the model. A row may reach others once the log has committed it.
     Sensor {
@@ -102,11 +104,20 @@ pub enum Source {
         input: u32,
         /// The value before the first `set`.
         zero: u64,
+        /// If its region has a reserve, the stages here that tell it when the other sensors latch. Otherwise none.
+        follows: Vec<u32>,
     },
     Stage(Stage),
     /// A copy of some columns of another controller's buffer, which has the matching export. Copies
     /// of that buffer's stage may export to it too, and it takes each row from the first to show it.
     Mirror(BufferRef),
+}
+
+impl Source {
+    /// None but for a sensor that keeps level.
+    pub fn follows(&self) -> &[u32] {
+        if let Self::Sensor { follows, .. } = self { follows } else { &[] }
+    }
 }
 
 /// A buffer anywhere in the cluster.

@@ -528,6 +528,7 @@ impl Controller {
         let bridge = Bridge::new(&self.log.writer, now);
         snapshots::recover(&mut engine, entries, bridge)
             .expect("the log belongs to this controller's program");
+        engine.inherit(self.log.writer.silence());
         engine.keep_recent(self.io.linked());
         self.log.resume();
         self.log.ages.note_round_trips(bridge.asked());

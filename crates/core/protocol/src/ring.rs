@@ -57,6 +57,8 @@ pub struct Ring {
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
     pub stamps: Stamps,
+    /// When the latest of them was latched, or earlier. Only a sensor's pace depends on it, and no log holds it.
+    pub youngest: Stamp,
     /// How many entries of this controller's log must be committed before another machine may use the row. It never
     /// falls from one row to the next, unless those entries are committed.
     pub needs: u64,
@@ -64,7 +66,7 @@ pub struct Label {
 
 impl Label {
     /// For a row that is made from committed inputs of any age.
-    const UNKNOWN: Self = Self { stamps: Stamps::UNKNOWN, needs: 0 };
+    const UNKNOWN: Self = Self { stamps: Stamps::UNKNOWN, youngest: Stamp::UNKNOWN, needs: 0 };
 }
 
 /// A ring's part of a table.
@@ -242,9 +244,10 @@ impl Rings {
     }
 
     #[inline(always)]
-    pub fn restamp(&mut self, ring: usize, tick: Tick, stamps: Stamps) {
+    pub fn restamp(&mut self, ring: usize, tick: Tick, stamps: Stamps, youngest: Stamp) {
         let ring = &self.rings[ring];
-        self.labels[ring.labels.place(ring.line_of(tick))].stamps = stamps;
+        let label = &mut self.labels[ring.labels.place(ring.line_of(tick))];
+        (label.stamps, label.youngest) = (stamps, youngest);
     }
 
     /// A row's label outlasts the row, until its line is used again.
@@ -262,10 +265,15 @@ impl Rings {
         Some(ring.labels.place(line))
     }
 
-    /// Those of any row, even a forgotten one.
+    /// That of any row, even a forgotten one.
+    #[inline]
+    pub fn any_label(&self, ring: usize, tick: Tick) -> Label {
+        self.label_place(ring, tick).map_or(Label::UNKNOWN, |at| self.labels[at])
+    }
+
     #[inline]
     pub fn stamps(&self, ring: usize, tick: Tick) -> Stamps {
-        self.label_place(ring, tick).map_or(Stamps::UNKNOWN, |at| self.labels[at].stamps)
+        self.any_label(ring, tick).stamps
     }
 
     /// Gives any row these stamps, if they are much better than its own.
@@ -281,7 +289,7 @@ impl Rings {
     }
 
     pub fn forget_stamps(&mut self) {
-        self.labels.iter_mut().for_each(|label| label.stamps = Stamps::UNKNOWN);
+        self.labels.iter_mut().for_each(|it| *it = Label { needs: it.needs, ..Label::UNKNOWN });
     }
 
     /// Adds a committed row of unknown age, for the caller to fill.

@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Serves input 0, a speed from 0 to 200.
 fn start_feeder(network: &Network, dir: &Path) -> Endpoint {
-    let source = Source::Sensor { input: 0, zero: 0 };
+    let source = Source::Sensor { input: 0, zero: 0, follows: Vec::new() };
     let buffer = Buffer { source, width: 1, capacity: 64, ride: 0, exports: Vec::new() };
     let pacing = Pacing {
         triggers_per_tick: 1,

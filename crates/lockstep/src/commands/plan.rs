@@ -79,6 +79,7 @@ pub fn options(timing: &TimingArgs) -> Options {
         timing.tuning;
     let standard = Options::default();
     Options {
+        reserve: timing.tuning.reserve.unwrap_or(standard.reserve),
         conditions: Conditions { drift_ppm, jitter_ms, medium_ms, network_ms, triggers_per_tick },
         shadows: standard.shadows && !timing.no_shadows,
         shadow_operations: timing.tuning.shadow_operations.unwrap_or(standard.shadow_operations),

@@ -66,6 +66,11 @@ impl Host {
         SMALL_STALL_MS * self.smallness()
     }
 
+    /// Whether it is often late enough to plan for.
+    pub fn is_small(&self) -> bool {
+        self.lateness_ms() > 0.5
+    }
+
     fn smallness(&self) -> f64 {
         (self.datagram_us / DATAGRAM_US / self.cores).min(1.0)
     }

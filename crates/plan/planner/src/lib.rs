@@ -120,7 +120,7 @@ fn passes(
     ride::allow(&mut stages, &tempos, options.ride);
     let pacing = ride::pacing(&stages, &tempos, options);
     if stages.hosts.hosts.len() > 1 && matches!(options.windows, Windows::Sized { .. }) {
-        windows::levellers::add(&mut stages, &tempos, options);
+        windows::reserve::add(&mut stages, &tempos, options);
     }
     let emitted = emit::emit(graph, &netlist, &stages, &pacing);
     check(graph, placement, &emitted.programs)?;

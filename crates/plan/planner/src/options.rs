@@ -69,6 +69,9 @@ pub struct Recipe {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Options {
+    /// The rows that each window adds for late deliveries, where a region's sensors can keep level. Stored options
+    /// rely on its coming first.
+    pub reserve: u32,
     pub conditions: Conditions,
     /// Whether stages may be copied to other controllers.
     pub shadows: bool,
@@ -93,6 +96,7 @@ impl Options {
     /// Windows of delays + 1, one firing a trigger, no ride-through and no shadows.
     pub fn textbook() -> Self {
         Self {
+            reserve: 0,
             conditions: Conditions::default(),
             shadows: false,
             shadow_operations: 200_000,
@@ -111,6 +115,6 @@ impl Options {
 impl Default for Options {
     fn default() -> Self {
         let windows = Windows::Sized { spare: 1, sensor_spare: 1 };
-        Self { shadows: true, windows, bank: 4, ride: 8, ..Self::textbook() }
+        Self { reserve: 8, shadows: true, windows, bank: 4, ride: 8, ..Self::textbook() }
     }
 }

@@ -66,6 +66,8 @@ pub struct Stage {
     pub inputs: Vec<Channel>,
     /// Ticks that it may run past a stalled reader.
     pub ride: u32,
+    /// For a sensor whose region has a reserve, the stages on its controller that tell it when the other sensors latch.
+    pub follows: Vec<StageId>,
     /// How many copies of it, itself included, race to every reader on a cycle.
     pub racers: u32,
     /// A *repeater* computes nothing, and only passes another copy's rows on to further readers.
@@ -95,7 +97,7 @@ pub enum Role {
     Data,
     /// From a home to its shadow. The windows pass chooses its delay.
     Tether,
-    /// It carries nothing. Its window keeps a sensor close to an output's stage, or its reader is a leveller.
+    /// It carries nothing. Its window keeps a sensor close to an output's stage.
     #[serde(rename = "leash")]
     Throttle,
 }
@@ -130,6 +132,7 @@ impl StageGraph {
                 home,
                 inputs,
                 ride: 0,
+                follows: Vec::new(),
                 racers: 1,
                 is_repeater: false,
                 is_concentrator: false,
@@ -278,12 +281,6 @@ impl StageGraph {
         self.stage(id).home != id
     }
 
-    /// A *leveller* is a concentrator that passes nothing on. It only shows a core's sensors which of them are ahead.
-    pub fn is_leveller(&self, id: StageId) -> bool {
-        let stage = self.stage(id);
-        stage.is_concentrator && stage.inputs.iter().all(|it| it.role == Role::Throttle)
-    }
-
     pub fn is_sensor(&self, id: StageId) -> bool {
         self.body(id).sensor.is_some()
     }
@@ -375,6 +372,7 @@ impl StageGraph {
             home,
             inputs: Vec::new(),
             ride: 0,
+            follows: Vec::new(),
             racers: 1,
             is_repeater: false,
             is_concentrator: false,

@@ -5,7 +5,7 @@ use planner::{Options, Recipe};
 use railway::{Kind, Railway};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Field, Figures, Hardware, Site, Trial};
+use small_machines::{Field, Figures, Hardware, Site, Stalls, Trial};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -38,13 +38,18 @@ fn site(kind: Kind, hosts: usize, network: Network, shadow_recipe: Option<Recipe
 /// lamps have been lit for three seconds.
 fn three_sites(kind: Kind, hosts_at_each: usize, shadow_recipe: Option<Recipe>) -> (Site, Field) {
     let railway = Railway::new(kind, 30 * hosts_at_each, 1).unwrap();
+    let options = Options { shadow_recipe, ..Options::default() };
+    lit(&railway, &hosts_at_three_sites(hosts_at_each), options, Hardware::RENTED)
+}
+
+fn hosts_at_three_sites(hosts_at_each: usize) -> String {
     let mut hosts = String::from("network_ms = 5\nstandby = true\n");
     for domain in ["a", "b", "c"] {
         hosts += &format!("[[delay]]\nbetween = ['{domain}', '{domain}']\nms = 1\n");
         let host = |it| format!("[[host]]\nname = '{domain}{it}'\ndomain = '{domain}'\n");
         hosts.extend((0..hosts_at_each).map(host));
     }
-    lit(&railway, &hosts, Options { shadow_recipe, ..Options::default() }, Hardware::RENTED)
+    hosts
 }
 
 fn lit(railway: &Railway, hosts: &str, options: Options, hardware: Hardware) -> (Site, Field) {
@@ -79,7 +84,7 @@ fn at_three_sites_values_are_fresh_at_the_full_rate_and_about_as_old_as_planned(
         assert!(figures.hertz >= 48.5 && figures.age_ms(99) <= most_ms, "{kind}: {figures}");
         let ages = planned.plan.ages_ms(&planned.options.conditions, |_| trace::TICK_MS);
         let planned_ms = ages.into_iter().fold(0.0, f64::max);
-        let share = figures.age_ms(99) as f64 / planned_ms;
+        let share = figures.age_ms(100) as f64 / planned_ms;
         assert!((0.8..1.2).contains(&share), "{kind}: planned {planned_ms} ms; {figures}");
         assert_right(&site);
     }
@@ -100,6 +105,24 @@ fn the_sensors_of_a_line_at_three_sites_come_level_after_some_have_started_late(
         assert!(figures.hertz > 35.0, "{kind} without a host: {figures}");
         assert_right(&site);
     }
+}
+
+#[test]
+fn with_a_reserve_late_deliveries_seldom_stop_a_sensor_and_make_values_no_older() {
+    let (railway, hosts) = (Railway::new(Kind::Junctions, 60, 1).unwrap(), hosts_at_three_sites(2));
+    let [narrow, wide] = [0, Options::default().reserve].map(|reserve| {
+        let options = Options { reserve, ..Options::default() };
+        let (mut site, mut field) = lit(&railway, &hosts, options, Hardware::QUIET);
+        (0..6).for_each(|host| site.stall(host, Stalls::drawn(host % 3 == 0, host as u64)));
+        let span = field.run(&mut site, 10 * SECOND).unwrap();
+        assert_right(&site);
+        let latches = site.cluster.saved().inputs.iter().flat_map(|it| it.latched_ns.windows(2));
+        let stops = latches.filter(|it| it[0] > span.start && it[1] - it[0] > 50 * MILLISECOND);
+        (stops.count(), Figures::new(&field, &span))
+    });
+    let both = format!("{} stops, {}; without it {} stops, {}", wide.0, wide.1, narrow.0, narrow.1);
+    assert!(2 * wide.0 < narrow.0 && wide.1.hertz >= 48.5, "{both}");
+    assert!(wide.1.age_ms(50) <= narrow.1.age_ms(50) + 20, "{both}");
 }
 
 #[test]

@@ -35,11 +35,15 @@ pub(crate) fn plan_info(planned: &Planned, numbers: Vec<u32>) -> PlanInfo {
 
 impl Arrangement {
     pub fn of(cluster: &Cluster) -> Result<Self, Error> {
-        deploy::stored::decode(&cluster.plan_info()?.arrangement).ok_or_else(|| {
-            Error::Refused(
-                "another version of lockstep made this plan, so make a `change` first".into(),
-            )
-        })
+        // Before format 9, the options did not begin with a reserve.
+        let reserve = (9, Options::default().reserve);
+        deploy::stored::decode_with_first(&cluster.plan_info()?.arrangement, reserve).ok_or_else(
+            || {
+                Error::Refused(
+                    "another version of lockstep made this plan, so make a `change` first".into(),
+                )
+            },
+        )
     }
 
     /// The controllers that need drivers beside them: those with a sensor, or with a stream that has a safe value.

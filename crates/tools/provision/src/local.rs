@@ -65,7 +65,7 @@ impl Origin {
     }
 
     pub fn has_options(&self, options: &Options) -> bool {
-        self.options == Self::describe(options)
+        self.options().as_ref() == Some(options)
     }
 
     pub fn options(&self) -> Option<Options> {

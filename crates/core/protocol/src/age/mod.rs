@@ -21,6 +21,8 @@ pub(crate) use thaw::Leads;
 
 use core::time::Duration;
 
+/// The time of a tick at the full rate.
+pub(crate) const TICK_MS: i64 = 20;
 /// A row is dated a second time only if that gains more than this.
 pub(crate) const WORTH_TELLING_MS: i64 = 20;
 
@@ -41,6 +43,18 @@ impl Stamp {
     #[inline]
     pub fn earlier_by(self, ms: i64) -> Self {
         Self(self.0.saturating_sub(ms))
+    }
+
+    /// An unknown one stays so.
+    #[inline(always)]
+    pub fn later_by(self, ms: i64) -> Self {
+        if self == Self::UNKNOWN { self } else { Self(self.0.saturating_add(ms)) }
+    }
+
+    /// `None` unless both are known.
+    #[inline]
+    pub fn ms_after(self, other: Self) -> Option<i64> {
+        (self.min(other) > Self::UNKNOWN).then(|| self.0.saturating_sub(other.0))
     }
 
     /// `None` if it is unknown, or before the clock began.

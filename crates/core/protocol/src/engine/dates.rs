@@ -8,8 +8,8 @@ use crate::ring::Tick;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-/// How many of a buffer's last rows are dated a second time. It covers a window and a lead.
-pub const DATED_ROWS: Tick = 20;
+/// How many of a buffer's last rows are dated a second time. It covers a window with its reserve, and a lead.
+pub const DATED_ROWS: Tick = 28;
 
 impl Engine {
     /// Dates the inputs that are to be replayed. It takes the records that follow the restored snapshot.

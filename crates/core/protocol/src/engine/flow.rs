@@ -5,6 +5,7 @@
 //!   may forget   consumer has            window ends     ride-through ends
 //! ```
 
+use super::bucket::Bucket;
 use super::ride::Ride;
 use super::surplus::{Consumer, Spare};
 use super::{Engine, Source};
@@ -16,6 +17,7 @@ use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
 use core::ops::Range;
+use core::time::Duration;
 use machine::program::{self, BufferRef, Pacing, Program};
 use port::cache::warm;
 use smallvec::SmallVec;
@@ -55,12 +57,17 @@ pub struct Flow {
     pub streams: SmallVec<[usize; 2]>,
     /// Rows that a shadow keeps, to compare with its home's.
     tether: Tick,
-    /// A token bucket: each trigger earns one, and a row costs those of a tick.
-    tokens: u32,
+    bucket: Bucket,
     /// Whether it has made a row at this trigger.
-    has_fired: bool,
+    pub has_fired: bool,
+    /// Whether it is a sensor that [keeps level](super::level).
+    pub keeps_level: bool,
     /// Rows below were made by this very buffer before a restart, and are made again unpaced.
     replay_to: Tick,
+    /// Rows below were made before the last entry that this boot found in its log.
+    logged_to: Tick,
+    /// What its first trigger is to earn, if that log has rows of it.
+    inherited: Option<u32>,
     /// The least `due` of its consumers. It is never a guess, and never moves back.
     due: Tick,
     ride: Ride,
@@ -68,8 +75,6 @@ pub struct Flow {
     is_unpaced: bool,
     /// For a passage, what its own consumers had at the last trigger.
     spare: Spare,
-    /// Tokens that a sensor is to go without.
-    forgone: u32,
     /// The first row for which it waits for another output of its [trunk](super::trunks), and that one's buffer.
     pub tie: Option<(Tick, usize)>,
 }
@@ -119,6 +124,7 @@ impl Flow {
                 is_raced: to.is_raced,
             };
             flows[index].exports = buffer.exports.iter().map(export).collect();
+            flows[index].keeps_level = !buffer.source.follows().is_empty();
             let program::Source::Stage(stage) = &buffer.source else { continue };
             let tethers = stage.reads.iter().filter(|read| !read.compares.is_empty());
             flows[index].tether = tethers.map(|read| read.delay).max().unwrap_or(0).into();
@@ -136,33 +142,35 @@ impl Flow {
         warm(&self.exports);
     }
 
-    pub fn earn(&mut self, tokens: u32, pacing: &Pacing) {
+    /// Returns the triggers that count for it.
+    pub fn earn(&mut self, triggers: u32, pacing: &Pacing) -> u32 {
         self.has_fired = false;
-        self.ride.wait(tokens, pacing);
-        let forgone = self.forgone.min(tokens);
-        self.forgone -= forgone;
-        self.tokens = self
-            .tokens
-            .saturating_add(tokens - forgone)
-            .min(pacing.burst * pacing.triggers_per_tick);
+        self.ride.wait(triggers, pacing);
+        let triggers = self.inherited.take().unwrap_or(triggers);
+        self.bucket.earn(triggers, pacing);
+        triggers
     }
 
     pub fn may_fire(&self, tick: Tick, pacing: &Pacing) -> bool {
-        self.was_made(tick) || self.is_unpaced || self.tokens >= pacing.triggers_per_tick
+        self.was_made(tick) || self.is_unpaced || self.bucket.has_a_tick(pacing)
     }
 
     pub fn spend(&mut self, tick: Tick, pacing: &Pacing) {
         assert!(self.may_fire(tick, pacing), "a new row costs a tick's tokens");
         self.has_fired = true;
-        // What was earned while another boot made these rows, that boot has spent.
-        self.tokens = match self.was_made(tick) {
-            true => self.tokens.min(1),
-            false => self.tokens.saturating_sub(pacing.triggers_per_tick),
-        };
+        if !self.was_made(tick) {
+            self.bucket.spend(pacing);
+        } else if tick >= self.logged_to {
+            self.bucket.forfeit();
+        }
     }
 
     pub fn skip_a_tick(&mut self, pacing: &Pacing) {
-        (self.tokens, self.forgone) = (0, pacing.triggers_per_tick);
+        self.skip(1, pacing);
+    }
+
+    pub fn skip(&mut self, ticks: u32, pacing: &Pacing) {
+        self.bucket.skip(ticks, pacing);
     }
 
     /// For a buffer that is to fall back, and has just made these rows. Returns whether it skips a tick's time now.
@@ -177,7 +185,7 @@ impl Flow {
 
     /// At a plan's first tick, no buffer has any lead.
     pub fn begin_at(&mut self, first: Tick) {
-        self.due = first;
+        (self.due, self.logged_to) = (first, first);
     }
 
     /// Starts from what `head` proves: no buffer has ever been more than a lead past its `due`.
@@ -208,6 +216,19 @@ impl Flow {
 }
 
 impl Engine {
+    /// Lets its buffers make up the ticks for which the log had stood still before this boot. Call it once the log has been
+    /// replayed, and before any neighbour is heard.
+    pub fn inherit(&mut self, silence: Duration) {
+        while self.pass_replays_upstream() {}
+        let earned = Bucket::earned_in(silence, &self.pacing);
+        for &buffer in &self.makers {
+            let (made, flow) = (self.made(buffer), &mut self.flows[buffer]);
+            // The silence says nothing of when an earlier plan made its last row.
+            flow.inherited =
+                (made > core::mem::replace(&mut flow.logged_to, made)).then_some(earned);
+        }
+    }
+
     /// Takes the latest sample of a mirror's acknowledgement.
     #[inline]
     pub fn acknowledged(&mut self, buffer: usize, export: usize, ack: Ack) {
@@ -302,13 +323,12 @@ impl Engine {
             let (mut remote, mut local) = (Spare::MOST, Spare::MOST);
             for sensor in self.surplus.groups[group].sensors.iter().map(|&it| it as usize) {
                 remote = remote.min(self.remote_spare(sensor));
-                let lead = self.is_ahead_of_level(sensor).into();
                 for reader in &self.readers[sensor] {
                     // What other controllers wait for must not wait for a commit here, so that takes one row.
                     let is_awaited = reader.kind == Consumer::Passage || self.surplus.has_shadows;
                     let least = if is_awaited { &mut remote } else { &mut local };
                     let spare = self.spare_of(sensor, reader, is_awaited.into());
-                    *least = spare.at_least(lead).min(*least);
+                    *least = spare.min(*least);
                 }
             }
             self.surplus.groups[group].measure(remote, local);
@@ -338,14 +358,6 @@ impl Engine {
             .iter()
             .map(|it| self.spare_of(buffer, it, 0))
             .fold(Spare::MOST, Spare::min)
-            .at_least(self.is_ahead_of_level(buffer).into())
-    }
-
-    /// Whether it has [levellers](Consumer::Leveller), and a row waits at each.
-    #[inline(always)]
-    fn is_ahead_of_level(&self, buffer: usize) -> bool {
-        let levellers = self.readers[buffer].iter().filter(|it| it.kind == Consumer::Leveller);
-        levellers.map(|it| self.next_row(it)).max().is_some_and(|it| it < self.rings[buffer].head())
     }
 
     /// The rows that wait for a reader, but for some that it `needs`.

@@ -6,12 +6,14 @@
 //! - A row is forgotten only when no reader, stream or committed remote snapshot can need it.
 
 mod base;
+mod bucket;
 mod cadence;
 mod commands;
 mod dates;
 mod digests;
 mod extent;
 mod flow;
+mod level;
 mod report;
 mod retrace;
 mod ride;
@@ -50,6 +52,7 @@ use commands::Commands;
 use core::slice::from_ref;
 use core::time::Duration;
 use flow::{Flow, Reader};
+use level::Level;
 use machine::program::{self, BufferRef, Pacing, Program};
 use machine::{Registers, Value};
 use port::cache::warm;
@@ -97,6 +100,7 @@ pub struct Engine {
     scans: Scans,
     trunks: Vec<Vec<trunks::Member>>,
     surplus: Surplus,
+    levels: Box<[Level]>,
     reads_few_neighbours: bool,
     commands: Commands,
     registers: Registers,
@@ -138,7 +142,7 @@ struct Mirror {
 impl Engine {
     pub fn new(controller: u32, program: &Program, tick_limit: Option<u64>) -> Self {
         let source = |buffer: &program::Buffer| match &buffer.source {
-            &program::Source::Sensor { input, zero } => {
+            &program::Source::Sensor { input, zero, .. } => {
                 Source::Sensor(Box::new(Sensor::new(input, zero, buffer.capacity)))
             }
             program::Source::Stage(stage) => Source::Stage(Box::new(Stage::new(stage))),
@@ -178,6 +182,7 @@ impl Engine {
             scans: Scans::default(),
             trunks: Vec::new(),
             surplus: Surplus::new(program, &consumers),
+            levels: Level::of_each_region(program),
             reads_few_neighbours: flow::reads_few_neighbours(program),
             commands: Commands::new(),
             awaited: vec![NO_ROW; sources.len()].into(),
@@ -229,7 +234,7 @@ impl Engine {
     }
 
     /// Takes in the commit index, and gives each token bucket a token for each trigger that the timer
-    /// has counted since the last call. Any before the first call may have been another boot's.
+    /// has counted since the last call. Before the first call, only those of [a silence](Self::inherit) count.
     #[inline]
     pub fn begin_trigger(&mut self, log: &Appender, count: u64, now: Duration) {
         self.commands.begin_trigger(log, core::mem::replace(&mut self.now, now));
@@ -240,10 +245,11 @@ impl Engine {
         let excess = self.commit_time.excess().min(slowest_commit - commit);
         self.stretch = excess.div_ceil(triggers_per_tick).into();
         self.drain_surplus();
+        self.keep_level();
         self.hold_trunks();
         for maker in 0..self.makers.len() {
             let buffer = self.makers[maker];
-            self.flows[buffer].earn(tokens, &self.pacing);
+            let tokens = self.flows[buffer].earn(tokens, &self.pacing);
             self.keep_cadence(buffer, tokens);
             if let Source::Sensor(sensor) = &mut self.sources[buffer] {
                 sensor.commit(log.committed());
@@ -346,8 +352,11 @@ impl Engine {
                 // The lag is that of the present offer, and says nothing of a row from the log.
                 let lag_ms = sensor.lag_ms.filter(|_| sensor.backlog.is_empty()).unwrap_or(0);
                 let stamps = Stamps::lagging(read_at.map_or(Stamp::UNKNOWN, Stamp::at), lag_ms);
+                let is_level = self.flows[buffer].keeps_level && sensor.backlog.is_empty();
+                let youngest = if is_level { Stamp::at(self.now) } else { Stamp::UNKNOWN };
                 let value = sensor.latch((head, stamps.oldest), command, log);
-                self.rings.push_labelled(buffer, Label { stamps, needs: sensor.needs() })[0] =
+                self.rings
+                    .push_labelled(buffer, Label { stamps, youngest, needs: sensor.needs() })[0] =
                     value;
             }
             Source::Stage(stage) => {

@@ -2,6 +2,7 @@
 
 use super::DATED_ROWS;
 use super::cadence::Cadence;
+use super::level::PRE_MS;
 use crate::age::{Stamp, Stamps};
 use crate::ring::{Label, Rings, Tick};
 use alloc::boxed::Box;
@@ -135,7 +136,7 @@ impl Stage {
             }
         }
         let first_load = self.routine.begin(registers);
-        let (mut loaded, mut stamps) = (0, Stamps::of(now));
+        let (mut loaded, mut stamps, mut youngest) = (0, Stamps::of(now), Stamp::UNKNOWN);
         for (index, read) in self.reads.iter().enumerate() {
             let columns = &self.columns[loaded..][..read.loads as usize];
             let row = tick - Tick::from(read.delay);
@@ -151,8 +152,14 @@ impl Stage {
                 self.needs = self.needs.max(label.needs);
                 match read.delay {
                     _ if columns.is_empty() => {}
-                    0 => stamps.include(label.stamps),
-                    1 => stamps.include_previous(label.stamps.same_tick),
+                    0 => {
+                        stamps.include(label.stamps);
+                        youngest = youngest.max(label.youngest);
+                    }
+                    1 => {
+                        stamps.include_previous(label.stamps.same_tick);
+                        youngest = youngest.max(label.youngest.later_by(PRE_MS));
+                    }
                     _ => {}
                 }
                 registers.load(first_load + loaded, columns.iter().map(|&it| values[it as usize]));
@@ -163,8 +170,10 @@ impl Stage {
             let previous = core::mem::replace(previous, stamps.same_tick);
             stamps.include_previous(if tick > 0 { previous } else { now });
         }
-        self.routine
-            .finish(registers, rings.push_labelled(own, Label { stamps, needs: self.needs }));
+        self.routine.finish(
+            registers,
+            rings.push_labelled(own, Label { stamps, youngest, needs: self.needs }),
+        );
         true
     }
 

@@ -16,6 +16,8 @@ use machine::program::{Program, Source};
 /// For how many rows in succession every consumer must have had one to spare, two, or three. A reader of many sensors
 /// is often a tick late for one of them, and all others then seem early. Less patience would make them all fall back again and again.
 const PATIENCE: [u32; MOST_ROWS as usize] = [40, 12, 6];
+/// The same for sensors that [keep level](super::level). Those need only give way to a queue that no stage beside a sensor sees.
+const LEVEL_PATIENCE: [u32; MOST_ROWS as usize] = [u32::MAX, u32::MAX, 100];
 const MOST_ROWS: u8 = 3;
 
 /// The rows that wait for a buffer's most urgent consumer. Those that pass values on come before all others.
@@ -43,11 +45,6 @@ impl Spare {
     }
 
     #[inline]
-    pub fn at_least(self, rows: u8) -> Self {
-        Self { rows: self.rows.max(rows), ..self }
-    }
-
-    #[inline]
     pub fn plus(self, rows: Tick) -> Self {
         Self { rows: (Tick::from(self.rows) + rows.max(0)).min(MOST_ROWS.into()) as u8, ..self }
     }
@@ -60,9 +57,6 @@ pub enum Consumer {
     Final,
     /// It only repeats rows, or reads only this controller's sensors. Its own consumers' queues count too.
     Passage,
-    /// It only waits for all the sensors of a core. A sensor that has a row there is ahead of the slowest, and has
-    /// that row to spare however soon the others use it (journal/levellers.md).
-    Leveller,
     Other,
 }
 
@@ -75,11 +69,7 @@ impl Consumer {
         };
         let reads = |buffer| stage(buffer).into_iter().flat_map(|it| &it.reads);
         let is_exported = |&buffer: &usize| !program.buffers[buffer].exports.is_empty();
-        let unread = |buffer| match stage(buffer) {
-            Some(it) if it.is_repeater() && it.row.is_empty() => Self::Leveller,
-            _ => Self::Final,
-        };
-        let mut kinds = Vec::from_iter((0..program.buffers.len()).map(unread));
+        let mut kinds = alloc::vec![Self::Final; program.buffers.len()];
         let mut found = Vec::from_iter((0..kinds.len()).filter(is_exported));
         while let Some(buffer) = found.pop() {
             if kinds[buffer] == Self::Final {
@@ -99,7 +89,6 @@ impl Consumer {
     pub fn spare(self, rows: Tick, onward: impl FnOnce() -> Spare) -> Spare {
         match self {
             Self::Passage => onward(),
-            Self::Leveller => Spare::MOST,
             _ => Spare { is_final: self == Self::Final, rows: 0 },
         }
         .plus(rows)
@@ -124,6 +113,8 @@ pub struct Group {
     pub is_scanned: bool,
     /// What they had to spare at the last trigger.
     pub spare: Spare,
+    /// Whether they [keep level](super::level).
+    is_level: bool,
     counts: [u32; MOST_ROWS as usize],
 }
 
@@ -149,7 +140,9 @@ impl Surplus {
         let mut groups = BTreeMap::<usize, Group>::new();
         for (buffer, it) in program.buffers.iter().enumerate() {
             if matches!(it.source, Source::Sensor { .. }) && is_awaited[buffer] {
-                groups.entry(leader(&mut leaders, buffer)).or_default().sensors.push(buffer as u32);
+                let group = groups.entry(leader(&mut leaders, buffer)).or_default();
+                group.sensors.push(buffer as u32);
+                group.is_level = !it.source.follows().is_empty();
             }
         }
         let mut passages = Box::from_iter(stages.map(|it| it.0).filter(is_passage));
@@ -180,10 +173,11 @@ impl Group {
     #[inline]
     pub fn note(&mut self, Spare { rows, .. }: Spare) -> bool {
         for (count, least) in self.counts.iter_mut().zip(1..) {
-            *count = if rows >= least { *count + 1 } else { 0 };
+            *count = if rows >= least { count.saturating_add(1) } else { 0 };
         }
+        let patience = if self.is_level { LEVEL_PATIENCE } else { PATIENCE };
         let has_lasted =
-            self.counts.iter().zip(PATIENCE).any(|(&count, patience)| count >= patience);
+            self.counts.iter().zip(patience).any(|(&count, patience)| count >= patience);
         if has_lasted {
             self.counts = [0; _];
         }

@@ -2,18 +2,18 @@
 //! run of rows ends with their stamps, already on the reader's clock.
 //!
 //! ```text
-//!   | count | gap, step | gap, step | ..        the newest row first
+//!   | count | gap, step, spread | gap, step, spread | ..        the newest row first
 //! ```
 //!
 //! `step` leads to the row's `same_tick` from the one before in the cell, and `gap` from there to
-//! its `oldest`. A row that there is no room for has no known age.
+//! its `oldest`. `spread` leads from there to its `youngest`, or is zero if that is unknown. A row that there is no room for has no known age.
 //!
 //! Rows do not wait for the roll call that a new reader's clock needs. Their stamps follow them, in the next few cells.
 
 use super::{ExportAt, Links};
 use crate::age::{Arrival, Code, Dial, Echo, HORIZON_MS, Peer, Slips, Stamp, Stamps};
 use crate::entry::LogAges;
-use crate::ring::{Rings, Tick};
+use crate::ring::{Label, Rings, Tick};
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -25,11 +25,11 @@ use port::cache::warm;
 
 /// A code has 48 bits.
 pub const CLOCK_BYTES: usize = 7;
-/// The least room for the stamps of a run: about ten rows.
+/// The least room for the stamps of a run: about seven rows.
 pub const STAMPS_BYTES: usize = 40;
 /// At so many triggers the late stamps are shown, since a reader may miss a cell.
 const REPEATS: u8 = 3;
-const LONGEST_ROW: usize = 4 + 8;
+const LONGEST_ROW: usize = 4 + 8 + 3;
 /// In place of a gap, which is never negative.
 const NO_STAMPS: u32 = 0;
 const NO_OLDEST: u32 = 1;
@@ -232,7 +232,8 @@ impl LinkAges {
                     break;
                 }
                 count += 1;
-                let Stamps { same_tick, oldest } = rings.stamps(buffer, tick);
+                let Label { stamps: Stamps { same_tick, oldest }, youngest, .. } =
+                    rings.any_label(buffer, tick);
                 let Some(code) = way.code(same_tick) else {
                     out.put(NO_STAMPS);
                     continue;
@@ -240,6 +241,8 @@ impl LinkAges {
                 let gap = way.code(oldest).map(|it| code - it).filter(|&gap| gap < HORIZON_MS);
                 out.put(gap.map_or(NO_OLDEST, |gap| NO_GAP + gap as u32));
                 out.put(code - core::mem::replace(last, code));
+                let spread = youngest.ms_after(same_tick).and_then(|it| i16::try_from(it).ok());
+                out.put(spread.map_or(0, |it| if it == 0 { -1 } else { Code::from(it) }));
             }
         }
         out.bytes[count_at] = count;
@@ -264,8 +267,12 @@ impl LinkAges {
             let stamp = |gap: u32| self.dial.stamp(*last - Code::from(gap), self.now);
             let oldest = gap.checked_sub(NO_GAP).map_or(Stamp::UNKNOWN, stamp);
             let stamps = Stamps { same_tick: stamp(0), oldest };
+            let youngest = match bytes.number()? {
+                0 => Stamp::UNKNOWN,
+                spread => stamps.same_tick.later_by(spread),
+            };
             match taken.contains(&tick) {
-                true => rings.restamp(mirror, tick, stamps),
+                true => rings.restamp(mirror, tick, stamps, youngest),
                 false => rings.stamp_late(mirror, tick, stamps),
             }
         }

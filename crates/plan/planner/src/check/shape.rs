@@ -23,10 +23,13 @@ pub(super) fn check(graph: &Graph, placed: &Placement, cluster: Cluster) -> Resu
     for (at, buffer) in cluster.buffers() {
         let is_mirror = matches!(buffer.source, Source::Mirror(_));
         require(!is_mirror || read.contains(&at), at, "a mirror has no reader")?;
-        if let Source::Sensor { input, zero } = buffer.source {
+        if let Source::Sensor { input, zero, ref follows } = buffer.source {
             let column = graph.inputs.get(input as usize).map(|input| &input.column);
             let is_right = column.is_some_and(|column| column.kind.zero() == zero);
             require(is_right && buffer.width == 1, at, "it is no input of the model")?;
+            let source = |buffer| cluster.get(BufferRef { buffer, ..at }).map(|it| &it.source);
+            let are_stages = follows.iter().all(|&it| matches!(source(it), Some(Source::Stage(_))));
+            require(are_stages, at, "it follows what is no stage")?;
             sensors.push((input, at.controller));
         }
     }

@@ -162,7 +162,9 @@ impl<'a> Emitter<'a> {
         }
         let source = match self.stages.body(id).sensor {
             Some(input) => {
-                Source::Sensor { input, zero: graph.inputs[input as usize].column.kind.zero() }
+                let zero = graph.inputs[input as usize].column.kind.zero();
+                let follows = stage.follows.iter().map(|&it| self.own_buffer(it).buffer);
+                Source::Sensor { input, zero, follows: follows.collect() }
             }
             None => Source::Stage(code::compile(self, id)),
         };

@@ -41,7 +41,7 @@ impl Surplus {
             Consumer {
                 controller: stage.controller,
                 scan: *scans.entry((stage.controller, regions[id as usize])).or_insert(unused),
-                is_sensor: stages.is_sensor(id),
+                is_sensor: stages.is_sensor(id) && stage.follows.is_empty(),
                 is_shadow: stages.is_shadow(id),
                 is_awaited,
                 is_passage: stage.is_repeater || stages.follows_own_sensors(id),

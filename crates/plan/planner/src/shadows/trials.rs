@@ -4,6 +4,7 @@
 use super::layout::Layout;
 use super::{Choice, RECIPES, Recipe};
 use crate::cost::Load;
+use crate::hosts::Host;
 use crate::stages::StageGraph;
 use crate::{Options, predict, windows};
 use rayon::prelude::*;
@@ -85,7 +86,7 @@ pub fn choose(layout: &Layout, options: &Options) -> Vec<Choice> {
     let mut seen = FxHashSet::from_iter([FxBuildHasher.hash_one(&plain.stages)]);
     let mut best = trials.run(trials.candidate(&none, plain), None).expect("nothing is better yet");
 
-    let has_small_hosts = layout.homes.hosts.hosts.iter().any(|it| it.lateness_ms() > 0.5);
+    let has_small_hosts = layout.homes.hosts.hosts.iter().any(Host::is_small);
     let mut tried = 0;
     for (round, recipes) in RECIPES.into_iter().enumerate() {
         let vary = |change: &dyn Fn(usize, &Outcome) -> Option<Choice>| {

@@ -4,8 +4,8 @@
 //! enough when the reader's acknowledgement gets back before that schedule needs the room, so no
 //! acknowledgement is on a critical cycle. Any more than that only makes values older.
 
-pub mod levellers;
 pub mod offsets;
+pub mod reserve;
 mod throttles;
 
 use crate::cost::MOST_GATED_READERS;

@@ -164,16 +164,3 @@ fn cycles_with_copied_logic_compute_the_graph_and_wait_no_sooner_than_it_does() 
     let with_copies = (0..500).into_par_iter().filter(|&seed| check(seed) > 0).count();
     assert!(with_copies > 100, "{with_copies}");
 }
-
-/// Round a ring whose delays are bunched, each core needs its sensors later than the one before.
-#[test]
-fn cores_get_levellers_only_where_all_sensors_can_latch_together() {
-    let recipe = Recipe { core: 35, with_halo: 100, replicas: 1, at_bridges: 1, of_hubs: 0 };
-    let levellers = |kind| {
-        let stages = plan(&railway(kind, 90, 1), 10, Some(recipe)).stages;
-        assert!(stages.pairs().all(|(from, _)| !stages.is_leveller(from)));
-        stages.ids().filter(|&it| stages.is_leveller(it)).count()
-    };
-    assert!(levellers(Kind::Line) >= 6);
-    assert_eq!(levellers(Kind::BunchedRing), 0);
-}

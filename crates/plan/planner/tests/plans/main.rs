@@ -6,6 +6,7 @@ mod costs;
 mod gatherers;
 mod models;
 mod railways;
+mod reserve;
 mod routes;
 mod support;
 mod tangles;

@@ -108,5 +108,6 @@ fn options(random: &mut SmallRng) -> Options {
         shadow_budget: None,
         reaction_ms: pick(random, &[1, 150]),
         shadow_recipe: pick(random, &recipes).map(recipe),
+        reserve: Options::default().reserve,
     }
 }

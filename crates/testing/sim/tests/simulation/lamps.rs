@@ -207,7 +207,10 @@ fn the_first_value_that_a_new_leader_saves_lights_the_lamp_however_long_the_time
             let Gateway { driver, lamp, .. } = station.gateways[1 - leader].as_ref()?;
             lamp.value(driver.clock(station.cluster.now_ns()))
         });
-        assert!(lit.unwrap().tick <= first, "seed {seed}: {lit:?} after {first} ticks");
+        // A new leader makes up several ticks at its first trigger.
+        let (made_ns, tick) = (station.cluster.saved().made_ns(0), lit.unwrap().tick);
+        let is_first = tick <= first || made_ns[tick as usize] == made_ns[first as usize];
+        assert!(is_first, "seed {seed}: {lit:?} after {first} ticks");
     }
 }
 

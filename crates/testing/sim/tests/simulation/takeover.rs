@@ -47,6 +47,24 @@ fn with_no_jitter_no_start_in_a_ring_leaves_a_gap_over_70_ms() {
 }
 
 #[test]
+fn the_streams_make_up_some_of_the_ticks_that_a_takeover_has_cost() {
+    let mut hosts = hosts(Kind::Line);
+    for host in 0..hosts.count {
+        let ticks = |hosts: &Hosts| {
+            hosts.cluster.saved().outputs.iter().map(|it| it.times_ns.len() as u64).min().unwrap()
+        };
+        let (from_ns, before) = (hosts.cluster.now_ns(), ticks(&hosts));
+        let gap_ms = hosts.gap_after(|it| it.kill(host)).unwrap();
+        let spent_ms = (hosts.cluster.now_ns() - from_ns) / MILLISECOND;
+        let lost_ms = spent_ms.saturating_sub(20 * (ticks(&hosts) - before));
+        assert!(lost_ms + 40 <= gap_ms, "{lost_ms} ms are lost to a gap of {gap_ms} ms");
+        hosts.gap_after(|it| it.start(host)).unwrap();
+        hosts.gap_after(|it| it.fail_back(host)).unwrap();
+    }
+    hosts.check().unwrap();
+}
+
+#[test]
 fn a_leader_that_wakes_holds_nobody_back() {
     let mut hosts = hosts(Kind::Junctions);
     let paused = hosts.nodes(1);

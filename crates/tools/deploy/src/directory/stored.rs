@@ -38,6 +38,17 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes.get(HEADER as usize..)?).ok()
 }
 
+/// The same for a value that has had its first field only `since` some format. That of an earlier one is `first`.
+pub fn decode_with_first<T: DeserializeOwned>(
+    bytes: &[u8],
+    (since, first): (u32, impl Serialize),
+) -> Option<T> {
+    match u32::from_le_bytes(*bytes.first_chunk()?) < since {
+        true => decode(&[&encode(&first), bytes.get(HEADER as usize..)?].concat()),
+        false => decode(bytes),
+    }
+}
+
 pub fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
     net::files::write_private(path, &encode(value)).at(path)
 }
