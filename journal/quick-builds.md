@@ -21,6 +21,8 @@ That feature was also a trap. `cargo build --release --workspace` turned it on i
 
 A plain `cargo build` has no dev-dependencies, so the alias `cargo programs` names an example to turn them on.
 
+Do not copy a build folder from one checkout to another. The fingerprints of channel B name their sources by absolute paths, so an edit then reaches only channel A.
+
 ## The result
 
 A first build is no quicker: 34 CPU-minutes, now with the benchmark and the simulator. It is only made once.
