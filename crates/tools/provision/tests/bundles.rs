@@ -10,7 +10,6 @@ use std::fmt::Write;
 use std::fs;
 use std::path::Path;
 use tempfile::TempDir;
-use xxhash_rust::xxh3::xxh3_64;
 
 const PER_HOST: u32 = 60;
 
@@ -103,7 +102,7 @@ fn mutated(whole: &[u8], random: &mut StdRng) -> Vec<u8> {
 
 /// A binary file with its checksum made right again, so that the decoder behind it is reached.
 fn resealed(mut bytes: Vec<u8>) -> Vec<u8> {
-    let checksum = xxh3_64(&bytes[12..]);
+    let checksum = deploy::stored::checksum(bytes[0].into(), &bytes[12..]);
     bytes[4..12].copy_from_slice(&checksum.to_le_bytes());
     bytes
 }
