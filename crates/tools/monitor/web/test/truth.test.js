@@ -122,7 +122,8 @@ test("a value is marked as a substitute by its own tick, and not by the last fra
     await route.fulfill({ json: { ...frame, substituted: ["Track"] } });
   });
   const { stdin } = station.start("field --dir run").child;
-  const scans = setInterval(() => stdin.write('{"Track": false}\n'), 10);
+  const bootMs = () => Math.round(1000 * parseFloat(readFileSync("/proc/uptime", "utf8")));
+  const scans = setInterval(() => stdin.write(`{"@taken_ms": ${bootMs()}, "Track": false}\n`), 10);
   try {
     await row(page, "Track", ":not(.substituted)")
       .filter({ hasText: /^Trackfalse$/ })
