@@ -45,6 +45,7 @@ outdated, with the test that keeps its scenario.
 | [levellers](levellers.md) | Why does a line grow old with time, and what keeps its sensors level? |
 | [reserve](reserve.md) | How does a late delivery cost no tick, without making values old? |
 | [creeping-ages](creeping-ages.md) | Why did stated ages rise for as long as a deployment ran? |
+| [wide-rows-to-many](wide-rows-to-many.md) | Why is one wide row slow to send to many readers? |
 | [inherited-ticks](inherited-ticks.md) | How may a takeover make up its ticks, without making a timer run fast? |
 | [gatherers](gatherers.md) | How are the lamps at a junction kept off slow routes? |
 | [direct-cores](direct-cores.md) | Which routes does a large core's traffic take? |

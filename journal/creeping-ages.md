@@ -23,3 +23,5 @@ Old readings would then pay every slip since the boot, so a leaky bucket gives a
 | In a day, now | under 13 ms | under 13 ms |
 
 Six kept slips, or other weights, did not bring the second row under 11 ms, and left readings of 5 s paying 50 to 250.
+
+With the fix, the same simulated `junctions` has a median of 102 ms and a p99 of 121 after 240 s. No run of 30 minutes on real processes has been made.

@@ -26,6 +26,17 @@ Real code, with 210 controllers on 21 hosts, for 25 s of the stalls that were re
 
 **`stations` had more falls than with narrow windows.** Its ages are near the limit anyway, and a stall that is longer than a bucket leaves a queue in the reserve.
 
+At the full size of 640 controllers on 63 hosts, for 20 s, with the constants as chosen. The last two rows also have leads that leave late hosts, and takeovers that make up their ticks.
+
+| | `junctions` | `stations` | `line` |
+|---|---|---|---|
+| `f04df5c6` | 44.4, 431, 641, 6,844 | 40.9, 501, 772, 19,717 | 47.8, 167, 379, 49 |
+| `--reserve 0` | 47.9, 351, 575, 2,135 | 47.5, 365, 781, 3,187 | not run |
+| The reserve, levelling and draining | 48.5, 307, 510, 273 | 48.2, 369, 770, 3,250 | 49.1, 145, 300, 2 |
+
+On 63 real machines of a bad rental, `junctions` had a median age of about 350 ms for the 26 s in which it held 47 to 49 Hz, against a planned 344. In later seconds, fsyncs of up to 576 ms held it to 44 Hz or less.
+Its true reaction then rose from about 190 ms to between 300 and 480, which is what a full reserve would do, and most lamps fell. It was back within two seconds at the full rate. **A railway that is held under its rate for seconds has older values with a reserve than without** (argued).
+
 ## The constants
 
 Times only. A cell has the rate, the median age and the falls a minute. One seed in three has most of the falls of `junctions`, so differences under a factor of two mean little.
@@ -55,6 +66,8 @@ Nearly every change moves along one line, on which 0.1 Hz buys about 5 ms. Only 
 - **Draining** gains nothing under steady stalls, where the next stall empties a queue. It stays because nothing else would empty one in calm running.
 - **Just in time** stays for three rows and 100 ticks. It is the only rule that sees the queue before a slow cycle, or before a centre with no sensor, and it can cost 1% at most.
 
+After every link had been cut for 0.7 s, the median age of a small `junctions` took 8 s to come within 25 ms of its calm figure. In `stations`, five lamps of 48 fell a second time while the reserve drained.
+
 ## Where a reserve does harm
 
 We first gave one to every region. Real code, in calm running. A cell has the age's median and p99, and the reaction's.
@@ -77,3 +90,9 @@ Levellers changed nothing on the large hosts that stay narrow, in the two kinds 
 A sensor names the stages that it follows, since ticks of two regions say nothing of each other. That is a new variant in the stored program, so earlier programs decode as they are.
 The planner still chooses shadows with narrow windows. The prediction only stops such sensors from falling back. On loaded machines, the p99 of five kinds was 0.90 to 1.05 of the planned age. On milder ones it is now about 0.8, since the plan still allows for a stall of 35 ms.
 Starting the predicted stages earlier, as draining would, changed no figure.
+
+## Unfinished
+
+- `stations` stays under 48.5 Hz on the recorded stalls, and the reserve ends none of its falls. [The real runs](stalls-at-three-sites.md) miss that rate too. A smaller reserve has not been tried on real machines.
+- Reaction has been compared only in the simulator, on up to 130 controllers in calm running. Its p99 was up to 13 ms worse for a small `junctions` while the lead was 30 ms, and that size was not run again.
+- Making up a takeover's ticks has no figure of its own at full size.

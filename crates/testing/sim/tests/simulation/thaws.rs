@@ -250,7 +250,7 @@ fn the_readings_that_wait_in_a_log_keep_their_ages_through_a_takeover() {
         let ages = &cluster.saved().outputs[1].ages[saved..];
         // The reader fires at three triggers while its clock is heard, the roll is called, and the ages come back.
         let triggers = cluster.saved().made_ns(1)[saved..].chunk_by(|a, b| a == b);
-        let undated = triggers.take(3).map(<[_]>::len).sum();
+        let undated = triggers.take(3).map(<[_]>::len).sum::<usize>().min(6);
         assert!(ages[undated..].iter().all(|it| it.age_ms.is_some()), "seed {seed}: {ages:?}");
     }
 }

@@ -1,0 +1,21 @@
+# One wide row for many readers
+
+## Problem
+
+A controller that sends a row of 1,000 values to 200 others makes 33 to 38 Hz, where `plan` says 50. Such a row is 42 runs. The memo that lets mirrors share an encoded run leaves wide rows out, so each run is compared and encoded again for every reader.
+
+## What was tried
+
+We let the memo keep wide runs too, with whether the first row builds on the one before as a part of its key. These are two spans of 3 s on a busy machine, in development builds an hour apart, with 50 readers and a row that seldom changes.
+
+| us a trigger | The sender | One reader, which the change does not touch |
+|---|---|---|
+| Before | 2,964 and 3,073 | 402 and 389 |
+| With the memo | 1,472 and 1,822 | 278 and 293 |
+
+The reader's fall shows how much is noise, so the gain may be only a quarter. **The change is not in use**, since the fault tests have not been run on it. Each run's stamps are still translated for each reader, and 200 readers have not been tried.
+
+## The planner's prices
+
+`plan` has given 9% of a core to a controller that took 55%. That one is a chain of products and remainders, which are priced like a sum, although channel B multiplies bit by bit.
+In a development build, a chain of sums cost 32 to 51 ns an element, and one with a product, a remainder or a quotient as well 68 to 89. Those builds slow every operation down for the tests of faults, so no price was changed. It needs a release build on an idle machine.
