@@ -109,6 +109,7 @@ outdated, with the test that keeps its scenario.
 | [counted-trains](counted-trains.md) | How is each train latched once, with no clocks compared? |
 | [timed-scans](timed-scans.md) | What replaced the guesses at a line's age, and at the trains of a move? |
 | [links-by-ticks](links-by-ticks.md) | Why does a link need no second source? |
+| [waking-drivers](waking-drivers.md) | What does a driver save if the medium wakes it? (unfinished) |
 | [commands-now-or-never](commands-now-or-never.md) | How is a command kept from outliving its client? |
 | [safe-values-and-assumptions](safe-values-and-assumptions.md) | Can safe values beside readings break what the proof assumed? |
 | [two-channels-in-drivers](two-channels-in-drivers.md) | How far can software protect a driver from a bad bit? |
