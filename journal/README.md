@@ -141,6 +141,8 @@ outdated, with the test that keeps its scenario.
 | [group-commit](group-commit.md) | Why is there a journal in front of redb? |
 | [commits-of-one-page](commits-of-one-page.md) | How does a recorder write a quarter as much? |
 | [recorder-cpu](recorder-cpu.md) | What can a recorder spare without a longer step, and what holds it up? |
+| [steps-with-news](steps-with-news.md) | What does a recorder gain by touching only the logs with news, and who gets the core first? |
+| [memory-in-a-burst](memory-in-a-burst.md) | What keeps a recorder small when every value changes, or when no core is free? |
 | [slow-disks](slow-disks.md) | Why did a slow fsync cost rate, and not only reaction? |
 | [one-zone-a-machine](one-zone-a-machine.md) | How many recorders does one machine need? |
 | [history-blocks](history-blocks.md) | How does a day of history fit in 5 GB? |

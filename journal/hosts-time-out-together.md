@@ -53,6 +53,13 @@ These replay the traces in `small-machines`, which is kinder to short time-outs 
 In 20 calm seconds of `product`, that version moved 58 lamps' leads against 52, which includes handovers for punctuality. So we printed the cause of each election, on 21 hosts with four seeds of 29 s.
 Six whole hosts were deposed by a silence, after 76 to 112 ms. The first two wrong guesses below came from those. With both mended, the measured 25 s of the four runs moved the leads of 12 lamps for 44, and 8 of those by a silence.
 
+## On real machines
+
+One run of `junctions` on 63 crowded one-core machines had 28 elections after a silence in 60 s, where the release had 98 in the next run. That build also moved leads off late hosts. **The aim of a tenth is missed there.**
+Three more hosts were deposed in the first seconds, before anything was learnt. Over 50 further leads moved because a stalled host's driver was late, which counts as a better note and not as a silence.
+
+One slow disk held nothing up. In the eight seconds with the slowest bare fsync, 422 to 576 ms, the longest gap was 140 to 251 ms. The gap went more with the second-worst probe of a zone (r = 0.44) than with the worst fsync anywhere (0.30).
+
 ## What else changed
 
 A leader stopped beating when it was 7 beats ahead of its echoes, so 270 ms with no datagram deposed it, and the traces have 274. It may now be 12 ahead. A leader that is deaf but not mute is replaced 100 ms later for that.
@@ -62,3 +69,8 @@ A leader stopped beating when it was 7 beats ahead of its echoes, so 270 ms with
 - That a host's leaders fall silent all at once. Late datagrams trickle in, so a host whose logs were each 96 ms silent was never wholly silent for 41. The host's lateness is now what two leaders in a row have shared.
 - That a route's planned wait, counted four times, was enough to begin with. Half of the needless takeovers in the simulator came with no warning, after 76 to 95 ms. Such a route now has the whole 80 ms.
 - That the time-out could be 20 ms shorter for every host, since the host's silence has no phase in it. A host with one leader gains nothing, and a test of a lone leader's stalls showed that.
+- That a peer's suspicion is always fresh. A recorder that was cut off has suspected every leader, and that word arrived at the heal. The second reader found it. It no longer counts once that recorder must start again.
+
+## Second reading
+
+A second reader went through this change and found that no rule of the log changes, since an election only chooses which samples go unread. The same reader checked the silence in a promise, on which no rule depends.

@@ -14,4 +14,6 @@ Model-run outside testing of 0.5.0 found it, with the script `busy_machine_grows
 But [sealing every 10 s](k120-volumes-lack-half-a-minute.md) had all three recorders at work at once, and the peak was 1,153 MiB against 447. Later seats now wait longer on such a machine.
 The script then held twice, with peaks of 576 MiB against 362 and 569 against 377, and journals of 11 MiB.
 
-**Test:** `a_volume_that_is_late_waits_for_no_idle_processor`. `recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory` takes two minutes and every core, so it runs only on request.
+The script still failed in one run of two, so [sealing no longer lowers its priority at all](../memory-in-a-burst.md).
+
+**Test:** `recorders_on_a_machine_with_no_idle_time_need_less_than_twice_their_usual_memory` takes two minutes and every core, so it runs only on request.

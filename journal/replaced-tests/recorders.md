@@ -19,3 +19,10 @@ Of the 43 outside scripts for bugs H1 to H24, 37 hold unchanged, and H24 is now 
 |---|---|---|
 | H2 `stale_past_changes_state`, H6 `backup_in_run_dir_deleted`, H11 `wiped_host_counts_as_whole_after_a_missed_change`, H14 `put_back_hosts_run_the_old_model`, H22 `killed_change_spoils_bundles` | They exit 2, since `change` now needs a confirmed migration file. | All five hold. The wrapper has `change` draft that file, confirms each row as suggested, and passes it as `--carry`. |
 | H13 `stopped_copies_show_unsaved_ticks` | It exits 2, as it did on `18f93c1f`: the reader refuses the copies. That is no pass. | |
+
+## Priorities
+
+| Test | Now |
+|---|---|
+| `a_volume_that_is_late_waits_for_no_idle_processor` | [No volume waits for one](../memory-in-a-burst.md), so the choice that it tested is gone. `a_volume_is_overdue_once_the_journal_has_outgrown_two_turns_and_until_it_is_sealed` tests the same threshold, which now lowers the committing thread. |
+| `nodes_on_one_core_take_real_time_priorities_if_the_kernel_allows_it` | It expects [the new ranks](../steps-with-news.md#ranks). |

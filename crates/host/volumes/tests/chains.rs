@@ -278,3 +278,17 @@ fn only_listed_files_of_plans_are_dropped_whatever_their_dates() {
         [false, true, true, true]
     );
 }
+
+#[test]
+fn values_that_change_at_every_tick_take_less_memory_to_seal_than_they_do_unpacked() {
+    let (columns, ticks) = (4_000, 250);
+    let column = |input: u32| {
+        let values = Vec::from_iter((0..ticks).map(|tick| (tick * tick + u64::from(input)) % 97));
+        let extent =
+            Extent { column: Column::Input(input), next: ticks, last_ms: Some(0), stop: None };
+        (extent, Run { times_ms: vec![0; values.len()], values, ..Run::default() })
+    };
+    let seal = || drop(Volume::after(None, (0..columns).map(column), Vec::new(), Marks::default()));
+    let most = allocation_counter::measure(seal).bytes_max;
+    assert!(most < u64::from(columns) * ticks * 8, "{most}");
+}

@@ -1,3 +1,4 @@
+use crate::traffic::{Traffic, created, settings};
 use rand::prelude::*;
 use recorder::Error;
 use recorder::store::{Journal, checked};
@@ -159,4 +160,20 @@ fn an_earlier_releases_last_record_is_restored_from_its_spare_and_outlasts_the_u
     let (journal, found) = replayed(dir.path(), 5).unwrap();
     assert_eq!(found, [&[], &records[0][..]]);
     journal.check_marks().unwrap();
+}
+
+#[test]
+fn a_volume_is_overdue_once_the_journal_has_outgrown_two_turns_and_until_it_is_sealed() {
+    let root = tempfile::tempdir().unwrap();
+    let checkpoint_bytes = 8 * PAGE as u64;
+    let settings = recorder::store::Settings { checkpoint_bytes, ..settings(root.path(), 2) };
+    let mut store = created(&settings);
+    let (mut traffic, mut commits) = (Traffic::new(1), 0);
+    while !store.is_volume_overdue() {
+        traffic.feed(&mut [&mut store], 1);
+        commits += 1;
+        assert!(commits <= 11);
+    }
+    store.checkpoint().unwrap();
+    assert!(commits > 5 && !store.is_volume_overdue(), "{commits}");
 }

@@ -1,0 +1,36 @@
+# A recorder's memory in a burst
+
+## Problem
+
+With 5,500 integer inputs that change at every scan, a recorder grew to between 350 and 760 MB, where its journal has 16 to 24 MiB. Beside busy loops, [K118](bugs/k118-busy-machine-grows-recorders.md) still showed in one run of two. The aim is 250 MB.
+
+Counted from the code, an unsealed value takes about 30 bytes at rest: its entry in two copies of the state, and its place in a column. Sealing added up to 70 more, and the allocator kept the peak of each thread that had sealed or judged.
+All of that grows with the backlog, and the backlog grows while sealing waits for a core.
+
+## Changes
+
+These are single runs of that burst with a development build on four cores, which it saturates. The case asks for five, so the figures are not comparable with those above.
+
+| Build | Real-time priorities | Largest recorder, MB |
+|---|---|---|
+| Sealing and judging at the ordinary priority, and blocks packed as they fill | yes | 841, and growing. No recorder answered `status`. |
+| The same | no | 271 |
+| That, with large allocations given back to the kernel | no | 208 |
+| That, and an overdue recorder gives up its real-time priority | yes | BURST |
+
+We did not time the first two changes apart, nor the build before them on these cores. K118's script held in its one run, with 473 MiB for three recorders against 255 in calm running. Its limit is twice, so the margin is thin.
+
+## A sealer with no core
+
+In the first row, real-time work took all four cores, and the kernel leaves other threads a twentieth. No niceness helps then.
+
+| Option | Verdict |
+|---|---|
+| Raise the sealer to a real-time priority | A volume takes a second, and would hold up ticks on one core. The peers' judges and HTTP threads would need it too. |
+| Refuse entries beyond some backlog | A true bound, but a sealer that is stuck for another reason would then stop the trains. |
+| **The committing thread gives up its real-time priority at 22 MiB** | It then shares the sealer's lot, so commits slow down only when cores are short, and by as much as sealing does. |
+
+## Not done
+
+- Sealing at 8 MiB would halve all of it. But an ordinary large zone would then seal every few seconds, and each volume has an index of all its columns.
+- The two copies of the entries could share their payloads. They are apart so that no client holds what a commit needs.
