@@ -49,3 +49,4 @@ A resignation no longer keeps a home away, since the supervisor's mark does. `a_
 | `a_leader_that_has_stalled_before_may_stall_for_longer_but_not_for_ever` | It keeps its limit of 7 triggers for a leader that stalls alone. A log with a host of its own stalls with that host, and takes 11. |
 | `late_beats_in_several_seconds_give_every_writer_the_cap_...` | `a_late_beat_lengthens_the_time_outs_of_its_host_...` has the same limits, and requires that another host keeps the shortest. |
 | `only_a_writer_that_has_been_very_late_itself_gets_its_zones_reprieve` | `only_a_stall_of_the_whole_host_that_lamps_could_outlast_raises_the_cap` |
+| `a_route_with_planned_waits_has_a_long_time_out_before_any_beat_is_late` | It is looser in one figure. A lone leader whose route may wait 10 ms has 128 ms from the start, where it had 98 until its zone had been late in six seconds, as small machines always were. Half of the simulated needless takeovers came in that gap. |
