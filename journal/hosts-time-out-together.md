@@ -55,10 +55,20 @@ Six whole hosts were deposed by a silence, after 76 to 112 ms. The first two wro
 
 ## On real machines
 
-One run of `junctions` on 63 crowded one-core machines had 28 elections after a silence in 60 s, where the release had 98 in the next run. That build also moved leads off late hosts. **The aim of a tenth is missed there.**
-Three more hosts were deposed in the first seconds, before anything was learnt. Over 50 further leads moved because a stalled host's driver was late, which counts as a better note and not as a silence.
+These are leads that moved after a silence, in runs of 60 s on 63 crowded one-core machines. The new builds also move leads off late hosts, and the later one has [cheaper steps and new ranks](steps-with-news.md).
 
-One slow disk held nothing up. In the eight seconds with the slowest bare fsync, 422 to 576 ms, the longest gap was 140 to 251 ms. The gap went more with the second-worst probe of a zone (r = 0.44) than with the worst fsync anywhere (0.30).
+| | The release | This rule | The later build |
+|---|---|---|---|
+| `junctions`, two seeds | 98, 135 | 28, 131 | 88, 74 |
+| `line` | 50 | 14 | |
+| `stations` | 117 | 43 | |
+
+**The aim of a tenth is missed: it is about half.** These machines were worse than the traces, with over a second between two bare datagrams at times. No cut was timed on them.
+
+About a third of those leads left a host within 3 s of its having taken leads, and most left a host that had taken some earlier. Such a host replays, and then does twice its usual work, which its past beats do not show.
+The next thing to try is the longest time-out for a small host that has just taken leads. In the first run, over 50 further leads moved because a stalled host's driver was late, which counts as a better note and not as a silence.
+
+One slow disk held nothing up in that run. In the eight seconds with the slowest bare fsync, 422 to 576 ms, the longest gap was 140 to 251 ms. The gap went more with the second-worst probe of a zone (r = 0.44) than with the worst fsync anywhere (0.30).
 
 ## What else changed
 
