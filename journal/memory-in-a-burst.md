@@ -16,7 +16,7 @@ These are single runs of that burst with a development build on four cores, whic
 | Sealing and judging at the ordinary priority, and blocks packed as they fill | yes | 841, and growing. No recorder answered `status`. |
 | The same | no | 271 |
 | That, with large allocations given back to the kernel | no | 208 |
-| That, and an overdue recorder gives up its real-time priority | yes | BURST |
+| That, and an overdue recorder gives up its real-time priority | yes | 635 in the first 43 s. Recorders seldom answered, and the final `export` failed. |
 
 We did not time the first two changes apart, nor the build before them on these cores. K118's script held in its one run, with 473 MiB for three recorders against 255 in calm running. Its limit is twice, so the margin is thin.
 
@@ -29,6 +29,9 @@ In the first row, real-time work took all four cores, and the kernel leaves othe
 | Raise the sealer to a real-time priority | A volume takes a second, and would hold up ticks on one core. The peers' judges and HTTP threads would need it too. |
 | Refuse entries beyond some backlog | A true bound, but a sealer that is stuck for another reason would then stop the trains. |
 | **The committing thread gives up its real-time priority at 22 MiB** | It then shares the sealer's lot, so commits slow down only when cores are short, and by as much as sealing does. |
+
+**That did not bound it**, as the last row shows, though memory now falls again between peaks. The sealer, the peers' judges and the HTTP threads still share a twentieth of each core with the committing threads and every other program.
+The aim is met only while real-time work leaves some time over. Controllers that rest under strain would give that, and otherwise entries must be refused.
 
 ## Not done
 

@@ -14,7 +14,25 @@ It also asked the cache for every table of the port, and for every cell that it 
 | No prefetch of whole tables | Only the logs that are due are asked for. |
 | Echoes once in 20 ms | The writer's next trigger brings the mark anyway. Elections, starts, changes and clients that follow get every step's. |
 
-GAINS
+## What each gains
+
+**The aim is missed by far, and no gain in CPU is proven.** On 63 one-core machines, recorders took 168 and 181 us before these changes, and 178 and 179 after. A zone there has 30 logs, so a step costs some 400 us whatever it touches.
+
+A throwaway build turned each old way on again, in turns of 250 ms within one run of `junctions` on three hosts. It was a development build on four cores of a busy machine. The first run had 96 controllers and a disk, and the second 72 and a file system in memory.
+
+| Turned on again | More us a controller-tick in the committing threads: the median of 21 turns, in each run | Datagrams a second, in each run |
+|---|---|---|
+| Nothing | (71, 72 in all) | 4,544, 3,724 |
+| Every log is due at every step | 2.5, 8.6 | 4,616, 3,792 |
+| Every log's checksum at every step | 8.0, 2.8 | 4,640, 3,792 |
+| The prefetch of whole tables | -2.5, -5.7 | 4,400, 3,780 |
+| An echo at every step | 7.0, -6.9 | **5,764, 4,696** |
+| All four | 5.6, 16.7 | 6,056, 4,644 |
+
+The quartiles of those differences lie 20 to 90 us apart, so only the datagrams count: rare echoes save a fifth of them on one machine.
+
+In a profile of the new build, the committing thread had 80% of a recorder's samples: 34 in the kernel, 8 in compression, and no other function over 3. **What stands in the way is the number of steps with an fsync.** A study had put 3.3 us on each log at each step, and we trusted that for zones of any size.
+Only fewer commits can reach 40 us: a longer step, larger zones, or entries only for changes.
 
 ## What failed
 
@@ -34,7 +52,9 @@ One core ran a small controller beside one of 150,000 instructions, which was ki
 | Data on | Before: calm, kills | After |
 |---|---|---|
 | A file system in memory | 94, 335 | 25, 26 |
-| A disk that other work kept busy | 157, 643 | DISK |
+| A disk that other work kept busy | 157, 643 | 75, 370; 100, 544 |
+
+The second row proves nothing. A run with no real-time priority, beside the last one, had 94 and 565, so those gaps were probably the shared disk's. It needs repeating on a quiet disk.
 
 Two large controllers on one core still take turns of 100 ms.
 
