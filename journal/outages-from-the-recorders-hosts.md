@@ -36,6 +36,29 @@ What users lose: two faults that stop streams within 2 s of each other, and that
 | A dead host took 3 s. | It gets 0.5 s if a neighbour finds it silent. |
 | 710,000 falls a minute were each a line, as far as the bells could name them. | A lamp has five dated falls, then one a minute, and a count every 10 s. |
 
+## Measured
+
+All are of the dev profile on three cores. The *storm* is made up after the country's four minutes: 5,000 lamps that fall 2.8 million times, 4,400 takeovers, and two stalls of 25,000 streams.
+
+| Trial | Time | Lines |
+|---|---|---|
+| 100 live hosts, calm, which themselves took two thirds of the cores | 0.23, 0.40 and 0.33 s | 5 |
+| The same with the storm in their logbooks, 17 MiB | 2.4, 2.8 and 2.0 s | 21, and 4,404 in JSON |
+| The storm of 400 hosts, 19 MiB, from one disk | 1.12, 1.08 and 0.96 s | 18 |
+| Eight hosts, two of them cut off | 0.06 s | |
+| Eight hosts, with no quorum, after a change | 3.04 s, for it waits for the saved commands | |
+
+400 live hosts gave no result within 130 s on those cores, and the release was not timed on these inputs. **So one second at 400 hosts is not shown.** The profile of the storm is flat: 11% compares names, 8% hashes them, and 8% copies.
+
+On eight hosts in network namespaces, uneven heals, a slowed host and two changes listed no stall and opened no era, and the saved times of three streams had no gap over 0.4 s. Two real outages were listed with 8 s and 3 s, for saved gaps of 7.5 s and up to 2.8 s. That run had the unfinished changes below.
+
+## Unfinished
+
+- The review hoped for 3,000 lines fewer. With the tests, the late hosts and the eras, the folders of `events` have about 500 fewer.
+- Volumes still list their lulls, which nothing reads now. Dropping them changes the stored bytes, so it waits for the next format of the store.
+- A host that comes late to a change takes over the time of its last saved tick, however old, and so could vouch for a stall that never was. A fix is written, with a split of the reader and cheaper hashing, but its tests have not run.
+- Substitutions that flap are not counted as falls are, and a year's logbook has not been timed.
+
 ## What failed
 
 - The first witness took all ticks after a freeze for ticks since the thaw, and so ended the stall up to 0.5 s early. The test of a frozen machine caught it.
