@@ -29,7 +29,7 @@ A throwaway build turned each old way on again, in turns of 250 ms within one ru
 | An echo at every step | 7.0, -6.9 | **5,764, 4,696** |
 | All four | 5.6, 16.7 | 6,056, 4,644 |
 
-The quartiles of those differences lie 20 to 90 us apart, so only the datagrams count: rare echoes save a fifth of them on one machine.
+Both runs made only 44.7 Hz, as the release did on those cores then (45.5). The quartiles of those differences lie 20 to 90 us apart, so only the datagrams count: rare echoes save a fifth of them on one machine.
 
 In a profile of the new build, the committing thread had 80% of a recorder's samples: 34 in the kernel, 8 in compression, and no other function over 3. **What stands in the way is the number of steps with an fsync.** A study had put 3.3 us on each log at each step, and we trusted that for zones of any size.
 Only fewer commits can reach 40 us: a longer step, larger zones, or entries only for changes.
