@@ -66,7 +66,17 @@ impl Recorder {
                     Some(Answer::Survey(standing, ledger.metas(), open.transpose()?))
                 }
                 Question::Fetch(ref wants) => {
-                    let suffixes = catch_up::supply(ledger, store, wants, this.tuning.reply_bytes)?;
+                    let paced = peer.filter(|_| is_served && !without!(CatchUpYields));
+                    let entries = paced.map_or(u64::MAX, |peer| {
+                        let length = ledger
+                            .replicas
+                            .iter()
+                            .map(|it| it.meta().length)
+                            .fold(0, u64::saturating_add);
+                        this.paces[peer].allow(wants.len(), length, this.now)
+                    });
+                    let suffixes =
+                        catch_up::supply(ledger, store, wants, this.tuning.reply_bytes, entries)?;
                     let era = ledger.lineage().last();
                     let has_opened = ledger.lineage().opened == era;
                     let answer = Answer::Fetch { era, has_opened, suffixes };

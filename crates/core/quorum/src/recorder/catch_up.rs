@@ -261,12 +261,13 @@ impl CatchUp {
     }
 }
 
-/// Reads what a peer lacks, until about `budget` bytes are spent.
+/// Reads what a peer lacks, until about `budget` bytes or so many entries are spent.
 pub(super) fn supply<S: Store>(
     ledger: &Ledger,
     store: &mut S,
     wants: &[Want],
     mut budget: usize,
+    mut most: u64,
 ) -> Result<Vec<Suffix>, S::Error> {
     let mut suffixes = Vec::new();
     for want in wants.iter().take(ledger.replicas.len()) {
@@ -292,7 +293,8 @@ pub(super) fn supply<S: Store>(
             // No piece may leave the asker with a log whose replay begins in the archive.
             let least = if before == archive { archive.length } else { 0 };
             store.read(want.log, before.length..meta.length, |entry| {
-                budget = budget.saturating_sub(entry.cost());
+                most = most.saturating_sub(1);
+                budget = if most == 0 { 0 } else { budget.saturating_sub(entry.cost()) };
                 entries.push(entry.owned());
                 let is_full = budget == 0 && entry.replay_from >= least;
                 if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

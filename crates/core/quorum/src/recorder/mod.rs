@@ -18,6 +18,7 @@ mod log_cells;
 mod marking;
 mod membership;
 mod opener;
+mod pace;
 mod phase;
 #[cfg(test)]
 mod probes;
@@ -52,6 +53,7 @@ use ledger::{HeardClaims, Ledger};
 use marking::Summaries;
 use membership::Membership;
 use opener::Scope;
+use pace::Pace;
 use port::Port;
 use replays::Replays;
 use start::Start;
@@ -87,6 +89,8 @@ pub struct Recorder {
     /// How far that is behind the caller's clock. None before the first step.
     absences: Option<Duration>,
     catch_up: CatchUp,
+    /// By peer.
+    paces: [Pace; 2],
     caretaker: Caretaker,
     summaries: Summaries,
     replays: Replays,
@@ -134,6 +138,7 @@ impl Recorder {
             unix_ms: 0,
             absences: None,
             catch_up: CatchUp::new(logs),
+            paces: Default::default(),
             caretaker: Caretaker::default(),
             summaries: Summaries::new(),
             replays: Replays::default(),

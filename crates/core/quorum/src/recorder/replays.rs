@@ -147,7 +147,15 @@ impl Recorder {
         if let Some(Setup { logs, brief }) = task.setup.as_ref().filter(is_new) {
             let gather = |(log, &(end, held)): (usize, &(Prefix, u64))| {
                 let next = held.min(self.ledger.replicas[log].meta().length);
-                Ok(Gathered { end, next, entries: Self::replay_to(store, log, next)? })
+                let entries = Self::replay_to(store, log, next)?;
+                // No piece will follow a log that is whole, and show whether it is the right one.
+                let is_other =
+                    next >= end.length && entries.last().is_some_and(|it| it.digest != end.digest);
+                Ok(if is_other {
+                    Gathered { end, next: 0, entries: Vec::new() }
+                } else {
+                    Gathered { end, next, entries }
+                })
             };
             let logs = logs.iter().enumerate().map(gather).collect::<Result<_, _>>()?;
             let (inbox, engines, has_job) = Default::default();

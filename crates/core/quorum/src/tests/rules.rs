@@ -123,6 +123,7 @@ pub enum Rule {
     RecallIsNeeded,
     ServedNeedsNoEra,
     DoubtTravels,
+    CatchUpYields,
 }
 
 thread_local! {

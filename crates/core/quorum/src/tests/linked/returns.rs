@@ -5,7 +5,7 @@
 use super::script_shows;
 use super::scripts::{Outcome, asks};
 use super::world::{Harm, REPLAYS, ROUND, World, ZONES, recorders};
-use crate::message::Question;
+use crate::message::{Answer, Question};
 use crate::tests::rules::Rule::*;
 use crate::tests::rules::removing;
 use crate::tests::wires::End;
@@ -297,4 +297,40 @@ fn of_three_peers_that_ask_for_promises_at_once_the_highest_goes_on() -> Outcome
     world.messages = held;
     world.run(20)?;
     if world.all_serve() { Ok(()) } else { Err(Harm::Stuck) }
+}
+
+/// The site lacks 1,000 entries of the sensor's log. Returns the most entries in one reply, and the rounds until it has
+/// as many. The sensor `goes_on` meanwhile, or not.
+fn catch_up(goes_on: bool) -> (usize, usize) {
+    let mut world = World::with_quick_copies().unwrap();
+    let (sleeper, _) = world.sleeper();
+    world.zones[0].recorders[SITE] = None;
+    world.sense(1_000, |_| true).unwrap();
+    world.zones[0].recorders[SITE] = sleeper;
+    world.controllers[0].take_if(|_| !goes_on);
+    let (goal, mut most, mut rounds) = (world.committed[0], 0, 0);
+    while world.zones[0].disks[SITE].entries(0).len() < goal {
+        world.sense(1, |_| true).unwrap();
+        for message in &world.messages {
+            if let Message::Reply(crate::Reply { answer: Answer::Fetch { suffixes, .. }, .. }) =
+                message
+            {
+                most = most.max(suffixes.iter().map(|it| it.entries.len()).sum());
+            }
+        }
+        rounds += 1;
+        assert!(rounds < 200, "it does not catch up");
+    }
+    (most, rounds)
+}
+
+#[test]
+fn a_recorder_catches_up_in_small_steps_unless_its_zone_stands_still() {
+    let [(running, slowly), (still, soon)] = [true, false].map(catch_up);
+    let (unpaced, _) = removing(Some(CatchUpYields), || catch_up(true));
+    assert!(
+        running < 50 && still > 500 && unpaced > 500,
+        "{running}, {still} and {unpaced} entries"
+    );
+    assert!(soon < slowly / 2, "{soon} and {slowly} rounds");
 }
