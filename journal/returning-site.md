@@ -71,19 +71,22 @@ These runs had 80 controllers of a line in two zones, on eight hosts in network 
 | 20 Mbit/s out of each serving recorder's host | 30 | 115 | |
 | 12 Mbit/s | 35 | 315 | |
 
-The second run had gaps of up to 575 ms before any home asked, and a bare fsync beside it stalled at the same times and for as long. The first had no such probe, and all five streams had its gap alike, so that was probably the disk too.
+The second run had gaps of up to 575 ms before any home asked, and a bare loop of fsyncs beside it stalled at the same times and for as long. So the cause was the shared machine. The first run had no such probe, so the cause of its 376 ms is not known. All five streams had that gap alike.
 At 12 Mbit/s the probe stalled for up to 121 ms.
 
 **A stale suspicion.** A recorder that is cut off suspects every leader. Its last echo arrived at the heal, and stood until its start was over. One serving recorder that missed a leader's beats for 100 ms then deposed it, which
 the simulator showed. A suspicion now counts only from a start that has not been written off or followed by another.
 
-**Going home** already waits while a gap would cost one of the leader's own lamps, and while the home's host is strained. It left no gap beyond calm running here, so it was not changed. A rule that waits for a second of even
+**Going home** already waits while a gap would cost one of the leader's own lamps, and while the home's host is strained. It left no gap beyond calm running in the two runs with a probe, so it was not changed. A rule that waits for a second of even
 ticks was rejected on paper: one disturbance would restart the wait of all its neighbours, and they would then go home together. A controller with no lamps of its own, such as a centre, still goes home whatever that costs its neighbours' lamps.
 
-**Catching up** fills the serving recorders' links, and receipts wait behind it. This is unfinished: the last option below is written, and is not in the product yet.
+**Catching up** fills the serving recorders' links, and receipts wait behind it. This is unfinished. The last option below is in commit `d9bdfc24`, and is not in the product.
 
 | Option | Verdict |
 |---|---|
 | Smaller replies of a fixed size | At 40 ms round trips, 32 KiB a reply is less than a large zone writes, so the recorder would never catch up. |
 | The asker sizes its requests by their delay | A reply's time includes two steps and their fsyncs, so a slow disk would look like a full link. |
-| **A peer gives twice the entries that it has taken since its last reply** | It needs no estimate, it scales with the zone, and the gap always closes. A zone that stands still for 150 ms gets full speed, since it may be waiting for that recorder. |
+| A peer gives twice the entries that it has taken since its last reply | It needs no estimate, it scales with the zone, and the gap always closes. A zone that stands still for 150 ms gets full speed, since it may be waiting for that recorder. |
+
+That pace is too slow for three tests in `quorum`'s `tests/recorder.rs`, which fill a disk beside a running zone within a limit. They were not changed. Its gain is unknown: in both timed runs the machine itself stalled for 200 ms
+every 1.6 s, and a third was not healthy 24 s after the heal, for a cause that was not found. The next try should pace only while the host's medium finds its link late. Volumes are copied at full speed too.
