@@ -38,3 +38,7 @@ Through a tunnel, a pulled cable lit an old Green at 12 of 12 pulls, since [the 
 - The gateway first left its report of faults among the ports. The supervisor took the removal of that file for a lost port, and restarted every node.
 - The plan's check of records first joined an input record's fields whether a gateway or the feeder had them. An existing test caught that.
 - A refusal first printed `f` for the element `f[0]`, which a more specific row of the placement then overrode.
+- We deleted the rule that a missed write is followed by safe values, since it dropped lamps at every lost packet. But a device that carries out each write after its time-out was then fed with late Greens for ever.
+  An old test of real processes caught that. Safe values now follow once no write has been answered for the watchdog's time, when a sound device has put its lamps out anyway.
+- Open: with `MODBUS_SEEDS=2000`, seed 646 of `one_unit_that_keeps_dying…` leaves a sound unit unfed for 509 ms. The device has five units, no inputs and a `connect_wait_ms` of 150.
+  We guess that the dead unit's time-out is the only request while the others wait for late lamps, so that the connection is taken for silent. That costs a needless fall, and no wrong value.

@@ -39,7 +39,7 @@ pub struct Write {
     are_lit: Vec<bool>,
     /// The [lead](Order::leads_until) under which it was made.
     lead: Duration,
-    /// Whether it has only safe values because others were refused.
+    /// Whether it has only safe values because others were refused or not answered.
     is_last_resort: bool,
 }
 
@@ -86,7 +86,10 @@ impl Block {
         }
         let (heads, can_wait) = (&order.heads, self.may_wait(now));
         let has_lamps = heads.iter().any(|head| head.safe.is_some());
-        let is_last_resort = self.is_refused && has_lamps && !can_wait;
+        // If no write is answered for so long, either the watchdog has tripped, or writes feed it too late.
+        let fed = self.shown.as_ref().map(|it| it.1).or(self.leads)?;
+        let is_unanswered = self.is_failing && now >= fed + timing.watchdog;
+        let is_last_resort = has_lamps && (is_unanswered || self.is_refused && !can_wait);
         let deadlines = heads.iter().map(|head| head.send_by(timing));
         let deadlines =
             Vec::from_iter(deadlines.map(|it| it.filter(|&by| now < by && !is_last_resort)));
