@@ -42,3 +42,10 @@ Through a tunnel, a pulled cable lit an old Green at 12 of 12 pulls, since [the 
   An old test of real processes caught that. Safe values now follow once no write has been answered for the watchdog's time, when a sound device has put its lamps out anyway.
 - Open: with `MODBUS_SEEDS=2000`, seed 646 of `one_unit_that_keeps_dying…` leaves a sound unit unfed for 509 ms. The device has five units, no inputs and a `connect_wait_ms` of 150.
   We guess that the dead unit's time-out is the only request while the others wait for late lamps, so that the connection is taken for silent. That costs a needless fall, and no wrong value.
+
+## Unfinished
+
+- A unit that refuses or misses its writes is told of only on the gateway's stderr. An alarm `unwritten` for `status`, `events`, the API and the metrics is written, in the commit
+  "Raise an alarm for a Modbus unit that refuses or misses its writes". Its own test passes. It is not merged, since the suites of the monitor, the supervisor and the service have not been run with it.
+- A direct route still needs `vmsplice`, so under Podman only a device with `idle_ms` works.
+- `changes_under_traffic…` has its lamps on one controller for each device, and is still ignored. It has not been run since, nor has `scripts/bench-modbus`.

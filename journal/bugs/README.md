@@ -382,7 +382,7 @@ The numbers after K are those of the list that model-run outside testing of 0.5.
 - [Slow scans let a dead gateway's Green outlast the limit](q-slow-scans-outlast-the-watchdog.md)
 - [A value that was older than planned let a dead gateway's Green outlast the limit](s-late-value-outlasts-the-watchdog.md)
 - [A lamp that awaited its first value could outlast the limit](s-awaited-lamp-outlasts-the-limit.md)
-- [Open: a lamp that only one host's map has can stay lit for good](s-lamp-in-one-hosts-map.md)
+- [A lamp that only one host's map had could stay lit for good](s-lamp-in-one-hosts-map.md)
 - [A retired host's gateway fought for its lamp](q-retired-hosts-gateway-fights.md)
 - [Two gateways of one host on one unit left a dead one's Green lit](t-two-gateways-of-one-host.md)
 - [Open: the leader's lamp blinks when the standby's drivers start apart](t-standbys-drivers-start-apart.md)

@@ -25,4 +25,4 @@ Both devices get the warning on `junctions`, and [dropped no lamp there](../modb
 
 ## Test
 
-`a_map_whose_lamp_would_fall_at_a_slow_takeover_is_refused` in `crates/lockstep/tests/field/modbus` is expected to fail.
+`a_map_whose_lamp_would_fall_at_a_slow_takeover_is_refused_under_a_low_limit_too` in `crates/lockstep/tests/field/modbus` is expected to fail.

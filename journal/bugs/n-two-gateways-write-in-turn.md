@@ -59,3 +59,5 @@ The test is `a_gateway_that_does_not_lead_rests_between_its_safe_values_even_if_
 
 We also built the fix that leaves out the last repeat. `a_lead_that_comes_straight_back_blinks_the_lamp_once_at_most` then passes, and two tests of that repeat fail. A gateway that hears no relief cannot tell the new leader's Green from a dead gateway's late one, so we took it out again.
 That second blink comes 150 ms after the first. A quicker one is still possible after a failed write, or if a leader shows a live safe value and loses the lead within a lease and a time-out.
+
+[One write for all of a unit's lamps](../modbus-one-write.md) has since removed the cause, and these tests with it.

@@ -26,3 +26,5 @@ These were argued, and none was built.
 | Read its own lamp back, to see whether the other gateway has lit it again | It must write first, and so prolongs a dead gateway's Green until the answer. |
 | Let the host wait for its gateways | It helps only if the gateway ends within that wait, and slows every end of a host. |
 | Let a host hand its leads over on SIGTERM | It would work, and is what `switch --away` does. The manual now names that. |
+
+[One write for all of a unit's lamps](../modbus-one-write.md) has since removed the cause, and these tests with it.

@@ -29,3 +29,5 @@ With real processes: `a_gateway_stops_feeding_a_watchdog_while_that_can_still_pu
 The promise is exact only if the limit covers the planned age, the watchdog, the requests, one answer and 120 ms. The map above lacks 31 ms of that, and passed because its values were younger than planned. A gateway names such a lamp at its start.
 `two_gateways_that_are_killed_in_turn_leave_no_lamp_lit_too_long_whatever_the_watchdog` is expected to fail. No design can pass it, so its map would have to be refused, and with it the ordinary ones.
 A rule that goes by real ages [was built too](../modbus-second-death.md#real-ages), and blinked the lamps of an ordinary railway with no fault.
+
+[One write for all of a unit's lamps](../modbus-one-write.md) has since removed the cause, and these tests with it.

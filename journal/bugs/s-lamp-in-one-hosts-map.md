@@ -22,3 +22,5 @@ We ran the manual's order for editing a pair's maps once, and then killed the le
 ## Test
 
 `a_dead_gateways_lamp_is_put_out_although_the_other_hosts_map_lacks_it` in `crates/lockstep/tests/field/modbus/watchdogs.rs` is expected to fail.
+
+[One write for all of a unit's lamps](../modbus-one-write.md) has since removed the cause, and these tests with it.

@@ -27,3 +27,5 @@ While a unit's leads are split, the other gateway's rescue [still goes by the pl
 
 `a_green_never_outlives_its_time_behind_one_request_that_is_suddenly_slow_on_a_serial_line` failed once at a load of 260, by its older demand, in the case whose margin is longer than its watchdog. By reading, the test's own driver and the gateway each take an allowance for
 a frozen clock off the same value, from different proofs, and the test leaves them only 2 ms to differ. We did not confirm that.
+
+[One write for all of a unit's lamps](../modbus-one-write.md) has since removed the cause, and these tests with it.

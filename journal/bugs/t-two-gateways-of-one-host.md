@@ -34,3 +34,5 @@ the entry, so it would work only sometimes. From reading the code, two names or 
 
 `crates/lockstep/tests/field/modbus/rivals.rs` has three tests that fail without the fix, and `a_gateway_that_starts_just_after_anothers_death_lets_the_watchdog_put_out_a_lamp_that_it_lacks`, which is expected to fail.
 No test forces two gateways to start together.
+
+[One write for all of a unit's lamps](../modbus-one-write.md) has since removed the cause, and these tests with it.
