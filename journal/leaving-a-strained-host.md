@@ -63,6 +63,19 @@ The recorded stalls of 63 rented machines under the product's load, replayed wit
 The measure was tuned on seed 1. Two runs without stewards on slightly different builds gave 45.4 and 46.3 Hz, so one run is good to about 1 Hz. With seed 1, nine hosts left in 36 s, each once.
 A replayed machine does not get later when it takes guests, so real machines will gain less.
 
+## On real machines
+
+[The runs at three sites](stalls-at-three-sites.md) have the figures. These notes are from the first run of `junctions`, which had the wider windows too.
+
+- Eight hosts that lost 27 to 56% left within 21 s of their start. The first 26 measured seconds ran at 47.5 Hz, with 15 falls a second. One host that lost 45% stayed, since its partner was strained too.
+- The rest ran at about 43.6 Hz, with 1,700 falls a second. The mean stolen time rose from 12 to 17% meanwhile, so the next two points are not shown to be the cause.
+- **A host that takes guests can saturate.** One went from 25% idle to none. Its own strain did not move it, but seven other hosts left their links to it. We suspect that those links took its delay for a queue and paused, and have not shown that. A steward knows nothing of its partner's spare processor time, and should.
+- **A relieved host looks sound.** Homes came back from 33 s on, in about 45 single handovers, and two hosts left again within seconds. A stay of two minutes, unless the partner fares worse, is written and not yet in use.
+
+`line` was no better than the release there. It has no long cycle for a late host to hold up, so a handover may cost it more than it saves. No real run has the stewards without the windows.
+
+A link that lost 60% first moved no lead, since repeats kept its cells under 20 ms late, and three kinds of railway ran at 44 to 48 Hz in the simulator. A rule that 3 ms are enough on a link that loses 35% is written, passed the simulator at 65%, and is not yet in use.
+
 ## Naming the cause
 
 `status` and `why` list what is late from the same measure, which replaced a count of late refreshes. We did not make every late host a fault: on rented machines one in six is, all the time, at no cost once it has left.
@@ -75,3 +88,11 @@ So it is a fault only while streams are slow or lamps have just fallen. Disks we
 - The seven bytes of a bulletin made `a_queue_that_other_traffic_has_filled_does_not_feed_itself` fail with 47 Hz. The fault was old. A receipt goes on showing a queue's losses after the link has stopped pausing,
   so ten seconds later the link repeated its cells for a moment, which filled the queue again. The rate then fell to 18 to 43 Hz for one to three seconds in 10 of 12 seeds. Now only a loss after those ten seconds starts repeats, and none of the 12 dips.
 - The simulator's paused controllers went on announcing their next triggers, so the first test of late controllers measured no strain at all.
+
+## Unfinished
+
+- **A cut between partners on overloaded machines can still stall for long.** The first handover comes in time, but needless elections then scatter the leads over both hosts. One cause is mended: a neighbour's move cannot be announced across the cut,
+  so the steward took it for pinned. With four such tests on four crowded cores, two still did not end within 30 s. We suspect homes that are kept away, which pin the leads of the other host, and the doubling waits.
+- A steward should know whether its partner has processor time for its leads, and a host to which many links have faults should leave before its neighbours do.
+- Controllers do not yet rest on a strained host. The strain is measured and announced between media, but no controller is told.
+- The probes still count a leader's neighbours, as a slower fallback and for homing. The media's view could replace that, which would take the pings out of the link cells.
