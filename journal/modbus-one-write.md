@@ -49,3 +49,14 @@ Through a tunnel, a pulled cable lit an old Green at 12 of 12 pulls, since [the 
   "Raise an alarm for a Modbus unit that refuses or misses its writes". Its own test passes. It is not merged, since the suites of the monitor, the supervisor and the service have not been run with it.
 - A direct route still needs `vmsplice`, so under Podman only a device with `idle_ms` works.
 - `changes_under_traffic…` has its lamps on one controller for each device, and is still ignored. It has not been run since, nor has `scripts/bench-modbus`.
+- A lamp two wires from its sensor still falls at some restarts. We killed each of three controllers 12 times, with the default limit, on a busy machine. With a watchdog of 300 ms it fell at 2 of 36 restarts,
+  and at 1 of 36 in a second run. With 250 ms it fell at 1 of 36. Release 0.6.0, run beside the last two with 300 ms, fell at 5 of 36. We have not found the cause of the remaining falls.
+
+## Checks on real processes
+
+| Case | Old Greens |
+|---|---|
+| A tunnel with `idle_ms`, 6 pulls of its cable | None |
+| A tunnel that is declared direct | None, since only safe values were written |
+| A direct cable, 8 pulls | None |
+| A paused gateway whose kernel resends, 3 trials | None |
