@@ -36,6 +36,13 @@ Three of the manual's wrong answers were trains that were repeated or missed, an
 - A train that only a retiring driver or only a future driver has seen is no longer latched, if the driver that stays has kept watch. That driver has then slept through the train, which is a stated limit.
 - A new driver that starts while its host is down skips its backlog, since no cell says how far its predecessor came. Its break stands for those trains.
 
+## Open
+
+An outside script floods one driver of 40 controllers with empty lines for 3 s. On a busy machine, 3 of 8 runs substituted exactly 6 ticks of a clear track, and 0 of 4 did on 0.6.0, which ran in turn with the last four. The cause is not found.
+The first suspects are the short cut for a line that repeats the last, and the limit of 2 ms on one turn of parsing, both of which this change deleted.
+
+A home that a change moves vouches for nothing by itself. So if its standby's host starts the new plan over 240 ms later, there should be a break. That has not been tried at full size.
+
 ## Wrong guesses
 
 The first version parsed a whole backlog before it looked for a new catalogue, and so refused every line that named a new input. The old code had looked again after each refusal, by chance. Two tests of moves found that.
