@@ -198,6 +198,7 @@ outdated, with the test that keeps its scenario.
 | [replayed-stalls](replayed-stalls.md) | How are the late datagrams of real machines simulated? |
 | [stalls-at-three-sites](stalls-at-three-sites.md) | What did the remedies for stalls gain on real machines, and where does the time go now? |
 | [first-savings-on-one-machine](first-savings-on-one-machine.md) | What did the first cuts in CPU and packets gain together? |
+| [unfinished-work](unfinished-work.md) | Which written changes have not landed, and which checks are owed? |
 | [real-machines](real-machines.md) | What broke on 16, 64 and 670 separate machines? |
 | [three-sites](three-sites.md) | What limits 63 real one-core machines at three sites? |
 | [country-on-real-machines](country-on-real-machines.md) | How does a country run on its own machines? |

@@ -35,3 +35,5 @@ It writes the same cells as before, byte for byte: `scripts/record-cells` gave e
 The rest is scans, pulses, the role, the checks of the program and of the cells, and health.
 
 The hashed sections have 1.8 MB. About 0.5 MB of that is code that only loads a controller, or that only feeders, linkers and the wiring run. Leaving it out would save each role about 2 us.
+
+Two deployments from a failed comparison may have been running on the same cores during these timings. Both sides would have had that load.

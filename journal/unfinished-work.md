@@ -1,0 +1,22 @@
+# Work that is written, and has not landed
+
+Each commit is in main's history, but not in its tree. Take it with `git cherry-pick`, and run what it lacks first.
+
+| Commit | Does | Lacks |
+|---|---|---|
+| `ee792b00`, `1c1ecb5d` | [The flat engine](flat-engine.md), which saves a leader 3 to 7% | `channel_code`, the tests of real processes, and a reason to take it |
+| `197a3b04`, `b06c51f5` | [The medium wakes the drivers](waking-drivers.md) | Its tests, and a timing on a quiet machine |
+| `bcd3fc61` | A wide row is encoded once for all its readers. With 50 readers the sender took 1.5 to 1.8 ms for 3.0, but the control fell by 28% too. | Every suite with faults |
+| `2a7372e0` | A relieved host stays away for two minutes, and moderate loss counts as a link's fault | A run on real machines, and the cause of two failures under load in the tests of `field` |
+| `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail |
+| `7badfd30` | An alarm for a Modbus unit that refuses or misses its writes. It also restores a bound that `a_new_leader_puts_out…` has lost. | The suites of `monitor`, `supervisor` and `service` |
+| `87d59bd7` | A host that was cut off through a change no longer invents a stall | Its unit tests have not run |
+
+## Checks that are still owed
+
+- `protocol/src/audit/replay.rs` has had no second reader, and the idle standby no outside test.
+- The reserve has been tested from outside only in the simulator, and the recorder's new elections not at all but on rented machines.
+- `streams_go_on_while_the_link_between…` exceeded its 30 s in two of four crowded runs. Homes that are kept away, and the doubling waits, are suspected.
+- Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.
+- These tests changed, and are in no other list. Three tests of the diagnosis set a strain in place of `late_percent`, and `upgrade.rs` also accepts the cause `late_host`. `await_nothing_goes_on` ignores lines about lateness.
+  The test of a flipped format and the helpers that forge files use the checksum of format 9, and tests that take a safe value or a driver away give `--unprotect`.
