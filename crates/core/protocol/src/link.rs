@@ -172,9 +172,45 @@ struct Memo {
     /// A row never changes, so the same rows give the same bytes.
     rows: Range<Tick>,
     has_forgotten: bool,
+    /// Whether its first row is a wide one that builds on the row before.
+    follows: bool,
     /// The check is included.
     length: usize,
     bytes: [u8; MEMO_BYTES],
+    /// Room for a longer run, if the rows are wide and have several mirrors.
+    long: Box<[u8]>,
+}
+
+impl Memo {
+    fn new(width: usize, mirrors: usize) -> Self {
+        let room = if is_wide(width) && mirrors > 1 {
+            (RESERVED_ROWS - 1) * longest_row(width)
+        } else {
+            0
+        };
+        Self { long: vec![0; room].into(), ..Self::default() }
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Pen) {
+        match self.length {
+            ..=MEMO_BYTES => out.bytes[out.at..][..MEMO_BYTES].copy_from_slice(&self.bytes),
+            length => out.bytes[out.at..][..length].copy_from_slice(&self.long[..length]),
+        }
+        out.at += self.length;
+    }
+
+    /// Returns whether it had room for the first `length` of these bytes.
+    #[inline(always)]
+    fn keep(&mut self, bytes: &[u8], length: usize) -> bool {
+        match length {
+            ..=MEMO_BYTES => self.bytes.copy_from_slice(&bytes[..MEMO_BYTES]),
+            _ if length <= self.long.len() => self.long[..length].copy_from_slice(&bytes[..length]),
+            _ => return false,
+        }
+        self.length = length;
+        true
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -202,12 +238,18 @@ impl Senders {
         let mirrors = links.iter().flat_map(|link| &link.acks).map(|&mirror| mirror as u32);
         let mirrors = Box::from_iter(BTreeSet::from_iter(mirrors));
         let position = |&mirror: &usize| mirrors.partition_point(|&it| it < mirror as u32) as u32;
+        let mut readers = vec![0; choices.len()];
+        for (at, columns) in links.iter().flat_map(|link| &link.runs) {
+            readers[choices.position(at.buffer, columns)] += 1;
+        }
+        let memos =
+            |(choice, count)| [(); 2].map(|()| Memo::new(choices.columns(choice).len(), count));
         Self {
             cells: links.iter().map(|link| (link.cell as u32, link.bytes as u32)).collect(),
             acks: links.iter().map(|link| link.acks.iter().map(position)).collect(),
             encoded: Acks::new(mirrors),
             runs: links.iter().map(|link| (0..link.runs.len()).map(|it| run(link, it))).collect(),
-            memos: vec![Default::default(); choices.len()].into(),
+            memos: readers.into_iter().enumerate().map(memos).collect(),
             has_instalments: links.iter().filter(|it| !it.runs.is_empty()).count()
                 <= MOST_GATED_CELLS,
             scratch: vec![0; 2 * MAX_PAYLOAD + gate::HEAD_BYTES + MEMO_BYTES].into(),
@@ -328,11 +370,13 @@ impl Runs<'_> {
             let (width, mut shown) = (columns.len(), rows.clone());
             let (own, trailer) = (reserved_bytes(width), trailer_bytes(width));
             let share = (end - start) * own / run.reserved as usize;
-            if memo.rows == rows && memo.has_forgotten == has_forgotten && memo.length > 0 {
-                out.bytes[start..][..MEMO_BYTES].copy_from_slice(&memo.bytes);
-                out.at += memo.length;
+            let follows =
+                is_wide(width) && (first > wanted || engine.shares_last_row(buffer, export));
+            if (&memo.rows, memo.has_forgotten, memo.follows) == (&rows, has_forgotten, follows)
+                && memo.length > 0
+            {
+                memo.put(out);
             } else {
-                let follows = || first > wanted || engine.shares_last_row(buffer, export);
                 out.put(first << 1 | Tick::from(has_forgotten));
                 shown.end = put_run(
                     out,
@@ -342,15 +386,13 @@ impl Runs<'_> {
                     rows.clone(),
                     follows,
                 );
-                // Within its reserved share, a narrow run suits every cell.
+                // Within its reserved share, a run suits every cell.
                 let is_reserved = out.at - start < own - trailer;
                 if width > 0 && !shown.is_empty() {
                     out.put_array((engine.exported_sum(choice, shown.end) as u32).to_le_bytes());
                 }
-                if shown == rows && !is_wide(width) && is_reserved && out.at - start <= MEMO_BYTES {
-                    (memo.rows, memo.has_forgotten, memo.length) =
-                        (rows, has_forgotten, out.at - start);
-                    memo.bytes.copy_from_slice(&out.bytes[start..][..MEMO_BYTES]);
+                if shown == rows && is_reserved && memo.keep(&out.bytes[start..], out.at - start) {
+                    (memo.rows, memo.has_forgotten, memo.follows) = (rows, has_forgotten, follows);
                 }
             }
             // A reader that is further on has its rows from another replica or boot.
@@ -386,7 +428,7 @@ fn put_run(
     rings: &Rings,
     (buffer, columns): (usize, &[u32]),
     rows: Range<Tick>,
-    follows: impl Fn() -> bool,
+    follows: bool,
 ) -> Tick {
     let (count_at, mut count) = (out.at, 0u8);
     out.at += 1;
@@ -394,7 +436,7 @@ fn put_run(
         if out.at + longest_row(columns.len()) > end {
             break;
         }
-        let before = || (tick > rows.start || follows()).then(|| rings.row(buffer, tick - 1));
+        let before = || (tick > rows.start || follows).then(|| rings.row(buffer, tick - 1));
         put_row(out, (columns.len(), |at| columns[at] as usize), rings.row(buffer, tick), before);
         count += 1;
     }
