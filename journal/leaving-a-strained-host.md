@@ -63,6 +63,17 @@ The recorded stalls of 63 rented machines under the product's load, replayed wit
 The measure was tuned on seed 1. Two runs without stewards on slightly different builds gave 45.4 and 46.3 Hz, so one run is good to about 1 Hz. With seed 1, nine hosts left in 36 s, each once.
 A replayed machine does not get later when it takes guests, so real machines will gain less.
 
+## On real machines
+
+One run of `junctions` for 60 s on 63 rented machines, of which a tenth lost over 37% of their time to the hypervisor. It had the wider windows too, and no cheaper tick. It made 45.3 Hz with 56,928 falls, and `f04df5c6` made 33.3 Hz with 106,000.
+
+- Eight hosts that lost 27 to 56% left within 21 s of their start. The first 26 measured seconds ran at 47.5 Hz, with 15 falls a second. One host that lost 45% stayed, since its partner was strained too.
+- The rest ran at about 43.6 Hz, with 1,700 falls a second. The mean stolen time rose from 12 to 17% meanwhile, so the next two points are not shown to be the cause.
+- **A host that takes guests can saturate.** One went from 25% idle to none. Its own strain did not move it, but seven other hosts left their links to it. We suspect that those links took its delay for a queue and paused, and have not shown that. A steward knows nothing of its partner's spare processor time, and should.
+- **A relieved host looks sound.** Homes came back from 33 s on, in about 45 single handovers, and two hosts left again within seconds. So a host now stays away for two minutes, unless its partner fares worse. That has not run on real machines.
+
+A link that lost 60% first moved no lead, since repeats kept its cells under 20 ms late, and three kinds of railway ran at 44 to 48 Hz in the simulator. So 3 ms are now enough on a link that loses 35%.
+
 ## Naming the cause
 
 `status` and `why` list what is late from the same measure, which replaced a count of late refreshes. We did not make every late host a fault: on rented machines one in six is, all the time, at no cost once it has left.

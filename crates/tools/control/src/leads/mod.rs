@@ -40,6 +40,8 @@ const JUST_SILENT: core::ops::Range<u32> = 120..600;
 const LAST_RESORT: Duration = Duration::from_secs(6);
 /// The least time between two handovers for usual strain. A link's fault keeps the homes away for as long after it.
 const HOLD: Duration = Duration::from_secs(5);
+/// A host that has left for its strain stays away so long, unless its partner fares worse. Without leads it looks sound.
+const STAY: Duration = Duration::from_secs(120);
 /// The waits double with each departure, up to so many times, until there has been none for [`LASTING`].
 const MOST_DOUBLINGS: u32 = 6;
 const LASTING: Duration = Duration::from_secs(600);
@@ -166,7 +168,10 @@ impl Standing {
         let is_gross = strains.is_some_and(|[own, it]| own.is_grossly_over(it));
         self.gross_since = is_gross.then(|| self.gross_since.unwrap_or(now));
         if let Some([own, other]) = strains {
-            let is_still_worse = own.usual_us > other.usual_us + Strain::NOTABLE_US / 2;
+            let exceeds =
+                |one: Strain, it: Strain| one.usual_us > it.usual_us + Strain::NOTABLE_US / 2;
+            let is_still_worse =
+                exceeds(own, other) || !self.has_waited(now, STAY) && !exceeds(other, own);
             self.is_worse = is_usually_worse([own, other])
                 || self.is_gross(now)
                 || self.is_worse && is_still_worse;

@@ -47,6 +47,27 @@ fn leads_that_keep_coming_back_wait_ever_longer_and_a_much_later_fault_is_a_new_
 }
 
 #[test]
+fn a_relieved_host_stays_away_for_two_minutes_or_while_it_is_later_but_not_once_its_partner_is() {
+    let is_away = |second, [own_us, partners_us]: [u32; 2]| {
+        let left_at = Some(Duration::ZERO);
+        let mut standing =
+            Standing { is_worse: true, left_at, departures: 1, ..Standing::default() };
+        let strain = |usual_us| Strain { usual_us, recent_us: 0 };
+        let mut view = View { own: strain(own_us), ..View::default() };
+        view.peers.entry(1).or_default().strain = Some(strain(partners_us));
+        standing.observe(&Look {
+            now: Duration::from_secs(second),
+            view: &view,
+            host: 0,
+            partner: 1,
+        });
+        standing.is_worse
+    };
+    assert!(is_away(119, [0, 0]) && !is_away(120, [0, 0]));
+    assert!(is_away(500, [900, 100]) && !is_away(10, [100, 900]));
+}
+
+#[test]
 fn a_neighbour_whose_standby_leads_is_not_missed_at_its_home() {
     let moved = [true].into_iter().collect();
     assert!(departures(OtherInstance { moved, ..OtherInstance::default() }, |_| true).is_empty());
