@@ -72,6 +72,9 @@ One run of `junctions` for 60 s on 63 rented machines, of which a tenth lost ove
 - **A host that takes guests can saturate.** One went from 25% idle to none. Its own strain did not move it, but seven other hosts left their links to it. We suspect that those links took its delay for a queue and paused, and have not shown that. A steward knows nothing of its partner's spare processor time, and should.
 - **A relieved host looks sound.** Homes came back from 33 s on, in about 45 single handovers, and two hosts left again within seconds. So a host now stays away for two minutes, unless its partner fares worse. That has not run on real machines.
 
+Further single runs on that rental, also with the wider windows, gave 42.0 Hz against the release's 38.0 on `junctions`, and 47.9 against 38.7 on `stations`. **`line` was no better**: 47.8 Hz and 316 falls,
+against 48.3 Hz and 203, with 206 handovers. It has no long cycle for a late host to hold up, so a handover may cost it more than it saves. No real run has the stewards without the windows.
+
 A link that lost 60% first moved no lead, since repeats kept its cells under 20 ms late, and three kinds of railway ran at 44 to 48 Hz in the simulator. So 3 ms are now enough on a link that loses 35%.
 
 ## Naming the cause
