@@ -65,15 +65,14 @@ A replayed machine does not get later when it takes guests, so real machines wil
 
 ## On real machines
 
-One run of `junctions` for 60 s on 63 rented machines, of which a tenth lost over 37% of their time to the hypervisor. It had the wider windows too, and no cheaper tick. It made 45.3 Hz with 56,928 falls, and `f04df5c6` made 33.3 Hz with 106,000.
+[The runs at three sites](stalls-at-three-sites.md) have the figures. These notes are from the first run of `junctions`, which had the wider windows too.
 
 - Eight hosts that lost 27 to 56% left within 21 s of their start. The first 26 measured seconds ran at 47.5 Hz, with 15 falls a second. One host that lost 45% stayed, since its partner was strained too.
 - The rest ran at about 43.6 Hz, with 1,700 falls a second. The mean stolen time rose from 12 to 17% meanwhile, so the next two points are not shown to be the cause.
 - **A host that takes guests can saturate.** One went from 25% idle to none. Its own strain did not move it, but seven other hosts left their links to it. We suspect that those links took its delay for a queue and paused, and have not shown that. A steward knows nothing of its partner's spare processor time, and should.
 - **A relieved host looks sound.** Homes came back from 33 s on, in about 45 single handovers, and two hosts left again within seconds. So a host now stays away for two minutes, unless its partner fares worse. That has not run on real machines.
 
-Further single runs on that rental, also with the wider windows, gave 42.0 Hz against the release's 38.0 on `junctions`, and 47.9 against 38.7 on `stations`. **`line` was no better**: 47.8 Hz and 316 falls,
-against 48.3 Hz and 203, with 206 handovers. It has no long cycle for a late host to hold up, so a handover may cost it more than it saves. No real run has the stewards without the windows.
+`line` was no better than the release there. It has no long cycle for a late host to hold up, so a handover may cost it more than it saves. No real run has the stewards without the windows.
 
 A link that lost 60% first moved no lead, since repeats kept its cells under 20 ms late, and three kinds of railway ran at 44 to 48 Hz in the simulator. So 3 ms are now enough on a link that loses 35%.
 
@@ -89,3 +88,9 @@ So it is a fault only while streams are slow or lamps have just fallen. Disks we
 - The seven bytes of a bulletin made `a_queue_that_other_traffic_has_filled_does_not_feed_itself` fail with 47 Hz. The fault was old. A receipt goes on showing a queue's losses after the link has stopped pausing,
   so ten seconds later the link repeated its cells for a moment, which filled the queue again. The rate then fell to 18 to 43 Hz for one to three seconds in 10 of 12 seeds. Now only a loss after those ten seconds starts repeats, and none of the 12 dips.
 - The simulator's paused controllers went on announcing their next triggers, so the first test of late controllers measured no strain at all.
+
+## Unfinished
+
+- A steward should know whether its partner has processor time for its leads, and a host to which many links have faults should leave before its neighbours do.
+- Controllers do not yet rest on a strained host. The strain is measured and announced between media, but no controller is told.
+- The probes still count a leader's neighbours, as a slower fallback and for homing. The media's view could replace that, which would take the pings out of the link cells.
