@@ -229,14 +229,16 @@ impl Standing {
             return None;
         }
         let is_last_resort = faults.values().any(|&it| it >= LAST_RESORT);
+        let mut elsewhere = BTreeMap::new();
         // A successor that lacks a driver would latch safe values, as if trains had come.
         let leaders = instances.iter().filter_map(|it| {
             let Health { summary, other, .. } = health(it.node)?;
+            elsewhere.extend(summary.stands_by.then_some((it.controller, partner)));
             let is_fit =
                 !other.lacks_more && !other.is_away && (is_last_resort || !other.is_faulty);
             (summary.running && summary.hold.is_none() && is_fit).then_some((it, other.moved))
         });
-        let group = Group(leaders.collect());
+        let group = Group(leaders.collect(), elsewhere);
         if group.0.is_empty() || look.would_hold_up(&group) {
             return None;
         }

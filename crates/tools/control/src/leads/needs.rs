@@ -60,7 +60,11 @@ pub fn by_partner(share: &Share) -> BTreeMap<u32, Vec<Paired>> {
 }
 
 /// Leaders that would move together.
-pub struct Group<'a>(pub Vec<(&'a Paired, Moved)>);
+pub struct Group<'a>(
+    pub Vec<(&'a Paired, Moved)>,
+    /// By controller, the host that leads while the instance here stands by. Word of that may not have crossed a cut.
+    pub BTreeMap<u32, u32>,
+);
 
 impl Group<'_> {
     /// Whether one of them is held up, in a place from which these hosts are late. It needs the leader of each
@@ -70,8 +74,9 @@ impl Group<'_> {
         self.0.iter().any(|(it, moved)| {
             let mut outside =
                 it.neighbours.iter().enumerate().filter(|(_, it)| !members.contains(&it.0));
-            outside.any(|(at, (_, hosts))| is_late(hosts[usize::from(moved.has(at))]))
-                || it.recorders.iter().filter(|&&it| is_late(it)).count() > 1
+            outside.any(|(at, (other, hosts))| {
+                is_late(*self.1.get(other).unwrap_or(&hosts[usize::from(moved.has(at))]))
+            }) || it.recorders.iter().filter(|&&it| is_late(it)).count() > 1
         })
     }
 }

@@ -72,3 +72,25 @@ fn a_neighbour_whose_standby_leads_is_not_missed_at_its_home() {
     let moved = [true].into_iter().collect();
     assert!(departures(OtherInstance { moved, ..OtherInstance::default() }, |_| true).is_empty());
 }
+
+#[test]
+fn a_leader_follows_a_neighbour_that_has_gone_across_a_cut_unannounced() {
+    let mut neighbour = Paired::beside(0);
+    (neighbour.node, neighbour.controller) = (NodeId::Controller(1), 1);
+    let (mut standing, instances) = (Standing::default(), [Paired::beside(0), neighbour]);
+    let mut view = View::default();
+    view.faults.insert(1, LinkFault { late_ms: 900, overdue_ms: 900 });
+    view.peers.entry(2).or_default().late_ms.insert(1, 0);
+    let mut health = |node| {
+        let running = node == NodeId::Controller(0);
+        let summary = Summary { running, stands_by: !running, ..Summary::default() };
+        Some(Health { summary, ..Health::default() })
+    };
+    let order = (0..50).find_map(|look| {
+        let look = Look { now: PERIOD * look, view: &view, host: 0, partner: 1 };
+        standing.observe(&look);
+        standing.leave(&look, false, &instances, &mut health)
+    });
+    let (leaders, reason) = (vec![NodeId::Controller(0)], Reason::Link { host: 1 });
+    assert_eq!(order, Some(Order::Leave { leaders, partner: 1, reason }));
+}
