@@ -20,3 +20,16 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 - Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.
 - These tests changed, and are in no other list. Three tests of the diagnosis set a strain in place of `late_percent`, and `upgrade.rs` also accepts the cause `late_host`. `await_nothing_goes_on` ignores lines about lateness.
   The test of a flipped format and the helpers that forge files use the checksum of format 9, and tests that take a safe value or a driver away give `--unprotect`.
+
+## An ending gateway left a Green
+
+`no_head_shows_two_aspects_or_stays_lit_if_a_write_is_held_back…` failed in one of three runs: two gateways exited 0 on SIGTERM, and a Green was still lit. We did not reproduce it, and reading gave two causes. Both are mended.
+
+- A gateway whose lead had lapsed for a moment had nothing to write, and so ended at once. It now waits for the lead, or for the watchdog.
+- One safe write ended it, even right after a Green that had gone unacknowledged and that the device might yet carry out. It now repeats the safe values for as long as it does after a takeover.
+
+That fix has had no second reader. A reading of the rest found these, none of them reproduced or mended:
+
+- A device that closes the connection at each write, carries the write out late and answers reads never counts as failing (`time_out` in `cycle/answers.rs`).
+- The audit's replay drops a log that fails to recover, and may then confirm its zone (`audit/replay.rs`), as the release did. It should report that log as short.
+- `end_gateways` of `modbus/random.rs` accepts a dark head even with one gateway, where it demanded Red. The Modbus simulation now gives every lamp a watchdog, and `such_a_gateway…`, `a_late_green…` and `values_that_change_during_each_look…` have other times. No list has those changes.

@@ -99,8 +99,10 @@ impl Cycle {
 
     /// Moves the cycle past a request. After a failed read, the rest of its scan is left out.
     pub(super) fn pass(&mut self, asked: &Asked, is_done: bool) {
-        if let Some((block, _)) = asked.write {
-            self.blocks[block].is_failing |= !is_done;
+        if let Some((block, ref write)) = asked.write {
+            if !is_done {
+                self.blocks[block].note_failure(write, asked.sent);
+            }
             // Or a write that is never answered would keep the unit's others back.
             self.order.retain(|&it| it != block);
             self.order.push(block);

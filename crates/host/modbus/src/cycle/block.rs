@@ -26,6 +26,10 @@ pub struct Block {
     /// Whether a write has failed since the last that gave the unit what it should have.
     pub is_failing: bool,
     pub is_ending: bool,
+    /// Until then, a write of this gateway may keep a lamp lit.
+    lit_until: Duration,
+    /// When a write that lights a lamp last went unacknowledged.
+    strayed: Duration,
 }
 
 #[derive(Clone)]
@@ -41,6 +45,7 @@ pub struct Write {
     lead: Duration,
     /// Whether it has only safe values because others were refused or not answered.
     is_last_resort: bool,
+    has_lamps: bool,
 }
 
 impl Head {
@@ -67,12 +72,34 @@ impl Block {
             self.waits_until = now + LONGEST_WAIT.min(timing.watchdog / 2);
         }
         // An earlier gateway may take itself for the leader's for a lease more, and its write may then be under way.
-        let settled_from =
-            *self.leads.get_or_insert(now) + LEASE + timing.timeout + timing.delivery();
+        // So may an unacknowledged write of this gateway.
+        let unsettled = self.strayed.max(*self.leads.get_or_insert(now));
+        let settled_from = unsettled + LEASE + timing.timeout + timing.delivery();
         let is_left_safe = self.shown.as_ref().is_some_and(|(write, sent)| {
             write.send_by.is_none() && *sent >= settled_from && !self.is_failing
         });
+        if is_left_safe && self.is_ending {
+            self.lit_until = Duration::ZERO;
+        }
         !self.is_ending || !is_left_safe && order.heads.iter().any(|head| head.safe.is_some())
+    }
+
+    /// An ending gateway whose lead has lapsed waits for the lead or for the watchdog, since no other may follow it.
+    pub fn may_be_lit(&self, now: Duration) -> bool {
+        now < self.lit_until
+    }
+
+    pub fn note_sent(&mut self, write: &Write, now: Duration, timing: &Timing) {
+        if write.send_by.is_some() && write.has_lamps {
+            self.lit_until = now + timing.unattended();
+        }
+    }
+
+    pub fn note_failure(&mut self, write: &Write, sent: Duration) {
+        self.is_failing = true;
+        if write.send_by.is_some() {
+            self.strayed = sent;
+        }
     }
 
     pub fn may_wait(&self, now: Duration) -> bool {
@@ -127,6 +154,7 @@ impl Block {
             are_lit,
             lead,
             is_last_resort,
+            has_lamps,
         })
     }
 
@@ -162,5 +190,54 @@ impl Block {
         if write.is_last_resort && !self.is_ending {
             self.rests_until = now + timing.watchdog + timing.timeout;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::{Place, Table};
+
+    const fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    fn timing() -> Timing {
+        Timing { answer: ms(1), timeout: ms(250), watchdog: ms(900), ..Timing::default() }
+    }
+
+    /// Writes at `now` under a lead that lasts 100 ms more.
+    fn write(block: &mut Block, is_green: bool, now: Duration) -> Option<Write> {
+        let span = Span { first: Place { unit: 1, table: Table::Coil, address: 0 }, count: 1 };
+        let live = is_green.then(|| Live { words: vec![1], until: now + ms(5_000) });
+        let heads = vec![Head { span, live, safe: Some(vec![0]) }];
+        let write = block.decide(&Order { leads_until: now + ms(100), heads }, &timing(), now)?;
+        block.note_sent(&write, now, &timing());
+        Some(write)
+    }
+
+    #[test]
+    fn a_green_counts_as_lit_after_the_lead_has_lapsed_until_the_watchdog_trips() {
+        let mut block = Block::default();
+        let green = write(&mut block, true, ms(0)).unwrap();
+        block.note_acknowledged(&green, ms(0), &timing());
+        block.is_ending = true;
+        let lapsed = Order { leads_until: ms(100), heads: Vec::new() };
+        assert!(!block.follow(&lapsed, &timing(), ms(150)));
+        assert!(block.may_be_lit(ms(900)) && !block.may_be_lit(timing().unattended()));
+    }
+
+    #[test]
+    fn an_ending_gateway_repeats_the_safe_values_after_an_unacknowledged_green() {
+        let mut block = Block::default();
+        write(&mut block, true, ms(0));
+        let green = write(&mut block, true, ms(2_000)).unwrap();
+        block.note_failure(&green, ms(2_000));
+        block.is_ending = true;
+        for now in [ms(2_251), ms(3_000)] {
+            let red = write(&mut block, false, now).expect("the Green may still come");
+            block.note_acknowledged(&red, now, &timing());
+        }
+        assert!(write(&mut block, false, ms(3_020)).is_none() && !block.may_be_lit(ms(3_020)));
     }
 }

@@ -24,7 +24,12 @@ impl Cycle {
     ) -> Option<Action<'static>> {
         let link = self.link;
         Some(match link {
-            _ if self.is_ending && !self.is_needed(now, image) => Action::End,
+            _ if self.is_ending && !self.is_needed(now, image) => {
+                match self.blocks.iter().any(|it| it.may_be_lit(now)) {
+                    true => Action::Wait(now + self.plan.timing.answer),
+                    false => Action::End,
+                }
+            }
             Link::Closed { until } if now < until => Action::Wait(until),
             Link::Closed { .. } if self.is_needed(now, image) => {
                 let longer =

@@ -176,6 +176,9 @@ impl Cycle {
             Event::Sent => {
                 let asked = self.asked.as_mut().expect("it follows `Send`");
                 asked.sent = now;
+                if let Some((block, write)) = &asked.write {
+                    self.blocks[*block].note_sent(write, now, &self.plan.timing);
+                }
                 self.unanswered.push(now);
                 if let Link::Open { requests, .. } = &mut self.link {
                     *requests = requests.saturating_add(1);
