@@ -23,10 +23,11 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 ## An ending gateway left a Green
 
-`no_head_shows_two_aspects_or_stays_lit_if_a_write_is_held_back…` failed in one of three runs: two gateways exited 0 on SIGTERM, and a Green was still lit. We did not reproduce it, and reading gave two causes. Both are mended.
+`no_head_shows_two_aspects_or_stays_lit_if_a_write_is_held_back…` failed in one of three runs: two gateways exited 0 on SIGTERM, and a Green was still lit. Reading gave two causes. With those mended, it still failed in one of four runs side by side, and reading gave a third.
 
 - A gateway whose lead had lapsed for a moment had nothing to write, and so ended at once. It now waits for the lead, or for the watchdog.
 - One safe write ended it, even right after a Green that had gone unacknowledged and that the device might yet carry out. It now repeats the safe values for as long as it does after a takeover.
+- A Green that was lost with its connection was to be sent again, and so counted as no failure. If the write before it had only safe values, the gateway took its lamps for safe and ended.
 
 That fix has had no second reader. A reading of the rest found these, none of them reproduced or mended:
 

@@ -74,6 +74,9 @@ impl Cycle {
 
     pub(super) fn time_out(&mut self, asked: Asked, image: &mut impl Image) {
         if asked.is_repeated {
+            if let Some((block, write)) = &asked.write {
+                self.blocks[*block].note_unanswered(write, asked.sent);
+            }
             self.lost = Some(asked.request);
             return;
         }

@@ -97,6 +97,11 @@ impl Block {
 
     pub fn note_failure(&mut self, write: &Write, sent: Duration) {
         self.is_failing = true;
+        self.note_unanswered(write, sent);
+    }
+
+    /// The device may have carried it out, so the last acknowledged write no longer says what is lit.
+    pub fn note_unanswered(&mut self, write: &Write, sent: Duration) {
         if write.send_by.is_some() {
             self.strayed = sent;
         }
