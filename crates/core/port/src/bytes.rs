@@ -2,6 +2,9 @@
 //!
 //! A varint is LEB128, with signed numbers in zigzag order, as in postcard. The loops are ours, since
 //! `integer-encoding`'s cost controllers and media more CPU.
+//!
+//! A trigger runs each line of code about once, from a cold cache. So only a number of one byte is handled in place,
+//! and all longer ones share one routine, which has no loop to mispredict.
 
 use alloc::vec::Vec;
 
@@ -45,24 +48,55 @@ impl Number for i64 {
     }
 }
 
+/// The mark in each byte of a word.
+const MARKS: u64 = u64::from_le_bytes([MORE; 8]);
+const WORD: usize = size_of::<u64>();
+
+/// Writes a varint of two bytes or more at the front of `bytes`, and returns its length. It may change the bytes after.
+#[inline(never)]
+fn put_long(bytes: &mut [u8], mut wire: u64) -> usize {
+    if let Some(word) = bytes.first_chunk_mut::<WORD>().filter(|_| wire >> (7 * WORD) == 0) {
+        let spread = |bits: u64, low: u64, by: u32| bits & low | (bits & !low) << by;
+        let bits = spread(wire, 0x0fff_ffff, 4);
+        let bits = spread(spread(bits, 0x3fff_0000_3fff, 2), 0x007f_007f_007f_007f, 1);
+        let last = (bits | 1).ilog2() & !7;
+        *word = (bits | MARKS & !(u64::MAX << last)).to_le_bytes();
+        return last as usize / 8 + 1;
+    }
+    let mut length = 0;
+    while wire >= MORE.into() {
+        (bytes[length], length, wire) = (wire as u8 | MORE, length + 1, wire >> 7);
+    }
+    bytes[length] = wire as u8;
+    length + 1
+}
+
+/// The varint at the front of `bytes` and its length, which is zero if there is none.
+#[inline(never)]
+fn take_long(bytes: &[u8]) -> (u64, usize) {
+    if let Some(word) = bytes.first_chunk().map(|&it| u64::from_le_bytes(it))
+        && let ends @ 1.. = !word & MARKS
+    {
+        let gather = |bits: u64, low: u64, by: u32| bits & low | (bits & !low) >> by;
+        let bits = gather(word & (ends ^ (ends - 1)) & !MARKS, 0x00ff_00ff_00ff_00ff, 1);
+        let bits = gather(gather(bits, 0xffff_0000_ffff, 2), 0xffff_ffff, 4);
+        return (bits, ends.trailing_zeros() as usize / 8 + 1);
+    }
+    let mut wire = 0;
+    for (at, &byte) in bytes.iter().take(MAX_VARINT).enumerate() {
+        wire |= u64::from(byte & !MORE) << (7 * at);
+        if byte < MORE {
+            return (wire, if at + 1 == MAX_VARINT && byte > 1 { 0 } else { at + 1 });
+        }
+    }
+    (0, 0)
+}
+
 /// Appending to a buffer. Callers reserve its room once, so that no call allocates.
 pub trait Put {
     fn put_byte(&mut self, byte: u8);
-
-    #[inline(always)]
-    fn put_array<const N: usize>(&mut self, bytes: [u8; N]) {
-        bytes.into_iter().for_each(|byte| self.put_byte(byte));
-    }
-
-    #[inline(always)]
-    fn put(&mut self, number: impl Number) {
-        let mut wire = number.to_wire();
-        while wire >= MORE.into() {
-            self.put_byte(wire as u8 | MORE);
-            wire >>= 7;
-        }
-        self.put_byte(wire as u8);
-    }
+    fn put_array<const N: usize>(&mut self, bytes: [u8; N]);
+    fn put(&mut self, number: impl Number);
 }
 
 impl Put for Vec<u8> {
@@ -70,10 +104,35 @@ impl Put for Vec<u8> {
     fn put_byte(&mut self, byte: u8) {
         self.push(byte);
     }
+
+    #[inline(always)]
+    fn put_array<const N: usize>(&mut self, bytes: [u8; N]) {
+        self.extend_from_slice(&bytes);
+    }
+
+    #[inline(always)]
+    fn put(&mut self, number: impl Number) {
+        push(self, number.to_wire());
+    }
 }
 
-/// Fills a slice from its front, and panics at its end. Unlike a vector's length, its place can
-/// stay in a register.
+#[inline(never)]
+fn push(bytes: &mut Vec<u8>, wire: u64) {
+    if wire < MORE.into() {
+        return bytes.push(wire as u8);
+    }
+    let (start, mut varint) = (bytes.len(), [0; MAX_VARINT]);
+    if bytes.capacity() - start < MAX_VARINT {
+        let length = put_long(&mut varint, wire);
+        return bytes.extend_from_slice(&varint[..length]);
+    }
+    bytes.extend_from_slice(&varint);
+    let length = put_long(&mut bytes[start..], wire);
+    bytes.truncate(start + length);
+}
+
+/// Fills a slice from its front, and panics at its end. The bytes after its place may change too.
+/// Unlike a vector's length, that place can stay in a register.
 pub struct Pen<'a> {
     pub bytes: &'a mut [u8],
     pub at: usize,
@@ -89,7 +148,15 @@ impl Put for Pen<'_> {
     #[inline(always)]
     fn put_array<const N: usize>(&mut self, bytes: [u8; N]) {
         self.bytes[self.at..][..N].copy_from_slice(&bytes);
-        self.at += N;
+        self.at = self.at.wrapping_add(N);
+    }
+
+    #[inline(always)]
+    fn put(&mut self, number: impl Number) {
+        match number.to_wire() {
+            wire if wire < MORE.into() => self.put_byte(wire as u8),
+            wire => self.at = self.at.wrapping_add(put_long(&mut self.bytes[self.at..], wire)),
+        }
     }
 }
 
@@ -114,15 +181,12 @@ pub trait Take<'a> {
 impl<'a> Take<'a> for &'a [u8] {
     #[inline(always)]
     fn number<N: Number>(&mut self) -> Option<N> {
-        let mut byte = *self.split_off_first()?;
-        let (mut wire, mut shift) = (u64::from(byte & !MORE), 0u32);
-        while byte >= MORE {
-            (byte, shift) = (*self.split_off_first()?, shift.wrapping_add(7));
-            if shift == u64::BITS - 1 && byte > 1 {
-                return None;
-            }
-            wire |= u64::from(byte & !MORE).wrapping_shl(shift);
+        if let &[byte @ ..MORE, ref rest @ ..] = *self {
+            *self = rest;
+            return N::from_wire(byte.into());
         }
+        let (wire, length) = take_long(self);
+        *self = self.get(length..).filter(|_| length > 0)?;
         N::from_wire(wire)
     }
 
@@ -139,13 +203,20 @@ mod tests {
     #[test]
     fn numbers_of_every_length_are_written_as_postcard_writes_them_and_come_back() {
         for bits in (0..64).flat_map(|shift| [1u64 << shift, (1 << shift) - 1, u64::MAX << shift]) {
-            let mut bytes = Vec::new();
-            bytes.put(bits);
-            bytes.put(bits as i64);
-            assert_eq!(bytes, postcard::to_stdvec(&(bits, bits as i64)).unwrap());
-            let mut rest = &bytes[..];
-            assert_eq!((rest.number(), rest.number()), (Some(bits), Some(bits as i64)));
-            assert!(rest.is_empty());
+            let expected = postcard::to_stdvec(&(bits, bits as i64)).unwrap();
+            for spare in 0..2 * MAX_VARINT {
+                let mut bytes = Vec::with_capacity(expected.len() + spare);
+                let mut pen = Pen { bytes: &mut vec![0xff; expected.len() + spare], at: 0 };
+                bytes.put(bits);
+                bytes.put(bits as i64);
+                pen.put(bits);
+                pen.put(bits as i64);
+                assert_eq!((&bytes[..], pen.written()), (&expected[..], &expected[..]));
+                assert_eq!(bytes.capacity(), expected.len() + spare);
+                let mut rest = &*pen.bytes;
+                assert_eq!((rest.number(), rest.number()), (Some(bits), Some(bits as i64)));
+                assert_eq!(rest.len(), spare);
+            }
         }
     }
 
