@@ -100,7 +100,7 @@ fn the_channels_share_no_code_that_decides_a_value_and_each_controller_hashes_wh
     let [a, b] =
         ["^channel::Channel::", "^channel_b::Channel::"].map(|it| program.reached_from(it));
     for (reached, part) in
-        [(&a, "machine::routine::"), (&b, "machine_b::routine::"), (&b, "rustc_apfloat::")]
+        [(&a, "machine::tape::"), (&b, "machine_b::tape::"), (&b, "rustc_apfloat::")]
     {
         assert!(reached.values().any(|way| way.contains(part)), "the search has not found {part}");
     }

@@ -11,10 +11,14 @@ mod op;
 mod plain;
 mod processor;
 pub mod program;
-mod routine;
+mod span;
 mod step;
+mod tape;
 mod value;
+mod words;
 
 pub use op::{Instruction, Op, Tables, Test, Word};
-pub use routine::{Registers, Routine};
+pub use span::Span;
+pub use tape::{Routine, Tape};
 pub use value::Value;
+pub use words::{Row, RowMut, Words};

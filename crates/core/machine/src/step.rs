@@ -8,11 +8,10 @@
 use crate::op::{Arithmetic, Own};
 use crate::program::Stage;
 use crate::{Instruction, Op, Tables, Test};
-use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
 
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Step {
     form: Form,
     args: [u16; 3],
@@ -20,7 +19,7 @@ pub struct Step {
 
 /// `Last` takes its first argument from the step before, and so does not wait for that to pass
 /// through memory.
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[repr(u8)]
 enum Form {
     Add,
@@ -44,13 +43,6 @@ enum Form {
     Compare(Test),
     /// Any other operation, or one with a far register. Its number is that of its instruction.
     Long,
-}
-
-#[derive(Clone, Debug)]
-pub struct Steps {
-    pub steps: Box<[Step]>,
-    /// The registers that the chains read, one chain after another.
-    pub terms: Box<[u32]>,
 }
 
 /// Which of a stage's instructions are links: only the next reads their result, and both are an `and` or both an `or`.
@@ -79,93 +71,91 @@ impl Step {
     }
 }
 
-impl Steps {
-    /// But for its `links`, `code` gives its results to consecutive registers.
-    pub fn new(code: &[Instruction], links: &[bool]) -> Self {
-        let (mut steps, mut terms, mut next) = (Vec::new(), Vec::new(), 0);
-        while let Some(&Instruction { op, result, mut args, .. }) = code.get(next) {
-            let first = next;
-            next += 1 + links[first..].iter().take_while(|&&it| it).count();
-            if next > first + 1 {
-                let other =
-                    |[link, it]: &[Instruction; 2]| it.args[usize::from(it.args[0] == link.result)];
-                terms.extend(&args[..2]);
-                terms.extend(code[first..next].array_windows().map(other));
-                let form = if op == Op::And { Form::All } else { Form::Any };
-                steps.push(Step::with_number(form, next - first + 1));
-                continue;
+/// The steps of `code`, and the registers that their chains read, one chain after another. But for its `links`, `code`
+/// gives its results to consecutive registers.
+pub fn compile(code: &[Instruction], links: &[bool]) -> (Vec<Step>, Vec<u32>) {
+    let (mut steps, mut terms, mut next) = (Vec::new(), Vec::new(), 0);
+    while let Some(&Instruction { op, result, mut args, .. }) = code.get(next) {
+        let first = next;
+        next += 1 + links[first..].iter().take_while(|&&it| it).count();
+        if next > first + 1 {
+            let other =
+                |[link, it]: &[Instruction; 2]| it.args[usize::from(it.args[0] == link.result)];
+            terms.extend(&args[..2]);
+            terms.extend(code[first..next].array_windows().map(other));
+            let form = if op == Op::And { Form::All } else { Form::Any };
+            steps.push(Step::with_number(form, next - first + 1));
+            continue;
+        }
+        let is_near = |args: [u32; 3]| args.iter().all(|&it| u16::try_from(it).is_ok());
+        let follows = code[..first].last().is_some_and(|it| it.result == args[0]);
+        let sum = code.get(next).filter(|it| it.op == Op::Add && it.args[..2].contains(&result));
+        let form = match (op, follows, sum) {
+            _ if !is_near(args) => Form::Long,
+            (Op::Mul, _, Some(sum)) if is_near(sum.args) => {
+                (args[2], next) = (sum.args[usize::from(sum.args[0] == result)], next + 1);
+                if follows { Form::MulAddLast } else { Form::MulAdd }
             }
-            let is_near = |args: [u32; 3]| args.iter().all(|&it| u16::try_from(it).is_ok());
-            let follows = code[..first].last().is_some_and(|it| it.result == args[0]);
-            let sum =
-                code.get(next).filter(|it| it.op == Op::Add && it.args[..2].contains(&result));
-            let form = match (op, follows, sum) {
-                _ if !is_near(args) => Form::Long,
-                (Op::Mul, _, Some(sum)) if is_near(sum.args) => {
-                    (args[2], next) = (sum.args[usize::from(sum.args[0] == result)], next + 1);
-                    if follows { Form::MulAddLast } else { Form::MulAdd }
-                }
-                (Op::Add, true, _) => Form::AddLast,
-                (Op::Mod, true, _) => Form::ModLast,
-                (Op::Select, true, _) => Form::SelectLast,
-                (Op::Add, ..) => Form::Add,
-                (Op::Sub, ..) => Form::Sub,
-                (Op::Mul, ..) => Form::Mul,
-                (Op::Div, ..) => Form::Div,
-                (Op::Mod, ..) => Form::Mod,
-                (Op::Not, ..) => Form::Not,
-                (Op::And, ..) => Form::And,
-                (Op::Or, ..) => Form::Or,
-                (Op::Select, ..) => Form::Select,
-                (Op::Compare(test), ..) => Form::Compare(test),
-                _ => Form::Long,
-            };
-            steps.push(match form {
-                Form::Long => Step::with_number(form, first),
-                _ => Step { form, args: args.map(|it| it as u16) },
-            });
-        }
-        Self { steps: steps.into(), terms: terms.into() }
+            (Op::Add, true, _) => Form::AddLast,
+            (Op::Mod, true, _) => Form::ModLast,
+            (Op::Select, true, _) => Form::SelectLast,
+            (Op::Add, ..) => Form::Add,
+            (Op::Sub, ..) => Form::Sub,
+            (Op::Mul, ..) => Form::Mul,
+            (Op::Div, ..) => Form::Div,
+            (Op::Mod, ..) => Form::Mod,
+            (Op::Not, ..) => Form::Not,
+            (Op::And, ..) => Form::And,
+            (Op::Or, ..) => Form::Or,
+            (Op::Select, ..) => Form::Select,
+            (Op::Compare(test), ..) => Form::Compare(test),
+            _ => Form::Long,
+        };
+        steps.push(match form {
+            Form::Long => Step::with_number(form, first),
+            _ => Step { form, args: args.map(|it| it as u16) },
+        });
     }
+    (steps, terms)
+}
 
-    /// Gives their results to the registers from `at` on. Stops at the first result that is undefined, and returns its register.
-    pub fn run(
-        &self,
-        code: &[Instruction],
-        tables: &Tables,
-        bits: &mut [u64],
-        mut at: usize,
-    ) -> Result<(), usize> {
-        let (mut last, mut terms) = (0, &self.terms[..]);
-        for step in &self.steps {
-            let arg = |position: usize| bits[usize::from(step.args[position])];
-            let with = |op, first| Own::compute(op, first, arg(1), || arg(2), &NO_TABLES);
-            let result = match step.form {
-                Form::Add => with(Op::Add, arg(0)),
-                Form::AddLast => with(Op::Add, last),
-                Form::Sub => with(Op::Sub, arg(0)),
-                Form::Mul => with(Op::Mul, arg(0)),
-                Form::MulAdd => mul_add(arg(0), step, bits, &mut at),
-                Form::MulAddLast => mul_add(last, step, bits, &mut at),
-                Form::Div => with(Op::Div, arg(0)),
-                Form::Mod => with(Op::Mod, arg(0)),
-                Form::ModLast => with(Op::Mod, last),
-                Form::Not => with(Op::Not, arg(0)),
-                Form::And => with(Op::And, arg(0)),
-                Form::Or => with(Op::Or, arg(0)),
-                Form::All => chain::<true>(&mut terms, step.number(), bits),
-                Form::Any => chain::<false>(&mut terms, step.number(), bits),
-                Form::Select => with(Op::Select, arg(0)),
-                Form::SelectLast => with(Op::Select, last),
-                Form::Compare(test) => with(Op::Compare(test), arg(0)),
-                Form::Long => long(&code[step.number()], bits, tables),
-            };
-            last = result.ok_or(at)?;
-            bits[at] = last;
-            at += 1;
-        }
-        Ok(())
+/// Gives their results to the registers from `at` on. Stops at the first result that is undefined, and returns its register.
+#[inline(never)]
+pub fn run(
+    (steps, mut terms): (&[Step], &[u32]),
+    (code, tables): (&[Instruction], &Tables),
+    bits: &mut [u64],
+    mut at: usize,
+) -> Result<(), usize> {
+    let mut last = 0;
+    for step in steps {
+        let arg = |position: usize| bits[usize::from(step.args[position])];
+        let with = |op, first| Own::compute(op, first, arg(1), || arg(2), &NO_TABLES);
+        let result = match step.form {
+            Form::Add => with(Op::Add, arg(0)),
+            Form::AddLast => with(Op::Add, last),
+            Form::Sub => with(Op::Sub, arg(0)),
+            Form::Mul => with(Op::Mul, arg(0)),
+            Form::MulAdd => mul_add(arg(0), step, bits, &mut at),
+            Form::MulAddLast => mul_add(last, step, bits, &mut at),
+            Form::Div => with(Op::Div, arg(0)),
+            Form::Mod => with(Op::Mod, arg(0)),
+            Form::ModLast => with(Op::Mod, last),
+            Form::Not => with(Op::Not, arg(0)),
+            Form::And => with(Op::And, arg(0)),
+            Form::Or => with(Op::Or, arg(0)),
+            Form::All => chain::<true>(&mut terms, step.number(), bits),
+            Form::Any => chain::<false>(&mut terms, step.number(), bits),
+            Form::Select => with(Op::Select, arg(0)),
+            Form::SelectLast => with(Op::Select, last),
+            Form::Compare(test) => with(Op::Compare(test), arg(0)),
+            Form::Long => long(&code[step.number()], bits, tables),
+        };
+        last = result.ok_or(at)?;
+        bits[at] = last;
+        at += 1;
     }
+    Ok(())
 }
 
 /// Takes the next chain's terms.

@@ -174,7 +174,7 @@ impl Running {
             rows.date_snapshot(&self.engine, log);
         }
         log.tips.note(&log.writer);
-        self.senders.show(&mut self.engine, log, &mut self.ages, port);
+        self.senders.show(&self.engine, log, &mut self.ages, port);
         for guest in port.guests() {
             self.receivers.stand_in(guest, (&mut self.engine, &mut self.ages), |engine, ages| {
                 self.senders.show_guest(guest, engine, log, ages, port.unrouted())
@@ -598,14 +598,14 @@ impl Controller {
         }
         let dial = self.inviter.dial().unwrap_or(Dial::new(self.nonce));
         let mut ages = LinkAges::new(&image.links, &image.program, dial);
-        let receivers = Receivers::new(&image.links.incoming);
+        let receivers = Receivers::new(&image.links.incoming, &engine);
         for guest in image.routes.neighbours.iter().zip(self.inviter.guests()) {
             receivers.keep_guest(guest, &mut ages, &mut self.log.ages);
         }
         Running {
             rows: image.instance().map(|_| RowLog::new(&image.program, &engine)),
             snapshots: Snapshots::new(image, &mut engine, self.nonce),
-            senders: Senders::new(&image.links.outgoing, engine.choices()),
+            senders: Senders::new(&image.links.outgoing, &engine),
             engine,
             receivers,
             speedometer: Speedometer::new(&image.program),

@@ -117,10 +117,19 @@ pub(crate) fn show(
 
 /// The reader's side. Passes the names of the tips, and returns how many of the instalments that follow are committed.
 #[inline(always)]
-pub(crate) fn take_head(bytes: &mut &[u8], proof: Option<&Proof>) -> Option<usize> {
+pub(crate) fn take_head(
+    bytes: &mut &[u8],
+    commits: impl FnOnce(&[TipName]) -> usize,
+) -> Option<usize> {
     let counts = usize::from(bytes.run(COUNTS_BYTES)?[0]);
     let names = bytes.run((counts >> 4) * size_of::<TipName>())?.as_chunks().0;
-    Some(proof.map_or(0, |it| it.commits(names).min(counts & 0xf)))
+    Some(if names.is_empty() { 0 } else { commits(names).min(counts & 0xf) })
+}
+
+/// How many of these tips the proof in an annex commits, if that has one.
+#[inline(never)]
+pub(crate) fn commits(mut proof: &[u8], names: &[TipName]) -> usize {
+    Proof::take(&mut proof).map_or(0, |it| it.commits(names))
 }
 
 /// The tips that a sample names.

@@ -37,7 +37,6 @@ mod homing;
 mod image;
 mod inviter;
 mod link;
-mod lists;
 mod offer;
 mod probe;
 mod process_io;
@@ -49,3 +48,12 @@ mod rows;
 mod scalar;
 mod snapshots;
 mod start;
+
+/// Asks the cache for a queue's items, and for the place of the next unless the queue wraps round there.
+#[inline(always)]
+fn warm_queue<T>(queue: &alloc::collections::VecDeque<T>) {
+    let items = queue.as_slices().0;
+    port::cache::warm(items);
+    port::cache::warm_at(items, items.len());
+    port::cache::warm_at(items, items.len().wrapping_add(1));
+}

@@ -8,6 +8,7 @@ use crate::engine::Engine;
 use crate::field::FieldImage;
 use alloc::boxed::Box;
 use core::hash::{Hash, Hasher};
+use core::ops::Range;
 use machine::program::{Buffer, Program, Source, Stage};
 
 /// Each part is hashed once in this many triggers, which is under a second.
@@ -37,9 +38,13 @@ impl Share {
         (0..count).map(move |index| Self { index, count })
     }
 
+    fn range(self, items: usize) -> Range<usize> {
+        let bound = |index: u32| items * index as usize / self.count as usize;
+        bound(self.index)..bound(self.index + 1)
+    }
+
     fn of<T>(self, items: &[T]) -> &[T] {
-        let bound = |index: u32| items.len() * index as usize / self.count as usize;
-        &items[bound(self.index)..bound(self.index + 1)]
+        &items[self.range(items.len())]
     }
 }
 
@@ -93,10 +98,10 @@ impl ProgramPart {
                 } else {
                     source.hash(&mut sum);
                 }
-                if let Some(routine) = engine.and_then(|it| it.routine(number as usize)) {
-                    let (kept, steps, lists) = routine.memory();
-                    (share.of(kept), share.of(steps), lists.map(|it| share.of(it))).hash(&mut sum);
-                    share.of(routine.code()).hash(&mut sum);
+                if let Some((tape, routine)) = engine.and_then(|it| it.routine(number as usize)) {
+                    let (kept, steps, lists, code) = tape.parts(routine);
+                    share.range(kept.width()).for_each(|at| kept.get(at).hash(&mut sum));
+                    (share.of(steps), lists.map(|it| share.of(it)), share.of(code)).hash(&mut sum);
                 }
             }
         }

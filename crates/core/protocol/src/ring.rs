@@ -10,47 +10,52 @@
 //! ```text
 //!   tick k      | ring 0 | ring 1    | ring 4 |
 //!   tick k + 1  | ring 0 | ring 1    | ring 4 |
+//!                       /             \
+//!                      | label | values | sums |
 //! ```
 //!
-//! Each row's [`Label`] lies in tables of the same shape, one to a row.
+//! The [sums](crate::engine::RowDigest) are those of the row's exports. A table has more lines than its rings have rows, so
+//! the sums of the last row that was forgotten are still there.
 
 use crate::age::{Stamp, Stamps, WORTH_TELLING_MS};
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::vec;
 use alloc::vec::Vec;
-use core::ops::{Deref, DerefMut};
-use machine::Value;
-use port::cache::{warm, warm_at};
+use core::ops::{Deref, DerefMut, Range};
+use machine::{Row, RowMut, Words};
+use port::cache::warm_at;
 
 /// A tick index. Signed, because a reader with a delay starts below zero.
 pub type Tick = i64;
 
-/// Capacities are rounded up to a multiple of this, so that tables are few.
-const LINES_STEP: u32 = 8;
+/// A label outlasts its row until a ring has taken as many more as its capacity, rounded up to a multiple of this.
+const LABELS_STEP: u32 = 8;
 /// Delays, tethers and rows that lack an acknowledgement usually reach so far back.
-const WARMED_ROWS: u32 = 3;
-/// The processor fetches the rest of a wider row by itself.
-const WARMED_COLUMNS: usize = 32;
+const WARMED_ROWS: Tick = 3;
 
 /// Which rows of one buffer are kept, and where.
 #[derive(Clone, Debug)]
 pub struct Ring {
     tail: Tick,
     head: Tick,
-    values: Column,
-    labels: Column,
-    lines: u32,
-    /// The line of the row `head`.
-    line: u32,
+    /// Where its row of the first line starts, the length of a line, and the number of the last line.
+    start: u32,
+    stride: u32,
+    mask: u32,
+    width: u32,
+    capacity: u32,
     /// How many rows from the head on an earlier boot made and logged. They may be shown.
     recalled: u32,
-    capacity: u32,
-    /// Whether the row before the head, forgotten or not, was ever in this ring.
-    has_last: bool,
-    width: u32,
+}
+
+/// What few triggers need to know of a ring.
+#[derive(Clone, Copy, Debug, Default)]
+struct Past {
+    /// The first row that it has had, forgotten or not.
+    first: Tick,
     /// The count of [`Rings::late_stamps`] when one of its rows last got one.
-    pub late_stamps: u64,
+    late_stamps: u64,
 }
 
 /// What is known of the readings behind a row.
@@ -67,96 +72,92 @@ pub struct Label {
 impl Label {
     /// For a row that is made from committed inputs of any age.
     const UNKNOWN: Self = Self { stamps: Stamps::UNKNOWN, youngest: Stamp::UNKNOWN, needs: 0 };
-}
+    const WORDS: usize = 4;
 
-/// A ring's part of a table.
-#[derive(Clone, Copy, Debug, Default)]
-struct Column {
-    /// Where its row of the first line starts.
-    start: u32,
-    /// The length of a line.
-    stride: u32,
-}
-
-impl Column {
     #[inline(always)]
-    fn place(self, line: u32) -> usize {
-        self.start as usize + line as usize * self.stride as usize
+    fn at(words: &[u64], place: usize) -> Self {
+        let [needs, same_tick, oldest, youngest] = words[place..place + Self::WORDS] else {
+            unreachable!()
+        };
+        let stamps =
+            Stamps { same_tick: Stamp::from_word(same_tick), oldest: Stamp::from_word(oldest) };
+        Self { stamps, youngest: Stamp::from_word(youngest), needs }
+    }
+
+    #[inline(always)]
+    fn put(self, words: &mut [u64], place: usize) {
+        let Self { stamps: Stamps { same_tick, oldest }, youngest, needs } = self;
+        words[place..place + Self::WORDS].copy_from_slice(&[
+            needs,
+            same_tick.word(),
+            oldest.word(),
+            youngest.word(),
+        ]);
     }
 }
 
 impl Ring {
+    #[inline(always)]
     pub fn tail(&self) -> Tick {
         self.tail
     }
 
+    #[inline(always)]
     pub fn head(&self) -> Tick {
         self.head
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn recalled(&self) -> Tick {
         self.recalled.into()
     }
 
-    /// Keeps the rows from `tick` on as recalled ones, which are still to be made.
-    pub fn rewind_to(&mut self, tick: Tick) {
-        self.recalled = (self.head - tick) as u32;
-        (self.head, self.line) = (tick, self.line_before(self.recalled));
-    }
-
-    /// Drops the rows from `tick` on, which nothing has read.
-    pub fn take_back(&mut self, tick: Tick) {
-        self.rewind_to(tick);
-        // They may have overwritten the row before, if that was forgotten.
-        (self.recalled, self.has_last) = (0, self.tail < tick);
-    }
-
-    pub fn has_last(&self) -> bool {
-        self.has_last
-    }
-
+    #[inline(always)]
     pub fn width(&self) -> usize {
         self.width as usize
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn is_full(&self) -> bool {
-        self.head - self.tail == Tick::from(self.capacity)
+        self.head.wrapping_sub(self.tail) == Tick::from(self.capacity)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn forget_below(&mut self, tick: Tick) {
         self.tail = tick.min(self.head).max(self.tail);
     }
 
-    /// Empties the ring, so that the next row is `tick`.
-    pub fn restart_at(&mut self, tick: Tick) {
-        (self.tail, self.head, self.has_last) = (tick, tick, false);
-        self.line = tick.rem_euclid(self.lines.into()) as u32;
+    /// Keeps the rows from `tick` on as recalled ones, which are still to be made.
+    pub fn rewind_to(&mut self, tick: Tick) {
+        (self.recalled, self.head) = ((self.head - tick) as u32, tick);
     }
 
-    /// The line of the row `back` before the head, up to `lines` back.
+    /// Where a row's line has it, whether or not that has been used again since.
     #[inline(always)]
-    fn line_before(&self, back: u32) -> u32 {
-        let (line, wrapped) = self.line.overflowing_sub(back);
-        line.wrapping_add(if wrapped { self.lines } else { 0 })
+    fn place(&self, tick: Tick) -> usize {
+        (tick as u32 & self.mask).wrapping_mul(self.stride).wrapping_add(self.start) as usize
     }
 
     #[inline(always)]
-    fn line_of(&self, tick: Tick) -> u32 {
-        if self.tail <= tick && tick < self.head {
-            self.line_before(self.head.wrapping_sub(tick) as u32)
-        } else {
-            self.line_of_recalled(tick)
-        }
+    fn kept_place(&self, tick: Tick) -> usize {
+        assert!(
+            self.tail <= tick && tick < self.head.wrapping_add(self.recalled()),
+            "a row is not kept"
+        );
+        self.place(tick)
     }
 
-    #[cold]
-    #[inline(never)]
-    fn line_of_recalled(&self, tick: Tick) -> u32 {
-        assert!((self.head..self.head + self.recalled()).contains(&tick), "row {tick} is not kept");
-        (self.line + (tick - self.head) as u32) % self.lines
+    #[inline(always)]
+    fn label_place(&self, tick: Tick) -> Option<usize> {
+        let back =
+            self.head.wrapping_add(self.recalled()).wrapping_sub(tick).wrapping_sub(1) as u64;
+        let labels = u64::from(self.capacity).next_multiple_of(LABELS_STEP.into());
+        (tick >= 0 && back < labels).then(|| self.place(tick))
+    }
+
+    #[inline(always)]
+    fn values(&self, place: usize) -> Range<usize> {
+        place + Label::WORDS..place + Label::WORDS + self.width()
     }
 }
 
@@ -164,177 +165,217 @@ impl Ring {
 #[derive(Clone, Debug)]
 pub struct Rings {
     rings: Box<[Ring]>,
-    values: Box<[Value]>,
-    labels: Box<[Label]>,
+    words: Words,
+    pasts: Box<[Past]>,
     /// How often a row has got its age after it was made.
     pub late_stamps: u64,
 }
 
-impl Rings {
-    /// One ring for each `(width, capacity)`.
-    pub fn new(shapes: impl Iterator<Item = (u32, u32)>) -> Self {
-        let ring = |(width, capacity): (u32, u32)| {
-            let lines = capacity.max(1).next_multiple_of(LINES_STEP);
-            Ring {
-                tail: 0,
-                head: 0,
-                values: Column::default(),
-                labels: Column::default(),
-                lines,
-                line: 0,
-                recalled: 0,
-                capacity,
-                has_last: false,
-                width,
-                late_stamps: 0,
-            }
-        };
-        let mut rings: Box<[Ring]> = shapes.map(ring).collect();
-        let mut tables = BTreeMap::<u32, Vec<&mut Ring>>::new();
-        rings.iter_mut().for_each(|ring| tables.entry(ring.lines).or_default().push(ring));
-        let (mut values, mut labels) = (0, 0);
-        let narrow = |place: usize| u32::try_from(place).expect("the rings fit in memory");
-        for (lines, table) in tables {
-            let (stride, count) = (table.iter().map(|ring| ring.width).sum(), table.len());
-            let mut start = values;
-            for (index, ring) in table.into_iter().enumerate() {
-                ring.values = Column { start: narrow(start), stride };
-                ring.labels = Column { start: narrow(labels + index), stride: narrow(count) };
-                start += ring.width();
-            }
-            values += lines as usize * stride as usize;
-            labels += lines as usize * count;
-        }
-        let values = vec![Value::default(); values].into();
-        Self { rings, values, labels: vec![Label::UNKNOWN; labels].into(), late_stamps: 0 }
+/// One ring, with its rows.
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    ring: &'a Ring,
+    words: &'a Words,
+}
+
+impl<'a> Rows<'a> {
+    #[inline(always)]
+    pub fn row(self, tick: Tick) -> Row<'a> {
+        self.words.row(self.values(self.kept_place(tick)))
+    }
+
+    /// The row before the head, even if it is forgotten.
+    pub fn last_row(self) -> Row<'a> {
+        self.words.row(self.values(self.place(self.head - 1)))
     }
 
     #[inline(always)]
-    pub fn row(&self, ring: usize, tick: Tick) -> &[Value] {
-        let ring = &self.rings[ring];
-        &self.values[ring.values.place(ring.line_of(tick))..][..ring.width()]
+    pub fn label(self, tick: Tick) -> Label {
+        Label::at(self.words, self.kept_place(tick))
     }
 
+    /// That of any row, even a forgotten one.
     #[inline(always)]
-    pub fn label(&self, ring: usize, tick: Tick) -> Label {
-        let ring = &self.rings[ring];
-        self.labels[ring.labels.place(ring.line_of(tick))]
+    pub fn any_label(self, tick: Tick) -> Label {
+        self.label_place(tick).map_or(Label::UNKNOWN, |place| Label::at(self.words, place))
     }
 
+    /// One of the sums of a row that is kept, or of the last that was forgotten.
     #[inline(always)]
-    pub fn labelled_row(&self, ring: usize, tick: Tick) -> (Label, &[Value]) {
-        let ring = &self.rings[ring];
-        let line = ring.line_of(tick);
-        (
-            self.labels[ring.labels.place(line)],
-            &self.values[ring.values.place(line)..][..ring.width()],
-        )
+    pub fn sum(self, tick: Tick, number: u32) -> u64 {
+        self.words[self.values(self.place(tick)).end + number as usize]
     }
 
     /// The first row that needs more than `committed` entries of the log, or is not there yet.
     #[inline(always)]
-    pub fn committed_end(&self, ring: usize, committed: u64) -> Tick {
-        let ring = &self.rings[ring];
-        let needs = |back| self.labels[ring.labels.place(ring.line_before(back))].needs;
-        let (kept, mut waiting) = ((ring.head - ring.tail) as u32, 0);
-        while waiting < kept && needs(waiting + 1) > committed {
-            waiting += 1;
+    pub fn committed_end(self, committed: u64) -> Tick {
+        let mut end = self.head;
+        while end > self.tail && self.words[self.place(end - 1)] > committed {
+            end -= 1;
         }
-        ring.head + if waiting == 0 { ring.recalled() } else { -Tick::from(waiting) }
+        if end == self.head { end.wrapping_add(self.recalled()) } else { end }
     }
+}
+
+impl Deref for Rows<'_> {
+    type Target = Ring;
 
     #[inline(always)]
-    pub fn restamp(&mut self, ring: usize, tick: Tick, stamps: Stamps, youngest: Stamp) {
-        let ring = &self.rings[ring];
-        let label = &mut self.labels[ring.labels.place(ring.line_of(tick))];
-        (label.stamps, label.youngest) = (stamps, youngest);
+    fn deref(&self) -> &Ring {
+        self.ring
     }
+}
 
-    /// A row's label outlasts the row, until its line is used again.
-    #[inline(always)]
-    fn label_place(&self, ring: usize, tick: Tick) -> Option<usize> {
-        let ring = &self.rings[ring];
-        let back = ring.head.wrapping_sub(tick);
-        let line = match back {
-            1.. if tick >= 0 && back <= Tick::from(ring.lines) - ring.recalled() => {
-                ring.line_before(back as u32)
+impl Rings {
+    /// One ring for each width, number of sums and capacity.
+    pub fn new(shapes: impl Iterator<Item = [u32; 3]>) -> Self {
+        let (mut rings, mut tables) = (Vec::new(), BTreeMap::<u32, Vec<_>>::new());
+        for [width, sums, capacity] in shapes {
+            let lines = (capacity + sums.min(1)).next_power_of_two().max(LABELS_STEP);
+            tables
+                .entry(lines)
+                .or_default()
+                .push((rings.len(), Label::WORDS as u32 + width + sums));
+            let (start, stride, mask) = (0, 0, lines - 1);
+            rings.push(Ring {
+                tail: 0,
+                head: 0,
+                start,
+                stride,
+                mask,
+                width,
+                capacity,
+                recalled: 0,
+            });
+        }
+        let mut end = 0u32;
+        for (lines, table) in tables {
+            let (stride, mut start) = (table.iter().map(|it| it.1).sum::<u32>(), end);
+            for (ring, words) in table {
+                (rings[ring].start, rings[ring].stride, start) = (start, stride, start + words);
             }
-            ..=0 if back > -ring.recalled() => ring.line_of_recalled(tick),
-            _ => return None,
-        };
-        Some(ring.labels.place(line))
+            end = lines.checked_mul(stride).and_then(|it| it.checked_add(end)).expect("rings fit");
+        }
+        let (words, pasts) = (Words::new(end as usize), vec![Past::default(); rings.len()].into());
+        let mut rings = Self { rings: rings.into(), words, pasts, late_stamps: 0 };
+        rings.forget_stamps();
+        rings
     }
 
-    /// That of any row, even a forgotten one.
-    #[inline]
-    pub fn any_label(&self, ring: usize, tick: Tick) -> Label {
-        self.label_place(ring, tick).map_or(Label::UNKNOWN, |at| self.labels[at])
+    #[inline(always)]
+    pub fn rows(&self, ring: usize) -> Rows<'_> {
+        Rows { ring: &self.rings[ring], words: &self.words }
     }
 
+    #[inline(always)]
+    pub fn row(&self, ring: usize, tick: Tick) -> Row<'_> {
+        self.rows(ring).row(tick)
+    }
+
+    /// Those of any row, even a forgotten one.
     #[inline]
     pub fn stamps(&self, ring: usize, tick: Tick) -> Stamps {
-        self.any_label(ring, tick).stamps
+        self.rows(ring).any_label(tick).stamps
+    }
+
+    /// Empties a ring, so that its next row is `tick`.
+    pub fn restart_at(&mut self, ring: usize, tick: Tick) {
+        (self.rings[ring].tail, self.rings[ring].head, self.pasts[ring].first) = (tick, tick, tick);
+    }
+
+    /// Drops the rows from `tick` on, which nothing has read.
+    pub fn take_back(&mut self, ring: usize, tick: Tick) {
+        self.rings[ring].head = tick;
+        // They may have overwritten the row before, if that was forgotten.
+        self.pasts[ring].first = self.rings[ring].tail;
+    }
+
+    /// Whether the row before the head, forgotten or not, was ever in this ring.
+    pub fn has_last(&self, ring: usize) -> bool {
+        self.pasts[ring].first < self.rings[ring].head
+    }
+
+    /// The count of [`Self::late_stamps`] when one of a ring's rows last got one.
+    pub fn late_stamps_of(&self, ring: usize) -> u64 {
+        self.pasts[ring].late_stamps
+    }
+
+    /// For a row that has just been [pushed](Self::push).
+    #[inline(always)]
+    pub fn restamp(&mut self, ring: usize, tick: Tick, stamps: Stamps, youngest: Stamp) {
+        Label { stamps, youngest, needs: 0 }
+            .put(&mut self.words, self.rings[ring].kept_place(tick));
     }
 
     /// Gives any row these stamps, if they are much better than its own.
     #[inline(always)]
     pub fn stamp_late(&mut self, ring: usize, tick: Tick, stamps: Stamps) {
-        let Some(at) = self.label_place(ring, tick) else { return };
-        let known = &mut self.labels[at].stamps;
+        let Some(place) = self.rings[ring].label_place(tick) else { return };
+        let known = Label::at(&self.words, place);
         let betters = |new: Stamp, old| new.earlier_by(WORTH_TELLING_MS) > old;
-        if betters(stamps.same_tick, known.same_tick) || betters(stamps.oldest, known.oldest) {
-            (*known, self.late_stamps) = (known.or_later(stamps), self.late_stamps + 1);
-            self.rings[ring].late_stamps = self.late_stamps;
+        if betters(stamps.same_tick, known.stamps.same_tick)
+            || betters(stamps.oldest, known.stamps.oldest)
+        {
+            core::hint::cold_path();
+            Label { stamps: known.stamps.or_later(stamps), ..known }.put(&mut self.words, place);
+            self.late_stamps += 1;
+            self.pasts[ring].late_stamps = self.late_stamps;
         }
     }
 
     pub fn forget_stamps(&mut self) {
-        self.labels.iter_mut().for_each(|it| *it = Label { needs: it.needs, ..Label::UNKNOWN });
+        for ring in &self.rings {
+            for place in (0..=ring.mask.into()).map(|line| ring.place(line)) {
+                let needs = Label::at(&self.words, place).needs;
+                Label { needs, ..Label::UNKNOWN }.put(&mut self.words, place);
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn set_sum(&mut self, ring: usize, (tick, number): (Tick, u32), sum: u64) {
+        let ring = &self.rings[ring];
+        self.words[ring.values(ring.place(tick)).end + number as usize] = sum;
     }
 
     /// Adds a committed row of unknown age, for the caller to fill.
     #[inline(always)]
-    pub fn push(&mut self, ring: usize) -> &mut [Value] {
+    pub fn push(&mut self, ring: usize) -> RowMut<'_> {
         self.push_labelled(ring, Label::UNKNOWN)
     }
 
     #[inline(always)]
-    pub fn push_labelled(&mut self, ring: usize, mut label: Label) -> &mut [Value] {
+    pub fn push_labelled(&mut self, ring: usize, mut label: Label) -> RowMut<'_> {
         let ring = &mut self.rings[ring];
         assert!(!ring.is_full(), "a row would be overwritten");
-        let line = ring.line;
+        let place = ring.place(ring.head);
         if ring.recalled > 0 {
+            core::hint::cold_path();
             ring.recalled -= 1;
-            label.stamps = label.stamps.or_later(self.labels[ring.labels.place(line)].stamps);
+            label.stamps = label.stamps.or_later(Label::at(&self.words, place).stamps);
         }
-        (ring.head, ring.has_last) = (ring.head + 1, true);
-        ring.line = if line + 1 == ring.lines { 0 } else { line + 1 };
-        self.labels[ring.labels.place(line)] = label;
-        &mut self.values[ring.values.place(line)..][..ring.width()]
-    }
-
-    /// The row before the head, even if it is forgotten.
-    pub fn last_row(&self, ring: usize) -> &[Value] {
-        let ring = &self.rings[ring];
-        &self.values[ring.values.place(ring.line_before(1))..][..ring.width()]
+        ring.head += 1;
+        label.put(&mut self.words, place);
+        self.words.row_mut(ring.values(place))
     }
 
     /// Has the next [`push`](Self::push) begin as a copy of the last row, if the ring is not full.
     pub fn repeat_last(&mut self, ring: usize) {
         let ring = &self.rings[ring];
         if !ring.is_full() {
-            let last = ring.values.place(ring.line_before(1));
-            self.values.copy_within(last..last + ring.width(), ring.values.place(ring.line));
+            let [last, next] = [ring.head - 1, ring.head].map(|it| ring.values(ring.place(it)));
+            self.words.copy_values(last, next.start);
         }
     }
 
-    /// Asks the cache for each ring's last rows and its next.
+    /// Asks the cache for each ring's last rows and its next. The processor fetches the middle of a wide row by itself.
     #[inline]
     pub fn warm_rows(&self) {
         for ring in &self.rings {
-            for line in (0..=WARMED_ROWS).map(|back| ring.line_before(back)) {
-                warm(&self.values[ring.values.place(line)..][..ring.width().min(WARMED_COLUMNS)]);
-                warm_at(&self.labels, ring.labels.place(line));
+            for back in 0..=WARMED_ROWS {
+                let place = ring.place(ring.head.wrapping_sub(back));
+                warm_at(&self.words, place);
+                warm_at(&self.words, ring.values(place).end);
             }
         }
     }
@@ -343,12 +384,14 @@ impl Rings {
 impl Deref for Rings {
     type Target = [Ring];
 
+    #[inline(always)]
     fn deref(&self) -> &[Ring] {
         &self.rings
     }
 }
 
 impl DerefMut for Rings {
+    #[inline(always)]
     fn deref_mut(&mut self) -> &mut [Ring] {
         &mut self.rings
     }
@@ -357,11 +400,13 @@ impl DerefMut for Rings {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use machine::Value;
 
     #[test]
     fn full_rings_that_share_a_table_keep_their_own_rows() {
         let shapes = [(2, 3), (0, 3), (3, 8), (1, 9), (5, 1), (4, 16)];
-        let mut rings = Rings::new(shapes.into_iter());
+        let mut rings =
+            Rings::new(shapes.into_iter().map(|(width, rows)| [width, width % 2, rows]));
         let row = |ring: usize, tick: Tick| {
             let value = |column| Value::defined(tick as u64 * 100 + ring as u64 * 10 + column);
             (0..u64::from(shapes[ring].0)).map(value).collect::<Vec<_>>()
@@ -369,13 +414,13 @@ mod tests {
         for (ring, (_, capacity)) in shapes.into_iter().enumerate() {
             for tick in 0..40 + ring as Tick {
                 rings[ring].forget_below(tick + 1 - Tick::from(capacity));
-                rings.push(ring).copy_from_slice(&row(ring, tick));
+                rings.push(ring).fill(row(ring, tick).into_iter());
             }
         }
         for ring in 0..rings.len() {
             assert!(rings[ring].is_full());
             for tick in rings[ring].tail()..rings[ring].head() {
-                assert_eq!(rings.row(ring, tick), row(ring, tick));
+                assert_eq!(Vec::from_iter(rings.row(ring, tick).values()), row(ring, tick));
             }
         }
     }

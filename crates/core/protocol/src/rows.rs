@@ -8,7 +8,7 @@
 //! A wide row with every bit set is *whole*: it can be read without the row before.
 
 use crate::scalar::{MAX_VALUE, put_value, take_value};
-use machine::Value;
+use machine::{Row, Value};
 use port::bytes::{Put, Take};
 
 /// In a narrower row, the bits would cost about what they save.
@@ -32,21 +32,30 @@ fn all_bits(columns: usize) -> u64 {
 pub fn put_row<'a>(
     out: &mut impl Put,
     (width, column): (usize, impl Fn(usize) -> usize),
-    row: &[Value],
-    before: impl FnOnce() -> Option<&'a [Value]>,
+    row: Row,
+    before: impl FnOnce() -> Option<Row<'a>>,
 ) {
-    if width < WIDE {
-        return (0..width).for_each(|at| put_value(out, row[column(at)]));
+    match is_wide(width) {
+        true => put_wide(out, (width, column), row, before()),
+        false => (0..width).for_each(|at| put_value(out, row.get(column(at)))),
     }
-    let before = before();
+}
+
+#[inline(never)]
+fn put_wide(
+    out: &mut impl Put,
+    (width, column): (usize, impl Fn(usize) -> usize),
+    row: Row,
+    before: Option<Row>,
+) {
     for first in (0..width).step_by(GROUP) {
         let count = GROUP.min(width - first);
         let mask = before.map_or(all_bits(count), |before| {
-            let differs = |bit| row[column(first + bit)] != before[column(first + bit)];
+            let differs = |bit| row.get(column(first + bit)) != before.get(column(first + bit));
             (0..count).fold(0, |mask, bit| mask | u64::from(differs(bit)) << bit)
         });
         out.put(mask);
-        set_bits(mask).for_each(|bit| put_value(out, row[column(first + bit)]));
+        set_bits(mask).for_each(|bit| put_value(out, row.get(column(first + bit))));
     }
 }
 
@@ -65,16 +74,26 @@ pub fn is_wide(width: usize) -> bool {
 /// Takes a row, and hands each value that it holds to `set`, with its column.
 #[inline(always)]
 pub fn take_row(bytes: &mut &[u8], width: usize, mut set: impl FnMut(usize, Value)) -> Option<()> {
-    if width < WIDE {
-        return (0..width).try_for_each(|at| take_value(bytes).map(|value| set(at, value)));
+    if is_wide(width) {
+        *bytes = take_wide(bytes, width, set)?;
+        return Some(());
     }
+    for at in 0..width {
+        set(at, take_value(bytes)?);
+    }
+    Some(())
+}
+
+/// Returns the bytes after the row.
+#[inline(never)]
+fn take_wide(mut bytes: &[u8], width: usize, mut set: impl FnMut(usize, Value)) -> Option<&[u8]> {
     for first in (0..width).step_by(GROUP) {
         let mask = bytes.number().filter(|&it: &u64| it <= all_bits(GROUP.min(width - first)))?;
         for bit in set_bits(mask) {
-            set(first + bit, take_value(bytes)?);
+            set(first + bit, take_value(&mut bytes)?);
         }
     }
-    Some(())
+    Some(bytes)
 }
 
 #[inline(always)]
@@ -89,6 +108,7 @@ fn set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use machine::Words;
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
@@ -107,7 +127,9 @@ mod tests {
             let before = Vec::from_iter(columns.iter().map(|it| it.0));
             let row = Vec::from_iter(columns.iter().map(|it| it.1.unwrap_or(it.0)));
             let mut bytes = Vec::new();
-            put_row(&mut bytes, (row.len(), |at| at), &row, || has_before.then_some(&before));
+            let words = [&row, &before].map(|it| Words::of(it));
+            let [new, old] = words.each_ref().map(|it| it.row(0..row.len()));
+            put_row(&mut bytes, (row.len(), |at| at), new, || has_before.then_some(old));
             prop_assert!(bytes.len() <= longest_row(row.len()));
             let stands_alone = !has_before || row.len() <= GROUP && !is_partial(&bytes, row.len());
             let mut taken = if stands_alone { vec![Value::default(); row.len()] } else { before };
@@ -120,10 +142,11 @@ mod tests {
     #[test]
     fn the_longest_values_fit_the_limit_and_an_unchanged_group_takes_one_byte() {
         for width in 0..200 {
-            let row = vec![Value::defined(i64::MAX as u64); width];
-            let [whole, same] = [None, Some(&row[..])].map(|before| {
+            let words = Words::of(&vec![Value::defined(i64::MAX as u64); width]);
+            let row = words.row(0..width);
+            let [whole, same] = [None, Some(row)].map(|before| {
                 let mut bytes = Vec::new();
-                put_row(&mut bytes, (width, |at| at), &row, || before);
+                put_row(&mut bytes, (width, |at| at), row, || before);
                 bytes.len()
             });
             assert!(whole <= longest_row(width), "{width}");

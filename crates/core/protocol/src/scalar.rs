@@ -14,6 +14,7 @@ pub fn put_value(out: &mut impl Put, value: Value) {
     // Shifting the negative numbers and zero down by one frees zero for the escape.
     match value.bits as i64 {
         number if !value.is_defined() || number == i64::MIN => {
+            core::hint::cold_path();
             out.put(ESCAPE);
             out.put(value.fault);
         }
@@ -24,10 +25,13 @@ pub fn put_value(out: &mut impl Put, value: Value) {
 #[inline(always)]
 pub fn take_value(bytes: &mut &[u8]) -> Option<Value> {
     Some(match bytes.number::<i64>()? {
-        ESCAPE => match bytes.number()? {
-            0 => Value::defined(i64::MIN as u64),
-            fault => Value::undefined(fault),
-        },
+        ESCAPE => {
+            core::hint::cold_path();
+            match bytes.number()? {
+                0 => Value::defined(i64::MIN as u64),
+                fault => Value::undefined(fault),
+            }
+        }
         number => Value::defined((number + i64::from(number < 0)) as u64),
     })
 }

@@ -12,9 +12,8 @@ use crate::engine::{Base, Engine};
 use crate::entry::{Record, decode};
 use crate::image::ControllerImage;
 use crate::ring::Tick;
-use alloc::vec;
 use alloc::vec::Vec;
-use machine::Value;
+use machine::Words;
 
 /// A smaller base is not kept: its pieces go at the slowest pace anyway.
 const LEAST_BASE_VALUES: usize = 2_048;
@@ -25,7 +24,7 @@ const GROWTH_DIVISOR: u64 = 4;
 #[derive(Clone, Debug)]
 pub struct Snapshots {
     bytes: Vec<u8>,
-    base: Vec<Value>,
+    base: Words,
     /// Whether the snapshot in hand is whole.
     is_whole: bool,
     /// The size of the log at which the next one is.
@@ -55,7 +54,7 @@ impl Snapshots {
         let pacing = image.program.pacing;
         let values = engine.base_values();
         Self {
-            base: vec![Value::default(); if values < LEAST_BASE_VALUES { 0 } else { values }],
+            base: Words::new(if values < LEAST_BASE_VALUES { 0 } else { values }),
             is_whole: true,
             whole_at: 0,
             bytes: Vec::with_capacity(
@@ -102,6 +101,7 @@ impl Snapshots {
         begins
     }
 
+    #[inline(never)]
     fn send(&mut self, log: &mut Appender) {
         let pieces = self.bytes.len().div_ceil(Appender::MAX_PIECE);
         for _ in 0..pieces_per_trigger(pieces, self.interval_triggers).min(self.pieces_per_trigger)
@@ -122,6 +122,7 @@ impl Snapshots {
     }
 
     /// Takes the changes if the log has room for them before the next whole snapshot is due.
+    #[inline(never)]
     fn take(&mut self, engine: &mut Engine, logged: u64) {
         for is_whole in [self.base.is_empty() || logged >= self.whole_at, true] {
             self.is_whole = is_whole;
@@ -150,7 +151,7 @@ pub fn recover<'a>(
     let ends = |entry: &Vec<Record>| matches!(entry[..], [.., Record::Piece { last: true, .. }]);
     let begins = |entry: &Vec<Record>| matches!(entry[..], [.., Record::Piece { first: true, .. }]);
     let (whole, newest) = (entries.iter().position(ends), entries.iter().rposition(ends));
-    let (mut base, mut since) = (vec![Value::default(); engine.base_values()], 0);
+    let (mut base, mut since) = (Words::new(engine.base_values()), 0);
     for end in whole.into_iter().chain(newest.filter(|_| newest != whole)) {
         since = entries[..=end].iter().rposition(begins)?;
         let mut snapshot = Vec::new();

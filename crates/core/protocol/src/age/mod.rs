@@ -39,6 +39,17 @@ impl Stamp {
         Self(time.as_secs() as i64 * 1_000 + i64::from(time.subsec_millis()))
     }
 
+    /// As a table of rows holds it.
+    #[inline(always)]
+    pub(crate) fn word(self) -> u64 {
+        self.0 as u64
+    }
+
+    #[inline(always)]
+    pub(crate) fn from_word(word: u64) -> Self {
+        Self(word as i64)
+    }
+
     /// An unknown one stays so.
     #[inline]
     pub fn earlier_by(self, ms: i64) -> Self {

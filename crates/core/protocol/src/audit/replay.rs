@@ -8,7 +8,7 @@
 //! and not once for each turn of a cycle across their border.
 
 use super::summary::Summary;
-use crate::engine::{Ack, Engine, RowDigest};
+use crate::engine::{Ack, Choice, Engine, RowDigest};
 use crate::image::Logged;
 use crate::ring::Tick;
 use alloc::boxed::Box;
@@ -84,8 +84,9 @@ struct Replayed {
 #[derive(Clone)]
 struct Export {
     buffer: usize,
+    /// Among the engine's exports.
     number: usize,
-    choice: usize,
+    choice: Choice,
     to: BufferRef,
     /// Of the rows that have been passed on. None before the first run.
     passed: Option<RowDigest>,
@@ -155,7 +156,7 @@ impl Run {
     fn sum_below(&self, end: Tick) -> Option<u64> {
         let mut digest = RowDigest { end: self.first, sum: self.sum };
         for tick in self.first..end {
-            digest.add(tick, self.row(tick)?);
+            digest.add(tick, self.row(tick)?.iter().copied());
         }
         (digest.end == end).then_some(digest.sum)
     }
@@ -170,7 +171,10 @@ impl Replayed {
                 unconfirmed.insert(buffer, engine.had(buffer));
             }
             exports.extend(it.exports.iter().enumerate().map(|(number, it)| {
-                let choice = engine.choices().position(buffer, &it.columns);
+                let (choice, number) = (
+                    engine.choices().find(buffer, &it.columns),
+                    engine.export_place(buffer, number),
+                );
                 Export { buffer, number, choice, to: it.mirror, passed: None }
             }));
         }
@@ -204,7 +208,7 @@ impl Replayed {
             while passed.is_none_or(|it| it.end < end) {
                 let digest = passed.get_or_insert_with(|| RowDigest {
                     end: tail,
-                    sum: engine.exported_sum(*choice, tail),
+                    sum: engine.exported_sum(choice, tail),
                 });
                 let mut run = Run {
                     to: *to,
@@ -215,15 +219,15 @@ impl Replayed {
                 };
                 while digest.end < end && run.values.len() < RUN_VALUES {
                     let (row, at) = (engine.rings().row(*buffer, digest.end), run.values.len());
-                    let columns = engine.choices().columns(*choice);
-                    run.values.extend(columns.iter().map(|&column| row[column as usize]));
-                    digest.add(digest.end, &run.values[at..]);
+                    let columns = engine.choices().columns(choice);
+                    run.values.extend(columns.iter().map(|&column| row.get(column as usize)));
+                    digest.add(digest.end, run.values[at..].iter().copied());
                     run.count += 1;
                 }
                 runs.push(run);
             }
             let ack = Ack { got: head, limit: head, due: head, released: head, ..Ack::default() };
-            engine.acknowledged(*buffer, *number, ack);
+            engine.exports_mut().0[*number].acknowledged(ack);
         }
     }
 
@@ -235,8 +239,8 @@ impl Replayed {
             loop {
                 let tick = engine.rings()[mirror].head();
                 let Some(made) = run.row(tick) else { return tick < run.first };
-                let Some(row) = engine.room_for(mirror, tick) else { return true };
-                row.copy_from_slice(made);
+                let Some(mut row) = engine.room_for(mirror, tick) else { return true };
+                row.fill(made.iter().copied());
                 moved = true;
             }
         });

@@ -5,53 +5,62 @@
 use super::{Engine, Source};
 use crate::rows::{put_row, take_row};
 use alloc::vec::Vec;
-use machine::Value;
+use machine::{Row, RowMut, Value, Words};
 
 /// What a pass over the engine has left of the base.
 pub struct Base<'a> {
     /// Empty if none is kept.
-    values: &'a mut [Value],
+    values: &'a mut Words,
+    passed: usize,
     /// Whether this snapshot is whole, and so becomes the base.
     is_whole: bool,
 }
 
 impl Engine {
     /// How many values a base has.
-    pub fn base_values(&mut self) -> usize {
-        let values = self.sources.iter_mut().zip(self.rings.iter()).map(|(it, ring)| match it {
+    pub fn base_values(&self) -> usize {
+        let values = self.sources.iter().zip(self.rings.iter()).map(|(it, ring)| match it {
             Source::Mirror(_) => 0,
             Source::Sensor(_) => ring.width(),
-            Source::Stage(stage) => ring.width() + stage.routine.state().len(),
+            Source::Stage(stage) => ring.width() + stage.routine.states(),
         });
         values.sum()
     }
 }
 
 impl<'a> Base<'a> {
-    pub fn new(values: &'a mut [Value], is_whole: bool) -> Self {
-        Self { values, is_whole }
+    pub fn new(values: &'a mut Words, is_whole: bool) -> Self {
+        Self { values, passed: 0, is_whole }
     }
 
-    pub(super) fn put(&mut self, out: &mut Vec<u8>, values: &[Value]) {
-        let base = self.values.split_off_mut(..values.len());
-        let before = || base.as_deref().filter(|_| !self.is_whole);
-        put_row(out, (values.len(), |at| at), values, before);
-        if let Some(base) = base.filter(|_| self.is_whole) {
-            base.copy_from_slice(values);
+    fn next(&mut self, width: usize) -> Option<RowMut<'_>> {
+        self.passed += width;
+        (self.passed <= self.values.len())
+            .then(|| self.values.row_mut(self.passed - width..self.passed))
+    }
+
+    pub(super) fn put(&mut self, out: &mut Vec<u8>, row: Row) {
+        let (is_whole, base) = (self.is_whole, self.next(row.width()));
+        put_row(out, (row.width(), |at| at), row, || {
+            base.as_ref().filter(|_| !is_whole).map(RowMut::as_row)
+        });
+        if let Some(mut base) = base.filter(|_| is_whole) {
+            base.fill(row.values());
         }
     }
 
-    pub(super) fn take(&mut self, bytes: &mut &[u8], values: &mut [Value]) -> Option<()> {
-        let base = self.values.split_off_mut(..values.len())?;
-        take_row(bytes, values.len(), |at, value| base[at] = value)?;
-        values.copy_from_slice(base);
+    pub(super) fn take(&mut self, bytes: &mut &[u8], mut row: RowMut) -> Option<()> {
+        let width = row.as_row().width();
+        let mut base = self.next(width)?;
+        take_row(bytes, width, |at, value| base.set(at, value))?;
+        row.fill(base.as_row().values());
         Some(())
     }
 
     /// Passes a buffer that has no row.
     pub(super) fn skip(&mut self, width: usize) {
-        if let Some(base) = self.values.split_off_mut(..width).filter(|_| self.is_whole) {
-            base.fill(Value::default());
+        if let (true, Some(mut base)) = (self.is_whole, self.next(width)) {
+            base.fill(core::iter::repeat(Value::default()));
         }
     }
 }

@@ -36,8 +36,9 @@ pub struct Cadence {
 }
 
 impl Cadence {
+    /// Once a trigger, when the neighbours' rows have been sampled. The stage `is_early` if it has those for two ticks.
     #[inline]
-    fn begin_trigger(&mut self, triggers: u32, is_early: bool, burst: u32) {
+    pub fn begin_trigger(&mut self, triggers: u32, is_early: bool, burst: u32) {
         self.early = if is_early { self.early.saturating_add(1) } else { 0 };
         let has_stalled = triggers > 1 || self.lag >= TICK + TICK / 2;
         self.after_stall =
@@ -81,36 +82,16 @@ impl Engine {
         self
     }
 
-    /// Call it once a trigger, when the neighbours' rows have been sampled.
-    #[inline]
-    pub(super) fn keep_cadence(&mut self, buffer: usize, triggers: u32) {
-        if self.cadence(buffer).is_some() {
-            let is_early = !self.lacks_mirror_row(buffer, self.rings[buffer].head() + 1);
-            if let Source::Stage(stage) = &mut self.sources[buffer]
-                && let Some(cadence) = &mut stage.cadence
-            {
-                cadence.begin_trigger(triggers, is_early, self.pacing.burst);
-            }
-        }
-    }
-
     /// Whether a stage is to leave its next tick for the next trigger.
-    #[inline]
+    #[inline(always)]
     pub(super) fn rests(&self, buffer: usize) -> bool {
-        self.cadence(buffer).is_some_and(Cadence::rests)
+        matches!(&self.sources[buffer], Source::Stage(it) if it.cadence.is_some_and(|it| it.rests()))
             && !self.flows[buffer].was_made(self.rings[buffer].head())
     }
 
-    #[inline]
-    fn cadence(&self, buffer: usize) -> Option<&Cadence> {
-        if let Source::Stage(stage) = &self.sources[buffer] { stage.cadence.as_ref() } else { None }
-    }
-
     /// Whether a stage lacks a neighbour's row for `tick`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn lacks_mirror_row(&self, buffer: usize, tick: Tick) -> bool {
-        let Source::Stage(stage) = &self.sources[buffer] else { return false };
-        let is_mirror = |(from, _): (usize, _)| matches!(self.sources[from], Source::Mirror(_));
-        stage.missing(tick, &self.rings).any(is_mirror)
+        matches!(&self.sources[buffer], Source::Stage(it) if it.lacks_mirror_row(tick, &self.stages, &self.rings))
     }
 }

@@ -190,9 +190,12 @@ impl Engine {
     pub(super) fn admit(&mut self, buffer: usize, log: &Appender) -> Option<Command> {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
         let is_asked = matches!(sensor.offer, Some(Offer::Commands([Some(_), _])));
-        if !is_asked || !sensor.backlog.is_empty() {
-            return None;
-        }
+        (is_asked && sensor.backlog.is_empty()).then(|| self.admit_offered(buffer, log))?
+    }
+
+    #[cold]
+    fn admit_offered(&mut self, buffer: usize, log: &Appender) -> Option<Command> {
+        let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
         let (tick, number) = (self.rings[buffer].head(), sensor.sets.last.set.number + 1);
         let may_pulse = !self.is_held(tick + 1) && log.has_room_for(super::sensor::PULSE_BYTES);
         let command = self.offered(buffer)?.into_iter().flatten().find(|it| {

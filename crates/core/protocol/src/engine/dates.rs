@@ -39,14 +39,14 @@ impl Engine {
     }
 
     /// Passes the ages that have come late on to the rows that were made without them.
-    #[inline]
+    #[cold]
     pub fn pass_on_late_stamps(&mut self) {
         while core::mem::replace(&mut self.late_stamps, self.rings.late_stamps)
             < self.rings.late_stamps
         {
             for &buffer in &self.makers {
                 if let Source::Stage(stage) = &mut self.sources[buffer] {
-                    stage.stamp_late(buffer, &mut self.rings, Stamp::at(self.now));
+                    stage.stamp_late(buffer, &self.stages, &mut self.rings, Stamp::at(self.now));
                 }
             }
         }

@@ -1,18 +1,15 @@
 //! A digest of all the rows that have crossed each link, kept at both its ends.
 //!
 //! A tick names a row only while the run has one history. So a run of rows comes with the digest up
-//! to its end, and snapshots have each link's. A digest is a sum over rows, which a producer can move
-//! either way among those that it keeps.
+//! to its end, and snapshots have each link's. A digest is a sum over rows, and a producer keeps it with each row.
 
 use super::{Engine, Mirror, Source};
-use crate::lists::Lists;
-use crate::ring::{Rings, Tick};
+use crate::ring::{Rings, Rows, Tick};
 use alloc::boxed::Box;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use core::ops::Range;
-use machine::Value;
 use machine::program::Program;
+use machine::{Span, Value};
 use port::bytes::{Put, Take};
 use port::cache::warm;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -41,10 +38,9 @@ impl RowDigest {
 
     /// Takes in a row, unless it has that already.
     #[inline(always)]
-    pub fn add(&mut self, tick: Tick, row: &[Value]) {
+    pub fn add(&mut self, tick: Tick, row: impl Iterator<Item = Value>) {
         if tick == self.end {
-            (self.end, self.sum) =
-                (tick + 1, self.sum.wrapping_add(hash(tick, row.iter().copied())));
+            (self.end, self.sum) = (tick + 1, self.sum.wrapping_add(hash(tick, row)));
         }
     }
 }
@@ -52,87 +48,105 @@ impl RowDigest {
 /// The different choices of columns that a controller exports, in the order of their buffers.
 #[derive(Clone, Debug)]
 pub struct Choices {
-    buffers: Box<[u32]>,
-    columns: Lists<u32>,
-    digests: Box<[RowDigest]>,
+    choices: Box<[Choice]>,
+    columns: Box<[u32]>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Choice {
+    pub buffer: u32,
+    columns: Span,
+    /// Its number among the sums of its buffer's rows. Rows without values need none.
+    sum: u32,
+}
+
+impl Choice {
+    #[inline(always)]
+    pub fn width(&self) -> usize {
+        self.columns.len()
+    }
+
+    /// Of the rows below `end`, which is among those that its buffer keeps, or follows them.
+    #[inline(always)]
+    pub fn sum(&self, rows: Rows, end: Tick) -> u64 {
+        rows.sum(end.wrapping_sub(1), self.sum)
+    }
 }
 
 impl Choices {
-    pub fn of(program: &Program) -> Self {
-        let buffers = (0..).zip(&program.buffers);
-        let all = buffers.flat_map(|(at, it)| it.exports.iter().map(move |to| (at, &to.columns)));
-        let all = BTreeSet::from_iter(all);
-        Self {
-            buffers: all.iter().map(|&(buffer, _)| buffer).collect(),
-            columns: all.iter().map(|(_, columns)| columns.iter().copied()).collect(),
-            digests: all.iter().map(|_| RowDigest::default()).collect(),
+    /// With those of each buffer that have columns.
+    pub fn of(program: &Program) -> (Self, Vec<Span>) {
+        let (mut choices, mut columns, mut summed) = (Vec::new(), Vec::new(), Vec::new());
+        for (buffer, it) in (0..).zip(&program.buffers) {
+            let mut all = BTreeSet::from_iter(it.exports.iter().map(|it| &it.columns[..]));
+            choices.extend(all.take(&[][..]).map(|_| Choice {
+                buffer,
+                columns: Span::default(),
+                sum: 0,
+            }));
+            let choice = |(sum, own): (u32, &[u32])| Choice {
+                buffer,
+                columns: Span::push(&mut columns, own.iter().copied()),
+                sum,
+            };
+            summed.push(Span::push(&mut choices, (0..).zip(all).map(choice)));
         }
+        (Self { choices: choices.into(), columns: columns.into() }, summed)
     }
 
-    pub fn len(&self) -> usize {
-        self.buffers.len()
-    }
-
-    pub fn position(&self, buffer: usize, columns: &[u32]) -> usize {
-        self.of_buffer(buffer).find(|&it| &self.columns[it] == columns).expect("it is exported")
+    /// That of an export.
+    pub fn find(&self, buffer: usize, columns: &[u32]) -> Choice {
+        let first = self.choices.partition_point(|it| (it.buffer as usize) < buffer);
+        *self.choices[first..]
+            .iter()
+            .find(|it| self.columns(it) == columns)
+            .expect("it is exported")
     }
 
     #[inline(always)]
-    pub fn columns(&self, choice: usize) -> &[u32] {
-        &self.columns[choice]
+    pub fn columns(&self, choice: &Choice) -> &[u32] {
+        choice.columns.of(&self.columns)
     }
 
     #[inline]
     pub fn warm(&self) {
-        warm(&self.buffers);
-        self.columns.warm();
-        warm(&self.digests);
-    }
-
-    fn of_buffer(&self, buffer: usize) -> Range<usize> {
-        let [first, end] =
-            [buffer, buffer + 1].map(|it| self.buffers.partition_point(|&of| (of as usize) < it));
-        first..end
+        warm(&self.choices);
+        warm(&self.columns);
     }
 
     #[inline(always)]
-    fn move_to(&mut self, rings: &Rings, choice: usize, end: Tick) -> u64 {
-        let (digest, columns) = (&mut self.digests[choice], &self.columns[choice]);
-        let hashes = (end.min(digest.end)..end.max(digest.end)).map(|tick| {
-            let row = rings.row(self.buffers[choice] as usize, tick);
-            hash(tick, columns.iter().map(|&column| row[column as usize]))
-        });
-        let between = hashes.fold(0, u64::wrapping_add);
-        let step = if end < digest.end { between.wrapping_neg() } else { between };
-        *digest = RowDigest { end, sum: digest.sum.wrapping_add(step) };
-        digest.sum
+    fn hash(&self, choice: &Choice, rows: Rows, tick: Tick) -> u64 {
+        let row = rows.row(tick);
+        hash(tick, self.columns(choice).iter().map(|&column| row.get(column as usize)))
     }
 
-    /// Before a buffer forgets its rows below `tick`.
-    pub(super) fn pass(&mut self, rings: &Rings, buffer: usize, tick: Tick) {
-        for choice in self.of_buffer(buffer) {
-            self.move_to(rings, choice, tick.max(self.digests[choice].end));
+    /// For a buffer that has these choices, and has just got a row.
+    #[inline(never)]
+    pub(super) fn sum_last_row(&self, choices: Span, rings: &mut Rings) {
+        for choice in choices.of(&self.choices) {
+            let rows = rings.rows(choice.buffer as usize);
+            let tick = rows.head() - 1;
+            let sum = choice.sum(rows, tick).wrapping_add(self.hash(choice, rows, tick));
+            rings.set_sum(choice.buffer as usize, (tick, choice.sum), sum);
         }
     }
 
-    pub(super) fn begin_at(&mut self, buffer: usize, first: Tick) {
-        let choices = self.of_buffer(buffer);
-        self.digests[choices].fill(RowDigest::empty_at(first));
+    /// For a snapshot: a buffer's digests up to its head.
+    pub(super) fn put(&self, choices: Span, out: &mut Vec<u8>, rings: &Rings) {
+        for choice in choices.of(&self.choices) {
+            let rows = rings.rows(choice.buffer as usize);
+            out.put_array(choice.sum(rows, rows.head()).to_le_bytes());
+        }
     }
 
-    /// For a snapshot: a buffer's digests up to its head. Rows without values need none.
-    pub(super) fn put(&mut self, out: &mut Vec<u8>, rings: &Rings, buffer: usize) {
-        for choice in self.of_buffer(buffer) {
-            if !self.columns[choice].is_empty() {
-                out.extend(self.move_to(rings, choice, rings[buffer].head()).to_le_bytes());
+    pub(super) fn take(&self, choices: Span, bytes: &mut &[u8], rings: &mut Rings) -> Option<()> {
+        for choice in choices.of(&self.choices) {
+            let (buffer, mut sum) = (choice.buffer as usize, take_sum(bytes)?);
+            for tick in (rings[buffer].tail()..rings[buffer].head()).rev() {
+                rings.set_sum(buffer, (tick, choice.sum), sum);
+                sum = sum.wrapping_sub(self.hash(choice, rings.rows(buffer), tick));
             }
-        }
-    }
-
-    pub(super) fn take(&mut self, bytes: &mut &[u8], rings: &Rings, buffer: usize) -> Option<()> {
-        for choice in self.of_buffer(buffer) {
-            let sum = if self.columns[choice].is_empty() { 0 } else { take_sum(bytes)? };
-            self.digests[choice] = RowDigest { end: rings[buffer].head(), sum };
+            rings.set_sum(buffer, (rings[buffer].tail() - 1, choice.sum), sum);
         }
         Some(())
     }
@@ -164,10 +178,13 @@ impl Engine {
         &self.choices
     }
 
-    /// The sum of a choice's rows below `end`, which is among the rows that its buffer keeps.
-    #[inline(always)]
-    pub fn exported_sum(&mut self, choice: usize, end: Tick) -> u64 {
-        self.choices.move_to(&self.rings, choice, end)
+    /// The sum of a choice's rows below `end`, which is among the rows that its buffer keeps, or follows them.
+    pub fn exported_sum(&self, choice: &Choice, end: Tick) -> u64 {
+        if choice.width() == 0 {
+            0
+        } else {
+            choice.sum(self.rings.rows(choice.buffer as usize), end)
+        }
     }
 
     /// Of all the rows that a mirror has had, in this boot or before the snapshot that it began from.
@@ -186,7 +203,7 @@ impl Engine {
     /// Drops those from `first` on instead, since they do not follow the rows that it had before.
     #[cold]
     pub fn refuse_rows(&mut self, mirror: usize, first: Tick) {
-        self.rings[mirror].take_back(first);
+        self.rings.take_back(mirror, first);
         self.mirror(mirror).has_forked = true;
         self.fork = Some((mirror, self.had(mirror).end));
     }
@@ -207,7 +224,7 @@ impl Engine {
     fn mirror(&mut self, buffer: usize) -> &mut Mirror {
         match &mut self.sources[buffer] {
             Source::Mirror(mirror) => mirror,
-            _ => panic!("buffer {buffer} is not a mirror"),
+            _ => panic!("the buffer is not a mirror"),
         }
     }
 }

@@ -20,7 +20,7 @@ impl Engine {
             |((source, ring), flow): ((&Source, &crate::ring::Ring), &super::flow::Flow)| {
                 let made = match source {
                     Source::Sensor(sensor) => sensor.logged(ring),
-                    Source::Stage(_) => ring.head().max(flow.made_before()),
+                    Source::Stage(_) => ring.head().max(flow.replay_to),
                     Source::Mirror(mirror) => mirror.had.end,
                 };
                 Extent { first: ring.tail(), made }

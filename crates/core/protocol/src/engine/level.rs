@@ -79,6 +79,13 @@ impl Engine {
     /// Call it once a trigger, when the neighbours' rows have been sampled and before tokens are earned.
     #[inline]
     pub(super) fn keep_level(&mut self) {
+        if !self.levels.is_empty() {
+            self.level_regions();
+        }
+    }
+
+    #[inline(never)]
+    fn level_regions(&mut self) {
         let mut levels = core::mem::take(&mut self.levels);
         for Level { sensors, stages, queued } in &mut levels {
             let stages = || stages.iter().map(|&it| it as usize);
@@ -103,7 +110,7 @@ impl Engine {
     #[inline]
     fn phase(&self, buffer: usize) -> Stamp {
         let last = self.rings[buffer].head() - 1;
-        self.rings.any_label(buffer, last).youngest.earlier_by(last * TICK_MS)
+        self.rings.rows(buffer).any_label(last).youngest.earlier_by(last * TICK_MS)
     }
 
     /// Whether a stage has the rows for two ticks, and will have the tokens for only one.
@@ -111,7 +118,7 @@ impl Engine {
     fn has_queue(&self, buffer: usize) -> bool {
         let head = self.rings[buffer].head();
         !self.flows[buffer].may_fire(head, &self.pacing)
-            && matches!(&self.sources[buffer], Source::Stage(it) if it.missing(head + 1, &self.rings).next().is_none())
+            && matches!(&self.sources[buffer], Source::Stage(it) if it.missing(head + 1, &self.stages, &self.rings).is_none())
     }
 }
 

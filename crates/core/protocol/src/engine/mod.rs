@@ -11,7 +11,9 @@ mod cadence;
 mod commands;
 mod dates;
 mod digests;
+mod exports;
 mod extent;
+mod firing;
 mod flow;
 mod level;
 mod report;
@@ -27,23 +29,22 @@ mod stream;
 mod surplus;
 mod trains;
 mod trunks;
+mod windows;
 
 pub use base::Base;
 pub use dates::DATED_ROWS;
-pub use digests::{Choices, DIGEST_BYTES, RowDigest};
+pub use digests::{Choice, Choices, DIGEST_BYTES, RowDigest};
+pub use exports::Ack;
 pub use extent::Extent;
-pub use flow::Ack;
 pub use row_log::RowLog;
 pub use scan::Scanned;
 pub use stream::Saved;
 pub use surplus::Spare;
 
-use crate::age::{Slips, Stamp, Stamps};
+use crate::age::{Slips, Stamp};
 use crate::appender::Appender;
 use crate::commit_time::CommitTime;
-use crate::health::Wait;
-use crate::lists::Lists;
-use crate::ring::{Label, Ring, Rings, Tick};
+use crate::ring::{Ring, Rings, Tick};
 use crate::rows::is_wide;
 use alloc::boxed::Box;
 use alloc::vec;
@@ -51,27 +52,24 @@ use alloc::vec::Vec;
 use commands::Commands;
 use core::slice::from_ref;
 use core::time::Duration;
-use flow::{Flow, Reader};
+use exports::Export;
+use flow::Flow;
 use level::Level;
 use machine::program::{self, BufferRef, Pacing, Program};
-use machine::{Registers, Value};
+use machine::{Routine, RowMut, Span, Tape};
 use port::cache::warm;
 use scan::Scans;
 use sensor::Sensor;
-use stage::Stage;
+use stage::{Stage, Stages};
 use stream::Stream;
 use surplus::{Consumer, Surplus};
+use windows::Reader;
 
-/// Bounds one trigger's work while a long replay is under way.
-const MAX_SWEEPS: usize = 256;
 /// A program with more buffers would push its beginning out of the last cache while it asked for its end.
 const MOST_WARMED: usize = 16_384;
-/// A row that every buffer is past, and one that none reaches.
-const NO_ROW: (usize, Tick) = (0, Tick::MIN);
-const NEXT_TRIGGER: (usize, Tick) = (0, Tick::MAX);
 
-/// `rings`, `flows`, `sources`, `readers`, `awaited` and `idle` each have one element for each buffer of the
-/// program. Most buffers of a dense plan are mirrors, whose `Flow` no trigger touches.
+/// `rings`, `flows`, `sources` and `idle` each have one element for each buffer of the program, which has its spans of the
+/// other tables. Most buffers of a dense plan are mirrors, whose `Flow` no trigger touches.
 #[derive(Clone, Debug)]
 pub struct Engine {
     controller: u32,
@@ -90,12 +88,14 @@ pub struct Engine {
     rings: Rings,
     flows: Vec<Flow>,
     sources: Vec<Source>,
-    readers: Lists<Reader>,
+    readers: Box<[Reader]>,
+    exports: Box<[Export]>,
+    /// Positions in `streams`.
+    stream_numbers: Box<[u32]>,
+    stages: Stages,
     choices: Choices,
     /// The buffers of sensors and stages.
     makers: Box<[usize]>,
-    /// For each stage, a buffer and a row without which it can do nothing more in this trigger.
-    awaited: Box<[(usize, Tick)]>,
     streams: Vec<Stream>,
     scans: Scans,
     trunks: Vec<Vec<trunks::Member>>,
@@ -103,11 +103,12 @@ pub struct Engine {
     levels: Box<[Level]>,
     reads_few_neighbours: bool,
     commands: Commands,
-    registers: Registers,
     /// The head at the last health report, and the triggers for which it has been there.
     idle: Box<[(Tick, u32)]>,
     /// How many of the rings' late stamps have been passed on.
     late_stamps: u64,
+    /// Whether the extent of some replay has yet to be passed upstream.
+    has_replay_grown: bool,
     commit_time: CommitTime,
     /// The rows by which slow commits widen each window on a sensor.
     stretch: Tick,
@@ -128,6 +129,7 @@ enum Source {
 #[derive(Clone, Copy, Debug)]
 struct Mirror {
     of: BufferRef,
+    readers: Span,
     /// The first row that the newest snapshot needs.
     in_snapshot: Tick,
     /// The first row that the newest committed snapshot needs.
@@ -141,26 +143,40 @@ struct Mirror {
 
 impl Engine {
     pub fn new(controller: u32, program: &Program, tick_limit: Option<u64>) -> Self {
-        let source = |buffer: &program::Buffer| match &buffer.source {
-            &program::Source::Sensor { input, zero, .. } => {
-                Source::Sensor(Box::new(Sensor::new(input, zero, buffer.capacity)))
-            }
-            program::Source::Stage(stage) => Source::Stage(Box::new(Stage::new(stage))),
-            &program::Source::Mirror(of) => Source::Mirror(Mirror {
-                of,
-                in_snapshot: 0,
-                released: 0,
-                had: RowDigest::default(),
-                has_forked: false,
-                has_gap: false,
-            }),
-        };
-        let sources: Vec<Source> = program.buffers.iter().map(source).collect();
-        let routines = sources.iter().filter_map(|source| match source {
-            Source::Stage(stage) => Some(&stage.routine),
-            _ => None,
-        });
         let consumers = Consumer::of_each_buffer(program);
+        let ((stages, each_stage), (choices, summed)) =
+            (Stages::new(program), Choices::of(program));
+        let mut saved = vec![Vec::new(); program.buffers.len()];
+        (0..).zip(&program.streams).for_each(|(number, it)| saved[it.buffer as usize].push(number));
+        let (mut readers, mut exports, mut stream_numbers) = Default::default();
+        let (mut each_stage, mut sources, mut flows) =
+            (each_stage.into_iter(), Vec::new(), Vec::new());
+        let lists = Reader::of_each_buffer(program, &consumers).into_iter().zip(saved).zip(&summed);
+        for (buffer, ((own, saved), &choices)) in program.buffers.iter().zip(lists) {
+            let mut flow = Flow::new(buffer, !saved.is_empty());
+            flow.exports = Span::push(&mut exports, buffer.exports.iter().map(Export::new));
+            (flow.readers, flow.choices) = (Span::push(&mut readers, own), choices);
+            flow.streams = Span::push(&mut stream_numbers, saved);
+            sources.push(match buffer.source {
+                program::Source::Sensor { input, zero, .. } => {
+                    Source::Sensor(Box::new(Sensor::new(input, zero, buffer.capacity)))
+                }
+                program::Source::Stage(_) => {
+                    Source::Stage(Box::new(each_stage.next().expect("each has been made")))
+                }
+                program::Source::Mirror(of) => Source::Mirror(Mirror {
+                    of,
+                    readers: flow.readers,
+                    in_snapshot: 0,
+                    released: 0,
+                    had: RowDigest::default(),
+                    has_forked: false,
+                    has_gap: false,
+                }),
+            });
+            flows.push(flow);
+        }
+        let shapes = program.buffers.iter().zip(&summed);
         let makes = |&buffer: &usize| !matches!(sources[buffer], Source::Mirror(_));
         Self {
             controller,
@@ -172,24 +188,26 @@ impl Engine {
             thawed: Duration::ZERO,
             slips: Default::default(),
             count: None,
-            rings: Rings::new(program.buffers.iter().map(|it| (it.width, it.capacity))),
-            flows: Flow::for_each_buffer(program),
-            readers: Reader::of_each_buffer(program, &consumers),
-            choices: Choices::of(program),
+            rings: Rings::new(shapes.map(|(it, sums)| [it.width, sums.len() as u32, it.capacity])),
+            flows,
+            readers: readers.into(),
+            exports: exports.into(),
+            stream_numbers: stream_numbers.into(),
+            stages,
+            choices,
             makers: (0..sources.len()).filter(makes).collect(),
-            registers: Registers::new(routines, program.tables.clone()),
             streams: program.streams.iter().map(Stream::new).collect(),
             scans: Scans::default(),
             trunks: Vec::new(),
             surplus: Surplus::new(program, &consumers),
             levels: Level::of_each_region(program),
-            reads_few_neighbours: flow::reads_few_neighbours(program),
+            reads_few_neighbours: windows::reads_few_neighbours(program),
             commands: Commands::new(),
-            awaited: vec![NO_ROW; sources.len()].into(),
             idle: vec![(0, 0); sources.len()].into(),
             sources,
             commit_time: CommitTime::default(),
             late_stamps: 0,
+            has_replay_grown: true,
             stretch: 0,
             consumed: 0,
             moved: false,
@@ -198,9 +216,9 @@ impl Engine {
         .with_cadences(&consumers)
     }
 
-    /// As [`Registers::has_dispute`].
+    /// As [`Tape::has_dispute`].
     pub fn has_dispute(&self) -> bool {
-        self.registers.has_dispute()
+        self.stages.tape.has_dispute()
     }
 
     /// Asks the cache for what a trigger uses, one level of pointers at a time.
@@ -213,9 +231,12 @@ impl Engine {
         warm(&self.sources);
         warm(&self.rings);
         warm(&self.streams);
-        warm(self.registers.memory());
-        self.readers.warm();
+        warm(&self.stream_numbers);
+        warm(&self.readers);
+        warm(&self.exports);
+        self.stages.warm();
         self.choices.warm();
+        self.scans.warm();
         for &buffer in &self.makers {
             warm(from_ref(&self.flows[buffer]));
             match &self.sources[buffer] {
@@ -225,17 +246,17 @@ impl Engine {
             }
         }
         self.rings.warm_rows();
+        self.streams.iter().for_each(Stream::warm);
         for &buffer in &self.makers {
-            self.flows[buffer].warm();
-            if let Source::Stage(stage) = &self.sources[buffer] {
-                stage.warm();
+            if let Source::Sensor(sensor) = &self.sources[buffer] {
+                sensor.warm();
             }
         }
     }
 
     /// Takes in the commit index, and gives each token bucket a token for each trigger that the timer
     /// has counted since the last call. Before the first call, only those of [a silence](Self::inherit) count.
-    #[inline]
+    #[inline(never)]
     pub fn begin_trigger(&mut self, log: &Appender, count: u64, now: Duration) {
         self.commands.begin_trigger(log, core::mem::replace(&mut self.now, now));
         let triggers = self.count.replace(count).map_or(1, |last| count.saturating_sub(last));
@@ -247,21 +268,31 @@ impl Engine {
         self.drain_surplus();
         self.keep_level();
         self.hold_trunks();
-        for maker in 0..self.makers.len() {
-            let buffer = self.makers[maker];
+        for &buffer in &self.makers {
             let tokens = self.flows[buffer].earn(tokens, &self.pacing);
-            self.keep_cadence(buffer, tokens);
-            if let Source::Sensor(sensor) = &mut self.sources[buffer] {
-                sensor.commit(log.committed());
+            match &mut self.sources[buffer] {
+                Source::Sensor(sensor) => sensor.commit(log.committed()),
+                Source::Stage(stage) if stage.cadence.is_some() => {
+                    let next = self.rings[buffer].head() + 1;
+                    let is_early = !stage.lacks_mirror_row(next, &self.stages, &self.rings);
+                    stage
+                        .cadence
+                        .iter_mut()
+                        .for_each(|it| it.begin_trigger(tokens, is_early, self.pacing.burst));
+                }
+                _ => {}
             }
         }
-        while self.pass_replays_upstream() {}
+        if self.has_replay_grown {
+            self.pass_replays_upstream();
+        }
         self.pass_due_upstream();
     }
 
     /// None unless a stage fills the buffer.
-    pub fn routine(&self, buffer: usize) -> Option<&machine::Routine> {
-        if let Source::Stage(stage) = &self.sources[buffer] { Some(&stage.routine) } else { None }
+    pub fn routine(&self, buffer: usize) -> Option<(&Tape, &Routine)> {
+        let Source::Stage(stage) = &self.sources[buffer] else { return None };
+        Some((&self.stages.tape, &stage.routine))
     }
 
     pub fn furthest_tick(&self) -> Option<u64> {
@@ -278,139 +309,6 @@ impl Engine {
                 stage.previous = stage.previous.and(Some(Stamp::UNKNOWN));
             }
         }
-    }
-
-    /// Fires all that can fire, and returns whether anything did.
-    #[inline]
-    pub fn advance(&mut self, log: &mut Appender) -> bool {
-        self.pass_on_late_stamps();
-        for sweep in 0..MAX_SWEEPS {
-            let mut fired = self.latch_scans(log);
-            for maker in 0..self.makers.len() {
-                let buffer = self.makers[maker];
-                let (from, row) = self.awaited[buffer];
-                if sweep == 0 || row < self.rings[from].head() {
-                    self.awaited[buffer] = NO_ROW;
-                    fired |= self.run_buffer(buffer, log);
-                }
-            }
-            if !fired {
-                return sweep > 0;
-            }
-            self.moved = true;
-        }
-        true
-    }
-
-    /// Makes as many rows of one buffer as it can, and logs its streams.
-    #[inline]
-    fn run_buffer(&mut self, buffer: usize, log: &mut Appender) -> bool {
-        let mut moved = false;
-        loop {
-            moved |= self.log_streams(buffer, log);
-            let is_scanned = matches!(&self.sources[buffer], Source::Sensor(it) if it.is_scanned());
-            if is_scanned
-                || self.rests(buffer)
-                || !self.may_make_row(buffer, log)
-                || self.is_too_early(buffer)
-                || !self.make_row(buffer, log)
-            {
-                return moved;
-            }
-            moved = true;
-        }
-    }
-
-    #[inline(always)]
-    fn may_make_row(&mut self, buffer: usize, log: &Appender) -> bool {
-        if !self.flows[buffer].may_fire(self.rings[buffer].head(), &self.pacing) {
-            if let Source::Stage(_) = self.sources[buffer] {
-                self.awaited[buffer] = NEXT_TRIGGER;
-            }
-            return false;
-        }
-        if self.rings[buffer].is_full() {
-            self.forget_unneeded(buffer);
-        }
-        let mut awaited = NO_ROW;
-        let obstacle = self.obstacle_noting(buffer, log, |row| awaited = row);
-        self.awaited[buffer] = awaited;
-        obstacle.is_none()
-    }
-
-    /// Returns false if a shadow has been found to differ from its home.
-    #[inline(always)]
-    fn make_row(&mut self, buffer: usize, log: &mut Appender) -> bool {
-        let head = self.rings[buffer].head();
-        assert!(!self.is_held(head), "nothing fires at or past the limit");
-        let command = self.admit(buffer, log);
-        match &mut self.sources[buffer] {
-            Source::Sensor(sensor) => {
-                let is_read_twice = sensor.backlog.is_empty() && self.flows[buffer].was_made(head);
-                assert!(!is_read_twice, "a tick that was latched once comes only from the log");
-                let read_at = sensor.read_at(head, self.now).filter(|&time| time >= self.thawed);
-                // The lag is that of the present offer, and says nothing of a row from the log.
-                let lag_ms = sensor.lag_ms.filter(|_| sensor.backlog.is_empty()).unwrap_or(0);
-                let stamps = Stamps::lagging(read_at.map_or(Stamp::UNKNOWN, Stamp::at), lag_ms);
-                let is_level = self.flows[buffer].keeps_level && sensor.backlog.is_empty();
-                let youngest = if is_level { Stamp::at(self.now) } else { Stamp::UNKNOWN };
-                let value = sensor.latch((head, stamps.oldest), command, log);
-                self.rings
-                    .push_labelled(buffer, Label { stamps, youngest, needs: sensor.needs() })[0] =
-                    value;
-            }
-            Source::Stage(stage) => {
-                if !stage.fire(buffer, &mut self.rings, &mut self.registers, Stamp::at(self.now)) {
-                    return false;
-                }
-                let is_new = !self.flows[buffer].was_made(head);
-                stage.cadence.iter_mut().filter(|_| is_new).for_each(|it| it.fire());
-            }
-            Source::Mirror(_) => unreachable!("the medium fills a mirror"),
-        }
-        self.spend(buffer, head);
-        true
-    }
-
-    /// What, apart from its pace, keeps a sensor or stage from making its next row.
-    #[inline]
-    fn obstacle(&self, buffer: usize, log: &Appender) -> Option<Wait> {
-        self.obstacle_noting(buffer, log, drop)
-    }
-
-    /// The same. If that is a row which a stage lacks, it gives `note` the buffer and the row.
-    #[inline(always)]
-    fn obstacle_noting(
-        &self,
-        buffer: usize,
-        log: &Appender,
-        note: impl FnOnce((usize, Tick)),
-    ) -> Option<Wait> {
-        let tick = self.rings[buffer].head();
-        if self.is_held(tick) {
-            return Some(Wait::Done);
-        }
-        let missing = match &self.sources[buffer] {
-            Source::Sensor(sensor) => sensor.obstacle(tick, self.flows[buffer].was_made(tick), log),
-            Source::Stage(stage) => match stage.differs_from() {
-                Some(home) => Some(Wait::Differs(self.origin(home))),
-                None if stage.compares_uncommitted(buffer, &self.rings, log.committed()) => {
-                    Some(Wait::Log)
-                }
-                None => stage
-                    .missing(tick, &self.rings)
-                    .next()
-                    .inspect(|&row| note(row))
-                    .map(|(from, row)| self.wait_for(from, row)),
-            },
-            Source::Mirror(_) => None,
-        };
-        missing.or_else(|| self.lack_of_room(buffer))
-    }
-
-    #[inline]
-    fn wait_for(&self, buffer: usize, row: Tick) -> Wait {
-        Wait::Row { from: self.origin(buffer), row: row as u64 }
     }
 
     /// The sensor or stage that makes a buffer's rows.
@@ -436,7 +334,7 @@ impl Engine {
     /// The place for row `tick` of a mirror, if that is its next and there is room. A wide one
     /// holds a copy of the row before.
     #[inline(always)]
-    pub fn room_for(&mut self, mirror: usize, tick: Tick) -> Option<&mut [Value]> {
+    pub fn room_for(&mut self, mirror: usize, tick: Tick) -> Option<RowMut<'_>> {
         if tick != self.rings[mirror].head() {
             return None;
         }
@@ -449,10 +347,11 @@ impl Engine {
         (!self.rings[mirror].is_full()).then(|| self.rings.push(mirror))
     }
 
+    #[inline(always)]
     pub fn sensor(&mut self, buffer: usize) -> (&mut Sensor, &Ring) {
         match &mut self.sources[buffer] {
             Source::Sensor(sensor) => (sensor, &self.rings[buffer]),
-            _ => panic!("buffer {buffer} is not a sensor's"),
+            _ => panic!("the buffer is not a sensor's"),
         }
     }
 }

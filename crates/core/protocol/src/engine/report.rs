@@ -21,7 +21,7 @@ impl Engine {
         }
         let is_gone = |buffer: usize| match &self.sources[buffer] {
             Source::Mirror(mirror) => mirror.has_gap,
-            _ => self.obstacle(buffer, log) == Some(Wait::Forgotten),
+            _ => self.wait(buffer, log) == Some(Wait::Forgotten),
         };
         let mut idle = self.idle.iter().enumerate();
         let gone = idle.rfind(|&(buffer, &(_, idle))| idle >= GONE_TRIGGERS && is_gone(buffer));
@@ -36,7 +36,7 @@ impl Engine {
             let wait = match self.sources[buffer] {
                 Source::Mirror(mirror) if mirror.has_forked => Some(Wait::Forked(mirror.of)),
                 Source::Mirror(_) => self.local_limit(buffer).map(|(_, reader)| Wait::Room(reader)),
-                _ => self.obstacle(buffer, log).or_else(|| self.wait_for_scan(buffer)),
+                _ => self.wait(buffer, log).or_else(|| self.wait_for_scan(buffer)),
             };
             Item::Buffer(BufferHealth {
                 buffer: buffer as u32,

@@ -30,7 +30,8 @@ impl Engine {
     /// A stage that has reached its goal holds nothing back.
     fn make_room(&mut self, buffer: usize, goals: &[Tick]) {
         let goes_on = |stage: usize| self.rings[stage].head() < goals[stage];
-        self.forget_below(buffer, self.oldest_needed_by(buffer, goes_on).0);
+        let oldest = self.oldest_needed_by(buffer, goes_on).0;
+        self.rings[buffer].forget_below(oldest);
     }
 
     fn retrace_row(&mut self, buffer: usize, goals: &[Tick]) -> Result<bool, Differs> {
@@ -40,35 +41,36 @@ impl Engine {
             _ if rings[buffer].is_full() => return Ok(false),
             Source::Sensor(sensor) => {
                 let Some(bits) = sensor.backlog.pop_front() else { return Ok(false) };
-                rings.push(buffer)[0] = Value::defined(bits);
+                rings.push(buffer).set(0, Value::defined(bits));
             }
             Source::Stage(stage) => {
-                if stage.missing(tick, rings).next().is_some() {
+                if stage.missing(tick, &self.stages, rings).is_some() {
                     return Ok(false);
                 }
-                let logged =
-                    (rings[buffer].recalled() > 0).then(|| Vec::from(rings.row(buffer, tick)));
-                if !stage.fire(buffer, rings, &mut self.registers, Stamp::UNKNOWN)
-                    || logged.is_some_and(|row| row != rings.row(buffer, tick))
+                let logged = (rings[buffer].recalled() > 0)
+                    .then(|| Vec::from_iter(rings.row(buffer, tick).values()));
+                if !stage.fire(buffer, &mut self.stages, rings, Stamp::UNKNOWN)
+                    || logged.is_some_and(|row| rings.row(buffer, tick).values().ne(row))
                 {
                     return Err(Differs);
                 }
             }
             Source::Mirror(_) => unreachable!("a mirror makes no rows"),
         }
+        self.sum_last_row(buffer);
         Ok(true)
     }
 
     fn compare_streams(&mut self, buffer: usize) -> Result<(), Differs> {
         let ring = &self.rings[buffer];
-        for &number in &self.flows[buffer].streams {
-            let stream = &mut self.streams[number];
+        for &number in self.flows[buffer].streams.of(&self.stream_numbers) {
+            let stream = &mut self.streams[number as usize];
             // A stream that its controller has found to differ has had its alarm, and has ended.
             if stream.stopped == Some(StopCause::Differs) || stream.next < ring.tail() {
                 continue;
             }
             for tick in core::mem::replace(&mut stream.next, ring.head())..ring.head() {
-                let value = self.rings.row(buffer, tick)[stream.program.column as usize];
+                let value = self.rings.row(buffer, tick).get(stream.program.column as usize);
                 if stream.expected.pop_front().is_some_and(|bits| value != Value::defined(bits)) {
                     return Err(Differs);
                 }

@@ -51,7 +51,7 @@ impl Ride {
 
     /// The time doubles in three quarters of the lead's square. A lead of 8 is then repaid in 28
     /// ticks, and one of 64 so gently that its stream keeps four fifths of its rate.
-    #[inline]
+    #[inline(never)]
     fn row_time(&self, pacing: &Pacing) -> u64 {
         let tick = u64::from(pacing.tick_time);
         let doubles_after = (3 * u64::from(self.lead).pow(2)).div_ceil(4);

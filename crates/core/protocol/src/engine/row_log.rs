@@ -56,7 +56,7 @@ impl Batch {
         self.bytes.put(tick - core::mem::replace(&mut self.tick, tick));
     }
 
-    #[inline]
+    #[inline(never)]
     fn put_date(&mut self, rings: &Rings, (buffer, tick): (usize, Tick), log: &Appender) {
         let Stamps { same_tick, oldest } = rings.stamps(buffer, tick);
         if let Some(time) = log.ages.code(same_tick) {
@@ -87,7 +87,7 @@ impl RowLog {
     }
 
     /// Ends the trigger's entry with the rows that are new.
-    #[inline]
+    #[inline(never)]
     pub fn append(&mut self, engine: &Engine, log: &mut Appender) {
         let rings = &engine.rings;
         self.batch.begin(log);
@@ -111,6 +111,7 @@ impl RowLog {
     }
 
     /// For a snapshot that has just begun. A restart reads nothing from before that.
+    #[inline(never)]
     pub fn date_snapshot(&mut self, engine: &Engine, log: &mut Appender) {
         if !log.has_room() {
             return;
@@ -187,8 +188,9 @@ impl Engine {
             let width = ring.width();
             if tick == ring.head() && !ring.is_full() {
                 self.rings.repeat_last(buffer);
-                let row = self.rings.push(buffer);
-                take_row(&mut bytes, width, |column, value| row[column] = value)?;
+                let mut row = self.rings.push(buffer);
+                take_row(&mut bytes, width, |column, value| row.set(column, value))?;
+                self.sum_last_row(buffer);
             } else {
                 take_row(&mut bytes, width, |_, _| {})?;
             }

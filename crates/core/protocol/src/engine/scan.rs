@@ -16,6 +16,7 @@ use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 use machine::Value;
+use port::cache::warm;
 
 /// A field input, or its flag.
 #[derive(Clone, Copy, Debug)]
@@ -29,11 +30,29 @@ pub struct Scanned {
 
 #[derive(Clone, Debug, Default)]
 pub struct Scans {
-    inputs: Vec<Scanned>,
+    members: Vec<Member>,
     /// Those that are about to latch.
-    cohort: Vec<Scanned>,
+    cohort: Vec<Member>,
     /// Those that have something to latch.
     present: Vec<Scan>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Member {
+    input: Scanned,
+    /// Its scan, and the next tick to be read. None if it has neither a reading nor a substitute.
+    place: Option<(Scan, Tick)>,
+    /// What its reading takes in the log.
+    bytes: usize,
+}
+
+impl Scans {
+    #[inline]
+    pub fn warm(&self) {
+        warm(&self.members);
+        warm(&self.cohort);
+        warm(&self.present);
+    }
 }
 
 /// What the inputs have in common that take each tick together.
@@ -55,31 +74,35 @@ impl Engine {
         self.scans = Scans {
             cohort: Vec::with_capacity(inputs.len()),
             present: Vec::with_capacity(inputs.len()),
-            inputs,
+            members: inputs
+                .into_iter()
+                .map(|input| Member { input, place: None, bytes: 0 })
+                .collect(),
         };
     }
 
     /// Latches one tick of each driver's inputs, where it can. Returns whether it did.
-    #[inline]
+    #[inline(never)]
     pub(super) fn latch_scans(&mut self, log: &mut Appender) -> bool {
-        if self.scans.inputs.is_empty() {
+        if self.scans.members.is_empty() {
             return false;
         }
         let mut scans = core::mem::take(&mut self.scans);
-        for (flag, input) in scans.inputs.iter().filter_map(|it| Some((it.buffer, it.flag_of?))) {
-            self.offer_flag(flag, input);
-        }
         scans.present.clear();
-        for (scan, _) in scans.inputs.iter().filter_map(|it| self.place_in_scan(it.buffer)) {
-            if !scans.present.contains(&scan) {
+        for Member { input, place, .. } in &mut scans.members {
+            if let Some(flagged) = input.flag_of {
+                self.offer_flag(input.buffer, flagged);
+            }
+            *place = self.place_in_scan(input.buffer);
+            if let Some((scan, _)) = place.filter(|it| !scans.present.contains(&it.0)) {
                 scans.present.push(scan);
             }
         }
         let mut moved = false;
         for &scan in scans.present.iter().filter(|&&it| it != DRIVERLESS) {
             scans.cohort.clear();
-            moved |= self.gather(&scans.inputs, scan, &mut scans.cohort, log)
-                && self.latch_cohort(&scans.cohort, log);
+            moved |= self.gather(&scans.members, scan, &mut scans.cohort, log)
+                && self.latch_cohort(&mut scans.cohort, log);
         }
         if scans.present.contains(&DRIVERLESS) {
             moved |= self.latch_driverless(&mut scans, log);
@@ -92,21 +115,29 @@ impl Engine {
     #[cold]
     fn latch_driverless(&mut self, scans: &mut Scans, log: &mut Appender) -> bool {
         scans.cohort.clear();
-        for variable in scans.inputs.chunk_by(|_, next| next.continues) {
+        for variable in scans.members.chunk_by(|_, next| next.input.continues) {
             let others = scans.cohort.len();
             if !self.gather(variable, DRIVERLESS, &mut scans.cohort, log) {
                 scans.cohort.truncate(others);
             }
         }
-        !scans.cohort.is_empty() && self.latch_cohort(&scans.cohort, log)
+        !scans.cohort.is_empty() && self.latch_cohort(&mut scans.cohort, log)
     }
 
     /// An input that could wait must not keep the row from one that is due. Only a local reader can tell which
     /// an input is, so an input without one follows the others.
     #[inline]
-    fn is_due(&self, cohort: &[Scanned]) -> bool {
-        let mut read = cohort.iter().filter(|it| !self.readers[it.buffer].is_empty()).peekable();
-        read.peek().is_none() || read.any(|it| !self.is_too_early(it.buffer))
+    fn is_due(&self, cohort: &[Member]) -> bool {
+        let mut is_read = false;
+        for buffer in cohort.iter().map(|it| it.input.buffer) {
+            if !self.flows[buffer].readers.is_empty() {
+                if !self.is_too_early(buffer) {
+                    return true;
+                }
+                is_read = true;
+            }
+        }
+        !is_read
     }
 
     /// Whether a flag has taken this tick already, and is not known to be false at it.
@@ -116,12 +147,13 @@ impl Engine {
         };
         match usize::try_from(tick - ring.head()) {
             Ok(ahead) => sensor.backlog.get(ahead).is_some_and(|&bits| bits != 0),
-            Err(_) => tick < ring.tail() || self.rings.row(flag, tick) != [Value::defined(0)],
+            Err(_) => tick < ring.tail() || self.rings.row(flag, tick).get(0) != Value::defined(0),
         }
     }
 
     /// A flag takes each tick with its input. It is false for any that a restore has left to it alone. If it is ahead,
     /// as it may be from when it was an ordinary input, its input takes only true readings where it is true.
+    #[inline(never)]
     fn offer_flag(&mut self, flag: usize, input: usize) {
         let (sensor, ring) = self.sensor(input);
         let tick = sensor.logged(ring);
@@ -153,7 +185,7 @@ impl Engine {
         })
     }
 
-    /// Its scan, and the next tick to be read. None if it has neither a reading nor a substitute.
+    #[inline(always)]
     fn place_in_scan(&self, buffer: usize) -> Option<(Scan, Tick)> {
         let Source::Sensor(sensor) = &self.sources[buffer] else { return None };
         let tick = sensor.logged(&self.rings[buffer]);
@@ -161,61 +193,57 @@ impl Engine {
         Some((scan, tick)).filter(|_| sensor.offer.is_some() || sensor.substitute.is_some())
     }
 
-    /// Adds those of a scan's `inputs` that are furthest behind to the `cohort`. Returns whether they may latch.
+    /// Adds those of a scan's `members` that are furthest behind to the `cohort`. Returns whether they may latch.
+    #[inline(never)]
     fn gather(
         &mut self,
-        inputs: &[Scanned],
+        members: &[Member],
         scan: Scan,
-        cohort: &mut Vec<Scanned>,
+        cohort: &mut Vec<Member>,
         log: &Appender,
     ) -> bool {
-        let (others, mut least) = (cohort.len(), None);
-        for &input in inputs {
-            let place = self.place_in_scan(input.buffer);
-            let Some((_, tick)) = place.filter(|it| it.0 == scan) else { continue };
-            if least.is_none_or(|least| tick < least) {
-                least = Some(tick);
-                cohort.truncate(others);
-            }
-            cohort.extend((least == Some(tick)).then_some(input));
-        }
-        let cohort = &cohort[others..];
-        let Some(last) = cohort.first().map(|it| it.buffer) else { return false };
-        let waits_for = cohort.iter().map(|it| it.buffer).find(|&it| !self.may_make_row(it, log));
-        let mut members = cohort.iter().peekable();
-        for &Scanned { buffer, .. } in inputs {
-            if members.next_if(|it| it.buffer == buffer).is_some() {
-                self.sensor(buffer).0.waits_for = waits_for.filter(|&it| it != buffer);
-            } else if self.place_in_scan(buffer).is_some_and(|it| it.0 == scan) {
-                self.sensor(buffer).0.waits_for = waits_for.or(Some(last));
+        let own =
+            || members.iter().filter_map(|it| Some((it, it.place.filter(|it| it.0 == scan)?.1)));
+        let (others, Some(least)) = (cohort.len(), own().map(|it| it.1).min()) else {
+            return false;
+        };
+        let mut waits_for = None;
+        for (member, _) in own().filter(|it| it.1 == least) {
+            cohort.push(*member);
+            if waits_for.is_none() && !self.may_make_row(member.input.buffer, log) {
+                waits_for = Some(member.input.buffer);
             }
         }
-        waits_for.is_none() && self.is_due(cohort)
+        let last = cohort[others].input.buffer;
+        for (&Member { input: Scanned { buffer, .. }, .. }, tick) in own() {
+            self.sensor(buffer).0.waits_for = match tick == least {
+                true => waits_for.filter(|&it| it != buffer),
+                false => waits_for.or(Some(last)),
+            };
+        }
+        waits_for.is_none() && self.is_due(&cohort[others..])
     }
 
     /// A crash may keep one entry and lose the next. So the cohort goes into one entry if it fits,
     /// and otherwise each record or array does.
-    fn latch_cohort(&mut self, cohort: &[Scanned], log: &mut Appender) -> bool {
-        let bytes = |engine: &Self, inputs: &[Scanned]| {
-            let values = inputs.iter().map(|it| match &engine.sources[it.buffer] {
-                Source::Sensor(sensor) if sensor.backlog.is_empty() => {
-                    sensor.reading(engine.rings[it.buffer].head()).map(|it| it.bits)
-                }
-                _ => None,
-            });
-            values.map(|bits| bits.map(crate::entry::input_bytes)).sum::<Option<usize>>()
-        };
-        // A sensor that is still replaying joins in when it has caught up.
-        let Some(total) = bytes(self, cohort).filter(|&total| log.has_room_for(total)) else {
+    #[inline(never)]
+    fn latch_cohort(&mut self, cohort: &mut [Member], log: &mut Appender) -> bool {
+        for Member { input, bytes, .. } in &mut *cohort {
+            let (sensor, ring) = self.sensor(input.buffer);
+            // A sensor that is still replaying joins in when it has caught up.
+            let reading = sensor.reading(ring.head()).filter(|_| sensor.backlog.is_empty());
+            let Some(reading) = reading else { return false };
+            *bytes = crate::entry::input_bytes(reading.bits);
+        }
+        let bytes = |members: &[Member]| members.iter().map(|it| it.bytes).sum();
+        if !log.has_room_for(bytes(cohort)) {
             return false;
-        };
+        }
         log.date_inputs();
-        log.keep_together(total);
-        for variable in cohort.chunk_by(|_, next| next.continues) {
-            log.keep_together(bytes(self, variable).unwrap_or(0));
-            for input in variable {
-                self.make_row(input.buffer, log);
-            }
+        log.keep_together(bytes(cohort));
+        for variable in cohort.chunk_by(|_, next| next.input.continues) {
+            log.keep_together(bytes(variable));
+            variable.iter().for_each(|it| self.latch(it.input.buffer, log));
         }
         log.date_inputs();
         true

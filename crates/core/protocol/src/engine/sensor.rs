@@ -99,6 +99,13 @@ impl Sensor {
         }
     }
 
+    /// Asks the cache for what lies outside it.
+    #[inline]
+    pub fn warm(&self) {
+        crate::warm_queue(&self.pending);
+        self.trains.iter().for_each(|it| port::cache::warm(core::slice::from_ref(&**it)));
+    }
+
     pub fn uncommitted(&self) -> Tick {
         self.pending.len() as Tick
     }
@@ -118,6 +125,7 @@ impl Sensor {
             if self.pending.is_empty() { self.wary.saturating_sub(1) } else { WARY_TRIGGERS };
     }
 
+    #[inline(never)]
     pub(super) fn reading(&self, tick: Tick) -> Option<Reading> {
         if let Some(Trains { ledger, verdict }) = self.trains.as_deref() {
             let verdict = (*verdict)?;

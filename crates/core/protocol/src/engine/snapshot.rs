@@ -46,7 +46,7 @@ impl Engine {
                 }
                 Source::Stage(stage) => {
                     put_rows(out, &self.rings, buffer, &mut base);
-                    base.put(out, stage.routine.state());
+                    base.put(out, self.stages.tape.state(&stage.routine).as_row());
                 }
                 Source::Sensor(sensor) => {
                     put_rows(out, &self.rings, buffer, &mut base);
@@ -55,7 +55,7 @@ impl Engine {
                     sensor.sets.put(out);
                 }
             }
-            self.choices.put(out, &self.rings, buffer);
+            self.choices.put(self.flows[buffer].choices, out, &self.rings);
         }
         for stream in &self.streams {
             out.put(stream.next);
@@ -89,16 +89,16 @@ impl Engine {
     pub fn restore(&mut self, mut snapshot: &[u8], mut base: Base) -> Option<()> {
         let bytes = &mut snapshot;
         for (buffer, source) in self.sources.iter_mut().enumerate() {
-            let ring = &mut self.rings[buffer];
-            ring.restart_at(bytes.number::<Tick>().filter(|&tail| tail >= 0)?);
+            let tail = bytes.number::<Tick>().filter(|&tail| tail >= 0)?;
+            self.rings.restart_at(buffer, tail);
             match source {
                 Source::Mirror(mirror) => {
-                    mirror.in_snapshot = ring.tail();
+                    mirror.in_snapshot = tail;
                     mirror.had = take_had(bytes, &self.rings, buffer)?;
                 }
                 Source::Stage(stage) => {
                     take_rows(bytes, &mut self.rings, buffer, &mut base)?;
-                    base.take(bytes, stage.routine.state())?;
+                    base.take(bytes, self.stages.tape.state(&stage.routine))?;
                 }
                 Source::Sensor(sensor) => {
                     take_rows(bytes, &mut self.rings, buffer, &mut base)?;
@@ -107,7 +107,7 @@ impl Engine {
                     sensor.sets = LastTwo::take(bytes)?;
                 }
             }
-            self.choices.take(bytes, &self.rings, buffer)?;
+            self.choices.take(self.flows[buffer].choices, bytes, &mut self.rings)?;
         }
         for stream in &mut self.streams {
             stream.next = bytes.number()?;
@@ -212,8 +212,8 @@ fn take_rows(bytes: &mut &[u8], rings: &mut Rings, buffer: usize, base: &mut Bas
             for _ in 1..rows {
                 (!rings[buffer].is_full()).then_some(())?;
                 rings.repeat_last(buffer);
-                let row = rings.push(buffer);
-                take_row(bytes, row.len(), |column, value| row[column] = value)?;
+                let (width, mut row) = (rings[buffer].width(), rings.push(buffer));
+                take_row(bytes, width, |column, value| row.set(column, value))?;
             }
         }
     }

@@ -4,28 +4,40 @@ use super::DATED_ROWS;
 use super::cadence::Cadence;
 use super::level::PRE_MS;
 use crate::age::{Stamp, Stamps};
-use crate::ring::{Label, Rings, Tick};
+use crate::ring::{Label, Rings, Rows, Tick};
 use alloc::boxed::Box;
-use machine::program;
-use machine::{Registers, Routine, Value};
+use alloc::vec::Vec;
+use machine::program::{self, Program};
+use machine::{Routine, Span, Tape, Value};
 use port::cache::warm;
 
-const FIRST_STEPS: usize = 512;
+/// The processor fetches the rest of a long table by itself, while it uses the beginning.
+const WARMED_BYTES: usize = 4_096;
+
+/// The lists of all stages, one stage after another.
+#[derive(Clone, Debug)]
+pub struct Stages {
+    pub tape: Tape,
+    reads: Box<[Read]>,
+    /// The columns that the reads load.
+    columns: Box<[u32]>,
+    compares: Box<[Compare]>,
+    /// What the reads load before their delays have passed: `delay` rows for each.
+    initial: Box<[Value]>,
+}
 
 #[derive(Clone, Debug)]
 pub struct Stage {
     pub routine: Routine,
     /// Its first tick. No buffer that it reads has a row below.
     pub first: Tick,
-    reads: Box<[Read]>,
-    /// The columns that the reads load, one read after another.
-    columns: Box<[u32]>,
-    /// What the reads load before their delays have passed: `delay` rows for each.
-    initial: Box<[Value]>,
+    reads: Span,
+    columns: Span,
     /// Only a shadow has any.
-    compares: Box<[Compare]>,
+    compares: Span,
+    initial: Span,
     /// The home's buffer, once a shadow has been found to differ from it.
-    differs_from: Option<usize>,
+    differs_from: Option<u32>,
     /// How many entries of the log its last row needs.
     needs: u64,
     /// The count of late stamps when it last dated its rows again.
@@ -40,6 +52,7 @@ struct Read {
     buffer: u32,
     delay: u32,
     loads: u32,
+    is_mirror: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,105 +63,142 @@ struct Compare {
     own_column: u32,
 }
 
-impl Stage {
-    pub fn new(program: &program::Stage) -> Self {
-        let reads = || program.reads.iter();
+impl Read {
+    /// The first tick for which its row is not there.
+    #[inline(always)]
+    fn end(&self, rings: &Rings) -> Tick {
+        rings[self.buffer as usize].head().wrapping_add(self.delay.into())
+    }
+}
+
+impl Stages {
+    /// With the program's stages, in the order of their buffers.
+    pub fn new(program: &Program) -> (Self, Vec<Stage>) {
+        let all = program.buffers.iter().filter_map(|it| match &it.source {
+            program::Source::Stage(stage) => Some(stage),
+            _ => None,
+        });
+        let (tape, routines) = Tape::new(all.clone(), program.tables.clone());
+        let (mut reads, mut columns, mut compares, mut initial) = Default::default();
         let read = |it: &program::Read| Read {
             buffer: it.buffer,
             delay: it.delay,
             loads: it.loads.len() as u32,
+            is_mirror: matches!(
+                program.buffers[it.buffer as usize].source,
+                program::Source::Mirror(_)
+            ),
         };
-        let compares =
-            reads().flat_map(|&program::Read { buffer, delay, ref compares, .. }| {
-                let compare =
-                    move |&(column, own_column)| Compare { buffer, delay, column, own_column };
-                compares.iter().map(compare)
-            });
-        Self {
-            reads: reads().map(read).collect(),
-            columns: reads().flat_map(|it| &it.loads).map(|&(column, _)| column).collect(),
-            compares: compares.collect(),
-            routine: Routine::new(program),
-            first: 0,
-            initial: reads().flat_map(|it| &it.initial).copied().collect(),
-            differs_from: None,
-            late_stamps: None,
-            needs: 0,
-            cadence: None,
-            previous: (!program.updates.is_empty()).then_some(Stamp::UNKNOWN),
-        }
+        let stage = |(stage, routine): (&program::Stage, _)| {
+            let own = || stage.reads.iter();
+            let tethers =
+                own().flat_map(|&program::Read { buffer, delay, ref compares, .. }| {
+                    compares.iter().map(move |&(column, own_column)| Compare {
+                        buffer,
+                        delay,
+                        column,
+                        own_column,
+                    })
+                });
+            Stage {
+                routine,
+                first: 0,
+                reads: Span::push(&mut reads, own().map(read)),
+                columns: Span::push(&mut columns, own().flat_map(|it| &it.loads).map(|it| it.0)),
+                compares: Span::push(&mut compares, tethers),
+                initial: Span::push(&mut initial, own().flat_map(|it| &it.initial).copied()),
+                differs_from: None,
+                late_stamps: None,
+                needs: 0,
+                cadence: None,
+                previous: (!stage.updates.is_empty()).then_some(Stamp::UNKNOWN),
+            }
+        };
+        let stages = all.zip(routines).map(stage).collect();
+        let (reads, columns, compares, initial) =
+            (reads.into(), columns.into(), compares.into(), initial.into());
+        (Self { tape, reads, columns, compares, initial }, stages)
     }
 
     #[inline]
     pub fn warm(&self) {
-        let (kept, steps, lists) = self.routine.memory();
-        warm(&self.reads);
-        warm(&self.columns);
-        warm(&self.compares);
-        warm(kept);
-        // The processor fetches the rest by itself, while it runs these.
-        warm(&steps[..steps.len().min(FIRST_STEPS)]);
-        lists.into_iter().for_each(|it| warm(&it[..it.len().min(FIRST_STEPS)]));
+        fn warm_front<T>(table: &[T]) {
+            warm(&table[..table.len().min(WARMED_BYTES / size_of::<T>())]);
+        }
+        let (words, steps, lists) = self.tape.memory();
+        warm_front(&self.reads);
+        warm_front(&self.columns);
+        warm_front(&self.compares);
+        words.into_iter().for_each(warm_front);
+        warm_front(steps);
+        lists.into_iter().for_each(warm_front);
+    }
+}
+
+impl Stage {
+    /// The first buffer and row that the firing of `tick` needs and lacks.
+    #[inline(always)]
+    pub fn missing(&self, tick: Tick, all: &Stages, rings: &Rings) -> Option<(usize, Tick)> {
+        let read = self.reads.of(&all.reads).iter().find(|it| tick >= it.end(rings))?;
+        Some((read.buffer as usize, tick.wrapping_sub(read.delay.into())))
     }
 
-    /// Each buffer and row that the firing of `tick` needs and lacks.
-    #[inline]
-    pub fn missing(&self, tick: Tick, rings: &Rings) -> impl Iterator<Item = (usize, Tick)> {
-        let needs =
-            self.reads.iter().map(move |it| (it.buffer as usize, tick - Tick::from(it.delay)));
-        needs.filter(move |&(buffer, row)| row >= rings[buffer].head())
+    /// Whether it lacks a neighbour's row for `tick`.
+    #[inline(never)]
+    pub fn lacks_mirror_row(&self, tick: Tick, all: &Stages, rings: &Rings) -> bool {
+        self.reads.of(&all.reads).iter().any(|it| it.is_mirror && tick >= it.end(rings))
     }
 
     /// Whether a shadow's next firing would compare a row of its own that may never be committed. The home's row could then
     /// be made from what another instance of this controller has latched, and rightly differ.
-    #[inline]
-    pub fn compares_uncommitted(&self, own: usize, rings: &Rings, committed: u64) -> bool {
+    #[inline(always)]
+    pub fn compares_uncommitted(&self, own: Rows, all: &Stages, committed: u64) -> bool {
         self.needs > committed
-            && self.compares.iter().any(|it| {
-                let row = rings[own].head() - Tick::from(it.delay);
-                row >= self.first && rings.label(own, row).needs > committed
+            && self.compares.of(&all.compares).iter().any(|it| {
+                let row = own.head() - Tick::from(it.delay);
+                row >= self.first && own.label(row).needs > committed
             })
     }
 
+    #[inline(always)]
     pub fn differs_from(&self) -> Option<usize> {
-        self.differs_from
+        self.differs_from.map(|it| it as usize)
     }
 
     /// Appends a row to `rings[own]`, unless the tether shows a difference. The caller has seen
     /// that every read is there and that there is room.
-    #[inline]
-    pub fn fire(
-        &mut self,
-        own: usize,
-        rings: &mut Rings,
-        registers: &mut Registers,
-        now: Stamp,
-    ) -> bool {
+    #[inline(never)]
+    pub fn fire(&mut self, own: usize, all: &mut Stages, rings: &mut Rings, now: Stamp) -> bool {
         let tick = rings[own].head();
-        for &Compare { buffer, delay, column, own_column } in &self.compares {
+        for &Compare { buffer, delay, column, own_column } in self.compares.of(&all.compares) {
             let row = tick - Tick::from(delay);
             if row >= self.first
-                && rings.row(buffer as usize, row)[column as usize]
-                    != rings.row(own, row)[own_column as usize]
+                && rings.row(buffer as usize, row).get(column as usize)
+                    != rings.row(own, row).get(own_column as usize)
             {
-                self.differs_from = Some(buffer as usize);
+                self.differs_from = Some(buffer);
                 return false;
             }
         }
-        let first_load = self.routine.begin(registers);
-        let (mut loaded, mut stamps, mut youngest) = (0, Stamps::of(now), Stamp::UNKNOWN);
-        for (index, read) in self.reads.iter().enumerate() {
-            let columns = &self.columns[loaded..][..read.loads as usize];
+        let (mut register, mut stamps) = (all.tape.begin(&self.routine), Stamps::of(now));
+        let mut youngest = Stamp::UNKNOWN;
+        let mut columns = self.columns.of(&all.columns);
+        let reads = self.reads.of(&all.reads);
+        for (index, read) in reads.iter().enumerate() {
+            let columns =
+                columns.split_off(..read.loads as usize).expect("each read has its columns");
             let row = tick - Tick::from(read.delay);
             if row < self.first {
-                self.load_initial(index, tick - self.first, first_load + loaded, registers);
+                let initial = self.initial(&all.initial, &reads[..=index], tick);
+                (register..).zip(initial).for_each(|(register, &it)| all.tape.load(register, it));
                 // An earlier plan made that row, from readings of any age.
                 if read.delay == 1 && row >= 0 && !columns.is_empty() {
                     stamps.include_previous(Stamp::UNKNOWN);
                 }
             } else {
                 // Even a row that is only waited for counts: a restart takes it to have been made.
-                let (label, values) = rings.labelled_row(read.buffer as usize, row);
+                let rows = rings.rows(read.buffer as usize);
+                let (label, values) = (rows.label(row), rows.row(row));
                 self.needs = self.needs.max(label.needs);
                 match read.delay {
                     _ if columns.is_empty() => {}
@@ -162,16 +212,18 @@ impl Stage {
                     }
                     _ => {}
                 }
-                registers.load(first_load + loaded, columns.iter().map(|&it| values[it as usize]));
+                for (at, &column) in columns.iter().enumerate() {
+                    all.tape.load(register.wrapping_add(at), values.get(column as usize));
+                }
             }
-            loaded += columns.len();
+            register += columns.len();
         }
         if let Some(previous) = &mut self.previous {
             let previous = core::mem::replace(previous, stamps.same_tick);
             stamps.include_previous(if tick > 0 { previous } else { now });
         }
-        self.routine.finish(
-            registers,
+        all.tape.finish(
+            &self.routine,
             rings.push_labelled(own, Label { stamps, youngest, needs: self.needs }),
         );
         true
@@ -179,14 +231,15 @@ impl Stage {
 
     /// Dates its last rows again, if more is now known of the rows behind them.
     #[cold]
-    pub fn stamp_late(&mut self, own: usize, rings: &mut Rings, now: Stamp) {
+    pub fn stamp_late(&mut self, own: usize, all: &Stages, rings: &mut Rings, now: Stamp) {
         let known = self.late_stamps.replace(rings.late_stamps);
-        let mut behind = self.reads.iter().map(|it| it.buffer as usize).chain([own]);
-        if behind.all(|buffer| Some(rings[buffer].late_stamps) <= known) {
+        let reads = self.reads.of(&all.reads);
+        let mut behind = reads.iter().map(|it| it.buffer as usize).chain([own]);
+        if behind.all(|buffer| Some(rings.late_stamps_of(buffer)) <= known) {
             return;
         }
         let head = rings[own].head();
-        let reads = |delay| self.reads.iter().filter(move |it| it.delay == delay && it.loads > 0);
+        let reads = |delay| reads.iter().filter(move |it| it.delay == delay && it.loads > 0);
         for tick in (head - DATED_ROWS).max(self.first + 1)..head {
             // A row that reads nothing of its own tick is as old as its firing.
             let fired = reads(0).next().map_or(rings.stamps(own, tick).same_tick, |_| now);
@@ -200,11 +253,12 @@ impl Stage {
         self.previous = self.previous.map(|it| it.max(rings.stamps(own, head - 1).same_tick));
     }
 
+    /// What the last of these reads loads at `tick`, before its delay has passed.
     #[cold]
-    fn load_initial(&self, read: usize, tick: Tick, first: usize, registers: &mut Registers) {
-        let before = self.reads[..read].iter().map(|it| it.delay as usize * it.loads as usize);
-        let loads = self.reads[read].loads as usize;
-        let values = &self.initial[before.sum::<usize>() + tick as usize * loads..][..loads];
-        registers.load(first, values.iter().copied());
+    fn initial<'a>(&self, all: &'a [Value], reads: &[Read], tick: Tick) -> &'a [Value] {
+        let (read, before) = reads.split_last().expect("there is a read");
+        let before = before.iter().map(|it| it.delay as usize * it.loads as usize).sum::<usize>();
+        let loads = read.loads as usize;
+        &self.initial.of(all)[before + (tick - self.first) as usize * loads..][..loads]
     }
 }

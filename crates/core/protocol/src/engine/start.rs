@@ -19,8 +19,12 @@ impl Engine {
     /// Whether the run's end or a change keeps this tick from being fired.
     #[inline]
     pub(super) fn is_held(&self, tick: Tick) -> bool {
-        let is_within = |it: &(u64, u64)| (it.0..it.1).contains(&(tick as u64));
-        tick >= self.tick_limit || self.is_barred && self.barred.iter().any(is_within)
+        tick >= self.tick_limit || self.is_barred && self.bars(tick)
+    }
+
+    #[cold]
+    fn bars(&self, tick: Tick) -> bool {
+        self.barred.iter().any(|it| (it.0..it.1).contains(&(tick as u64)))
     }
 
     /// Call it on a new engine.
@@ -28,9 +32,8 @@ impl Engine {
         let mut sensors = start.sensors.iter();
         for (buffer, &first) in start.firsts.iter().enumerate() {
             let first = first as Tick;
-            self.rings[buffer].restart_at(first);
+            self.rings.restart_at(buffer, first);
             self.flows[buffer].begin_at(first);
-            self.choices.begin_at(buffer, first);
             match &mut self.sources[buffer] {
                 Source::Sensor(sensor) => {
                     let committed = sensors.next().expect("each sensor has a start");

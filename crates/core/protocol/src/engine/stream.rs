@@ -65,6 +65,12 @@ impl Stream {
         }
     }
 
+    /// Asks the cache for the values that wait for their commit, and for the place of the next.
+    #[inline]
+    pub fn warm(&self) {
+        crate::warm_queue(&self.uncommitted);
+    }
+
     pub fn forget_ages(&mut self) {
         self.uncommitted.iter_mut().for_each(|(_, saved)| saved.born = None);
     }
@@ -134,17 +140,17 @@ impl Engine {
     }
 
     /// Logs the new rows of a buffer's streams. Returns whether there were any.
-    #[inline]
+    #[inline(never)]
     pub(super) fn log_streams(&mut self, buffer: usize, log: &mut Appender) -> bool {
-        let head = self.rings[buffer].head();
-        let mut moved = false;
-        for &number in &self.flows[buffer].streams {
-            let stream = &mut self.streams[number];
-            while stream.next_row().is_some_and(|row| row < head) && log.has_room() {
-                let value = self.rings.row(buffer, stream.next)[stream.program.column as usize];
+        let (rows, mut moved) = (self.rings.rows(buffer), false);
+        for &number in self.flows[buffer].streams.of(&self.stream_numbers) {
+            let stream = &mut self.streams[number as usize];
+            while stream.next_row().is_some_and(|row| row < rows.head()) && log.has_room() {
+                let value = rows.row(stream.next).get(stream.program.column as usize);
                 let (output, tick) = (stream.program.output, stream.next as u64);
                 stream.stopped = match stream.expected.pop_front() {
                     Some(bits) if value.is_defined() && bits == value.bits => {
+                        core::hint::cold_path();
                         // The last leader may have died before it showed this tick, and a link must miss none.
                         if stream.expected.len() < REPLAYS_SHOWN {
                             stream.keep_for_drivers(0, Saved { tick, bits, ..Saved::default() });
@@ -157,7 +163,7 @@ impl Engine {
                     }
                     None if value.is_defined() => {
                         let bits = value.bits;
-                        let stamps = self.rings.label(buffer, stream.next).stamps;
+                        let stamps = rows.label(stream.next).stamps;
                         let (born, lag_ms) = (stamps.oldest, stamps.lag_ms());
                         let record = Record::Output { output, tick, bits };
                         let slip = Slips::most_since(&self.slips, born);
@@ -175,6 +181,7 @@ impl Engine {
                     None => Some(StopCause::Undefined(value.fault)),
                 };
                 if let Some(cause) = stream.stopped {
+                    core::hint::cold_path();
                     log.record(Record::Stop { output, tick, cause });
                 }
                 if let Some(recent) = &mut stream.recent {

@@ -22,31 +22,46 @@ const MOST_ROWS: u8 = 3;
 
 /// The rows that wait for a buffer's most urgent consumer. Those that pass values on come before all others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Spare {
-    /// Whether no other controller waits for that consumer. It then takes each row as soon as it can, and a late row costs no rate.
-    is_final: bool,
-    rows: u8,
-}
+pub struct Spare(u8);
+
+/// The bit above the rows: no other controller waits for that consumer. It then takes each row as soon as it can, and a
+/// late row costs no rate.
+const FINAL: u8 = MOST_ROWS + 1;
 
 impl Spare {
     /// What a buffer without consumers has.
-    pub const MOST: Self = Self { is_final: true, rows: MOST_ROWS };
+    pub const MOST: Self = Self(FINAL | MOST_ROWS);
     pub const BITS: u32 = 3;
 
-    #[inline]
+    #[inline(always)]
     pub fn bits(self) -> Tick {
-        Tick::from(u8::from(self.is_final) << 2 | self.rows)
+        self.0.into()
     }
 
     /// From the lowest bits.
-    #[inline]
+    #[inline(always)]
     pub fn from_bits(bits: Tick) -> Self {
-        Self { is_final: bits & 4 != 0, rows: bits as u8 & MOST_ROWS }
+        Self(bits as u8 & Self::MOST.0)
     }
 
-    #[inline]
+    #[inline(always)]
+    fn is_final(self) -> bool {
+        self.0 & FINAL != 0
+    }
+
+    #[inline(always)]
+    fn rows(self) -> u8 {
+        self.0 & MOST_ROWS
+    }
+
+    #[inline(always)]
+    fn with_rows(self, rows: u8) -> Self {
+        Self(self.0 & FINAL | rows)
+    }
+
+    #[inline(always)]
     pub fn plus(self, rows: Tick) -> Self {
-        Self { rows: (Tick::from(self.rows) + rows.max(0)).min(MOST_ROWS.into()) as u8, ..self }
+        self.with_rows((self.rows() + rows.clamp(0, MOST_ROWS.into()) as u8).min(MOST_ROWS))
     }
 }
 
@@ -89,7 +104,8 @@ impl Consumer {
     pub fn spare(self, rows: Tick, onward: impl FnOnce() -> Spare) -> Spare {
         match self {
             Self::Passage => onward(),
-            _ => Spare { is_final: self == Self::Final, rows: 0 },
+            Self::Final => Spare(FINAL),
+            Self::Other => Spare(0),
         }
         .plus(rows)
     }
@@ -163,17 +179,17 @@ impl Group {
     /// Takes what the consumers on other controllers have to spare, and those on this one.
     #[inline]
     pub fn measure(&mut self, remote: Spare, local: Spare) {
-        self.spare = match local.is_final && !remote.is_final {
+        self.spare = match local.is_final() && !remote.is_final() {
             true => remote,
-            false => Spare { rows: remote.rows.min(local.rows), ..remote.min(local) },
+            false => remote.min(local).with_rows(remote.rows().min(local.rows())),
         };
     }
 
     /// For each row that it has made. Returns whether its sensors are now to skip a tick's time.
     #[inline]
-    pub fn note(&mut self, Spare { rows, .. }: Spare) -> bool {
+    pub fn note(&mut self, spare: Spare) -> bool {
         for (count, least) in self.counts.iter_mut().zip(1..) {
-            *count = if rows >= least { count.saturating_add(1) } else { 0 };
+            *count = if spare.rows() >= least { *count + 1 } else { 0 };
         }
         let patience = if self.is_level { LEVEL_PATIENCE } else { PATIENCE };
         let has_lasted =

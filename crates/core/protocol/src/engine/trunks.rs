@@ -56,6 +56,7 @@ impl Engine {
         self.trunks = trunks;
     }
 
+    #[inline(never)]
     fn hold_trunk(&mut self, trunk: &mut [Member]) {
         let place = |engine: &Self, member: &Member| {
             let stream = &engine.streams[member.stream];

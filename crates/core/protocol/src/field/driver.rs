@@ -83,7 +83,9 @@ fn take_instalments(
 ) -> Option<()> {
     let slip =
         Leads::take(&mut bytes)?.slip(proof.clocks(), arrivals.map(|it| it.earliest(now)))?;
-    for stream in (0..gate::take_head(&mut bytes, Some(&proof))?).flat_map(|_| streams.clone()) {
+    for stream in (0..gate::take_head(&mut bytes, |names| proof.commits(names))?)
+        .flat_map(|_| streams.clone())
+    {
         Saved::take_run(&mut bytes, |saved| {
             visit(stream, Saved { born: saved.born.and_then(|it| it.checked_sub(slip)), ..saved })
         })?;

@@ -13,7 +13,7 @@
 use super::{ExportAt, Links};
 use crate::age::{Arrival, Code, Dial, Echo, HORIZON_MS, Peer, Slips, Stamp, Stamps};
 use crate::entry::LogAges;
-use crate::ring::{Label, Rings, Tick};
+use crate::ring::{Label, Rings, Rows, Tick};
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -218,7 +218,7 @@ impl LinkAges {
     pub fn put_stamps(
         &self,
         link: usize,
-        (rings, buffer, rows): (&Rings, usize, Range<Tick>),
+        (rows, ticks): (Rows, Range<Tick>),
         last: &mut Code,
         (out, end): (&mut Pen, usize),
     ) {
@@ -227,13 +227,13 @@ impl LinkAges {
         let reader = &self.readers[self.outgoing[link].reader as usize];
         if let Some(echo) = reader.echo.filter(|_| !self.has_thawed) {
             let way = Translation { dial: self.dial, slips: &reader.lead.slips, echo };
-            for tick in rows.rev() {
+            for tick in ticks.rev() {
                 if out.at + LONGEST_ROW > end {
                     break;
                 }
                 count += 1;
                 let Label { stamps: Stamps { same_tick, oldest }, youngest, .. } =
-                    rings.any_label(buffer, tick);
+                    rows.any_label(tick);
                 let Some(code) = way.code(same_tick) else {
                     out.put(NO_STAMPS);
                     continue;

@@ -90,17 +90,16 @@ fn any_stage(rng: &mut SmallRng) -> Stage {
 macro_rules! values {
     ($machine:ident, $stage:expr) => {{
         let stage: $machine::program::Stage = postcard::from_bytes($stage).unwrap();
-        let mut routine = $machine::Routine::new(&stage);
         let tables = [(0, vec![1, u64::MAX, 0, 2].into())].into();
-        let mut registers = $machine::Registers::new([&routine].into_iter(), tables);
-        let (mut row, mut values) = (vec![Default::default(); stage.row.len()], Vec::new());
+        let (mut tape, routines) = $machine::Tape::new([&stage].into_iter(), tables);
+        let (mut row, mut values) = ($machine::Words::new(stage.row.len()), Vec::new());
         for _ in 0..TICKS {
-            routine.begin(&mut registers);
-            routine.finish(&mut registers, &mut row);
-            if registers.has_dispute() {
+            tape.begin(&routines[0]);
+            tape.finish(&routines[0], row.row_mut(0..stage.row.len()));
+            if tape.has_dispute() {
                 break;
             }
-            values.extend(row.iter().map(|it| (it.bits, it.fault)));
+            values.extend(row.row(0..stage.row.len()).values().map(|it| (it.bits, it.fault)));
         }
         values
     }};
