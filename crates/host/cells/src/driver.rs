@@ -5,11 +5,10 @@ use crate::cell::{self, Version};
 use crate::file::{Error, Mapping};
 use port::{Cells, Layout, Sealed};
 use std::path::Path;
-use std::sync::Arc;
 
 /// It reads the node's outgoing cells and writes its incoming ones.
 pub struct DriverSide {
-    mapping: Arc<Mapping>,
+    mapping: Mapping,
     /// The version at which each cell was last read.
     seen: Vec<Option<Version>>,
 }
@@ -23,29 +22,8 @@ impl DriverSide {
 
     /// The same, for a caller that checks the seals itself.
     pub fn map(path: &Path, layout: &Layout) -> Result<Self, Error> {
-        let mapping = Arc::new(Mapping::open(path, layout, None)?);
+        let mapping = Mapping::open(path, layout, None)?;
         Ok(Self { mapping, seen: vec![None; layout.outgoing.len()] })
-    }
-
-    pub fn lookout(&self) -> Lookout {
-        Lookout { mapping: self.mapping.clone(), writes: None }
-    }
-}
-
-/// Tells whether a node's outgoing cells have changed, and reads none of them.
-pub struct Lookout {
-    mapping: Arc<Mapping>,
-    /// The sum of their versions at the last look.
-    writes: Option<Version>,
-}
-
-impl Lookout {
-    /// Whether any has been written since the last call. The first call says so too.
-    #[inline]
-    pub fn has_news(&mut self) -> bool {
-        let states = self.mapping.banks.outgoing.states(self.mapping.words());
-        let writes = states.iter().map(cell::version).fold(0, Version::wrapping_add);
-        self.writes.replace(writes) != Some(writes)
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod bank;
 mod cell;
+pub mod chime;
 mod claim;
 pub mod code;
 mod driver;
@@ -21,7 +22,7 @@ mod sides;
 mod unread;
 
 pub use bank::Place;
-pub use driver::{DriverSide, Lookout};
+pub use driver::DriverSide;
 pub use file::Error;
 pub use sides::{MediumSide, NodeSide, Observer};
 pub use unread::{since_last_bytes, unread_bytes};

@@ -1,6 +1,6 @@
 //! Port files, held as processes hold them.
 
-use cells::{DriverSide, Error, MediumSide, NodeSide, Observer};
+use cells::{Error, MediumSide, NodeSide, Observer};
 use port::{Cell, Cells, Layout, Port, Sealed};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -172,21 +172,5 @@ fn a_writer_killed_at_any_moment_leaves_a_whole_value_and_a_free_lock() {
         assert!(samples.iter().all(|sample| is_whole(sample)));
         assert!(is_whole(&contents(|into| medium.read(medium.outgoing(0), into))));
         assert_eq!(written(&mut medium), [0]);
-    }
-}
-
-#[test]
-fn a_lookout_reports_each_write_of_the_node_once_and_none_of_a_driver() {
-    let _guard = NO_SPAWNING.lock();
-    let ((_dir, path), layout) = (place(), layout(&[16, 16]));
-    let mut node = NodeSide::open(&path, &layout).unwrap();
-    let mut driver = DriverSide::map(&path, &layout).unwrap();
-    let mut lookout = driver.lookout();
-    assert!(lookout.has_news() && !lookout.has_news());
-    driver.write(0, b"scan");
-    assert!(!lookout.has_news());
-    for cell in [0, 1, 1] {
-        node.write(cell, b"value");
-        assert!(lookout.has_news() && !lookout.has_news());
     }
 }

@@ -53,6 +53,29 @@ fn scans_come_back_as_saved_outputs_and_a_bad_one_changes_nothing() {
 }
 
 #[test]
+fn the_medium_wakes_drivers_and_names_only_the_ports_that_have_proofs() {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    let site = sandbox("");
+    let _run = site.spawn(&format!("{RUN} {DECLARED}"));
+    let field = Field::start(&site, "aspect");
+    field.scan(CLEAR);
+    field.until(is_live("Green"));
+    let driver = field::Driver::open(&site.path("run")).unwrap();
+    let post =
+        &driver.catalogues()[0].ports.iter().find(|it| it.controller == "post").unwrap().path;
+    let mut chime = cells::chime::Listener::open(&[&post.with_file_name("none"), post]).unwrap();
+    for _ in 0..10 {
+        eventually("a ring names the port", || {
+            let is_rung =
+                poll(&mut [PollFd::new(&chime, PollFlags::IN)], Some(&Timespec::default()))
+                    == Ok(1);
+            chime.rearm();
+            (is_rung && chime.news().eq([1])).then_some(())
+        });
+    }
+}
+
+#[test]
 fn a_line_is_refused_without_a_true_time_and_one_from_another_clock_is_named() {
     let site = sandbox("");
     let _run = site.spawn(&format!("{RUN} {DECLARED}"));

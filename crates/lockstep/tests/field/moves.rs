@@ -173,7 +173,9 @@ fn pass_in_the_hold((before, after): (&str, [&str; 4])) -> bool {
     assert!(busy > 0, "the train was missed");
     let pulses = tracks::pulses_since(&site, first);
     let longest = sensors.into_iter().flatten().map(Sensors::end).max().unwrap();
-    assert!((pulses[0], quiet) == (1, 0) || longest > LEASE, "{pulses:?}, {longest:?}");
+    let breaks = usize::from(!before.contains("standby"));
+    let is_exact = (pulses[0], quiet) == (1, breaks) || !has_stood && breaks == 1;
+    assert!(is_exact || longest > LEASE, "{pulses:?}, {longest:?}");
     has_stood
 }
 
@@ -196,6 +198,12 @@ fn a_train_that_passes_in_the_hold_of_a_homes_move_is_latched_once() {
 #[test]
 fn a_train_that_passes_in_the_hold_of_a_standbys_move_is_latched_once() {
     until_met("the train passes in the hold", || pass_in_the_hold(STANDBY_MOVES));
+}
+
+#[test]
+fn a_train_that_passes_in_the_hold_of_a_move_that_keeps_no_driver_has_the_substitute() {
+    let keys = ("['hut']", ["['post']", "['hut']", "[]", "[]"]);
+    until_met("the train passes in the hold", || pass_in_the_hold(keys));
 }
 
 #[test]

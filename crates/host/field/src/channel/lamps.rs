@@ -2,6 +2,7 @@
 //!
 //! [`Lamp`] decides that.
 
+use super::agenda::Agenda;
 use super::protocol::field::{Lamp, Role, Saved, Turn, Wiring, sample_outputs};
 use super::signals::Entry;
 use super::ties::Tie;
@@ -13,16 +14,15 @@ use crate::{Error, Output, Stream, Tenure};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
-/// The longest that [`Channel::tell`] leaves a steady lamp alone.
-const LONGEST_REST: Duration = Duration::from_millis(100);
+/// A lead that is about to end is looked at so much earlier. A lamp counts one that is renewed later as having lapsed.
+const RENEWAL: Duration = Duration::from_millis(10);
 
 /// So that a driver's work follows its own streams, and not the machine's.
 #[derive(Default)]
 pub(crate) struct Followed {
     streams: Vec<usize>,
-    /// In rising order.
-    pub ports: Vec<usize>,
-    /// Whether none of them has a bell to ring.
+    pub agenda: Agenda,
+    /// Whether none of its ports has a bell to ring.
     pub has_rung: bool,
     has_no_lamps: bool,
     is_pulse_withheld: bool,
@@ -33,8 +33,6 @@ pub(crate) struct Followed {
     margin: Duration,
     /// How many starts of the host it has joined.
     starts: u64,
-    /// Until then, a lamp can change only with its port's cells.
-    pub steady_until: Duration,
     /// The streams that the last sample has looked at.
     sampled: Vec<usize>,
     /// Those that have been told since the last report.
@@ -49,6 +47,7 @@ pub(crate) struct Listener {
     wiring: Option<Wiring>,
     /// The epoch for which it has been written, until the other host may count on that.
     unreported: Option<u64>,
+    reported: Option<u64>,
     /// Whether what it last wrote was live.
     is_lit: bool,
     /// When it fell, unless it has been lit since.
@@ -61,9 +60,10 @@ impl Listener {
     fn steady_until(&self, now: Duration) -> Duration {
         let Self { lamp, contest, .. } = self;
         let leads_until = lamp.tenure(now).leads_until;
+        let renewal = leads_until.saturating_sub(RENEWAL);
         match (self.told, lamp.turn(), lamp.value(now).and_then(|it| it.born)) {
-            (Told::Live, Turn::Own, Some(born)) => leads_until.min(born + lamp.max_age()),
-            (Told::NotLive(_), Turn::Own, None) if contest.told >= contest.until => leads_until,
+            (Told::Live, Turn::Own, Some(born)) => renewal.min(born + lamp.max_age()),
+            (Told::NotLive(_), Turn::Own, None) if contest.told >= contest.until => renewal,
             (Told::Other | Told::Parted, Turn::Own | Turn::Other, None) if now >= leads_until => {
                 Duration::MAX
             }
@@ -136,10 +136,11 @@ impl Channel {
     }
 
     pub fn sample(&mut self) -> Result<(), Error> {
-        self.followed.steady_until = Duration::ZERO;
-        self.sample_each(|_, _| {})?;
-        self.followed.steady_until = Duration::ZERO;
-        Ok(())
+        self.sample_each(true, |_, _| {})
+    }
+
+    pub(crate) fn agenda(&self) -> &Agenda {
+        &self.followed.agenda
     }
 
     pub fn due(&mut self, Stream(number): Stream, margin: Duration) -> Option<Output> {
@@ -166,7 +167,8 @@ impl Channel {
     fn note_shown(&mut self, Stream(number): Stream, output: Output) {
         let Entry { state, places, .. } = &mut self.streams.entries[number];
         let listener = state.as_mut().expect(GIVEN_OUT);
-        listener.unreported = listener.lamp.acknowledge(output.bits());
+        listener.unreported =
+            listener.lamp.acknowledge(output.bits()).filter(|&it| listener.reported != Some(it));
         let was_lit =
             std::mem::replace(&mut listener.is_lit, matches!(output, Output::Live { .. }));
         if listener.is_lit {
@@ -180,9 +182,12 @@ impl Channel {
 
     fn report(&mut self, Stream(number): Stream) {
         let Entry { state, places, .. } = &mut self.streams.entries[number];
-        let epoch = state.as_mut().expect(GIVEN_OUT).unreported.take();
-        if let (Some(epoch), &[(port, place)]) = (epoch, &places[..]) {
+        let Listener { unreported, reported, .. } = state.as_mut().expect(GIVEN_OUT);
+        let Some(epoch) = unreported.take() else { return };
+        *reported = Some(epoch);
+        if let [(port, place)] = places[..] {
             self.links[port].pulse.iter_mut().for_each(|pulse| pulse.note_written(place, epoch));
+            self.followed.agenda.look_by(Some(port), Duration::ZERO);
         }
     }
 
@@ -217,7 +222,7 @@ impl Channel {
 
     pub(crate) fn tell(&mut self) -> Result<Vec<News>, Error> {
         let mut news = Vec::new();
-        self.sample_each(|stream, output| {
+        self.sample_each(!self.followed.ties.is_empty(), |stream, output| {
             news.push(News { stream, output: Some(output), stands_by: false });
         })?;
         if self.followed.sampled.is_empty() {
@@ -250,18 +255,23 @@ impl Channel {
                 });
             }
             if let Some(output) = due {
-                if parts(&mut self.streams.entries[stream.0]).0.unreported.is_none() {
+                let was_listed = self.is_unreported(stream);
+                self.note_shown(stream, output);
+                if !was_listed && self.is_unreported(stream) {
                     self.followed.unreported.push(stream.0);
                 }
-                self.note_shown(stream, output);
             }
         }
-        let Followed { sampled, steady_until, .. } = &mut self.followed;
-        for &number in &*sampled {
-            let (listener, _) = parts(&mut self.streams.entries[number]);
-            *steady_until = listener.steady_until(now).min(*steady_until);
+        for &number in &self.followed.sampled {
+            let Entry { state, places, .. } = &self.streams.entries[number];
+            let until = state.as_ref().expect(GIVEN_OUT).steady_until(now);
+            self.followed.agenda.look_by(places.first().map(|it| it.0), until);
         }
         Ok(news)
+    }
+
+    fn is_unreported(&self, Stream(number): Stream) -> bool {
+        self.streams.entries[number].state.as_ref().is_some_and(|it| it.unreported.is_some())
     }
 
     pub(crate) fn farewell(&mut self, stream: Stream, is_owed: bool) -> News {
@@ -271,12 +281,16 @@ impl Channel {
     }
 
     /// `hear` gets each new value of a stream that it has been told to drive. Any other begins with
-    /// its latest value.
-    fn sample_each(&mut self, mut hear: impl FnMut(Stream, Output)) -> Result<(), Error> {
+    /// its latest value. Unless it `takes_all`, it looks only at the ports that are due.
+    fn sample_each(
+        &mut self,
+        takes_all: bool,
+        mut hear: impl FnMut(Stream, Output),
+    ) -> Result<(), Error> {
         self.check_new_lamps()?;
         self.review()?;
         let began = SIDE.now();
-        let ports = self.choose_ports(began);
+        let ports = self.choose_ports(takes_all, began);
         if ports.is_empty() && self.followed.sampled.is_empty() {
             return Ok(());
         }
@@ -335,18 +349,18 @@ impl Channel {
         Ok(())
     }
 
-    /// The ports to sample now, whose streams it lists. While all lamps are steady, those are only the ports with news.
-    fn choose_ports(&mut self, now: Duration) -> Vec<usize> {
-        let Followed { ports, streams, sampled, steady_until, ties, .. } = &mut self.followed;
-        let stirred =
-            || Vec::from_iter(ports.iter().copied().filter(|&it| self.links[it].is_stirred(now)));
-        let stirred = SIDE.value(stirred).unwrap_or_default();
+    /// The ports to sample now, whose streams it lists.
+    fn choose_ports(&mut self, takes_all: bool, now: Duration) -> Vec<usize> {
+        let Followed { agenda, streams, sampled, .. } = &mut self.followed;
         sampled.clear();
-        if now >= *steady_until || !ties.is_empty() {
-            *steady_until = now + LONGEST_REST;
-            sampled.extend(&*streams);
-            return ports.clone();
+        if takes_all {
+            agenda.stir();
         }
+        let stirred = (!takes_all).then(|| agenda.take(&self.host, now)).flatten();
+        let Some(stirred) = stirred else {
+            sampled.extend(&*streams);
+            return agenda.ports().into();
+        };
         let carried = stirred.iter().flat_map(|&port| &self.streams.carried[port]);
         sampled.extend(carried.filter(|&&it| self.streams.entries[it].state.is_some()));
         stirred
@@ -385,6 +399,7 @@ impl Channel {
                 tie: None,
                 wiring: None,
                 unreported: None,
+                reported: None,
                 is_lit: false,
                 fell,
                 contest,
@@ -395,16 +410,16 @@ impl Channel {
     }
 
     fn join(&mut self, number: usize) -> Result<(), Error> {
-        (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
-        let Entry { signal, places, state, .. } = &self.streams.entries[number];
-        let &Listener { wiring, .. } = state.as_ref().expect(GIVEN_OUT);
+        self.followed.agenda.stir();
+        self.followed.has_rung = false;
+        let Entry { signal, places, state, .. } = &mut self.streams.entries[number];
+        let Listener { wiring, ref mut reported, .. } = *state.as_mut().expect(GIVEN_OUT);
+        *reported = None;
         let is_lamp = signal.safe.is_some() || wiring.is_some();
         // A driver that serves both instances hands nothing over.
         let wiring = wiring.filter(|_| places.len() == 1);
-        for &(port, place) in places {
-            if let Err(at) = self.followed.ports.binary_search(&port) {
-                self.followed.ports.insert(at, port);
-            }
+        for &(port, place) in &*places {
+            self.followed.agenda.add(port);
             self.links[port].listen(&self.host, port)?;
             if !self.followed.has_no_lamps {
                 self.links[port].serve(&self.host, port, place, is_lamp, wiring)?;

@@ -9,7 +9,7 @@ use super::{SIDE, shape};
 use crate::Error;
 use crate::opened::Opened;
 use crate::tape::Side;
-use cells::{DriverSide, Lookout};
+use cells::DriverSide;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,8 +17,6 @@ use std::time::Duration;
 pub(crate) struct Link {
     /// None until it is needed, and while its host is down.
     pub port: Option<Sealed<Taped>>,
-    /// Only channel A has one.
-    lookout: Option<Lookout>,
     /// With the byte that holds its seat.
     seat: Option<(Scanner, u32)>,
     pub pulse: Option<Pulse>,
@@ -45,7 +43,6 @@ impl Link {
                     Err(_) if !port.path.exists() => return Ok(None),
                     side => side?,
                 };
-                self.lookout = Some(side.lookout());
                 Ok(Some(Arc::new(Mutex::new(side))))
             })?;
             let Some(cells) = cells.map(Taped) else { return Ok(()) };
@@ -119,13 +116,6 @@ impl Link {
         }
         self.pulse.iter_mut().for_each(|pulse| pulse.add(place, is_lamp, wiring));
         Ok(())
-    }
-
-    /// Whether a cell has changed since the last call, or its pulse is due. It is for channel A to ask.
-    #[inline]
-    pub fn is_stirred(&mut self, now: Duration) -> bool {
-        self.lookout.as_mut().is_some_and(Lookout::has_news)
-            || self.pulse.as_ref().is_some_and(|it| it.is_due(now))
     }
 
     pub fn show_pulse(&mut self, now: Duration, (max_age, margin): (Duration, Duration)) {

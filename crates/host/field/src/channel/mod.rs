@@ -1,6 +1,7 @@
 //! One of a [driver's](crate::Driver) two channels, on every instance of the controllers that this machine runs. The
 //! driver documents the calls. All that a channel learns from outside must go through its [`SIDE`].
 
+mod agenda;
 mod lamps;
 mod link;
 mod relay;
@@ -209,7 +210,8 @@ impl Channel {
                 self.attach(kept, Some(&last))?;
             }
         }
-        let Followed { ports, has_rung, .. } = &mut self.followed;
+        let Followed { agenda, has_rung, .. } = &mut self.followed;
+        let ports = agenda.ports();
         if !*has_rung {
             ports.iter().try_for_each(|&port| self.links[port].listen(&self.host, port))?;
             *has_rung = ports.iter().all(|&port| self.links[port].has_rung());
@@ -242,7 +244,8 @@ impl Channel {
     /// error the driver supplies nothing. If the host has not started again, so many ports are `kept`.
     fn attach(&mut self, kept: Option<usize>, last: Option<&Opened>) -> Result<(), Error> {
         let Catalogue { run, follows, staged, .. } = *self.host.catalogue();
-        (self.followed.steady_until, self.followed.has_rung) = (Duration::ZERO, false);
+        self.followed.agenda.stir();
+        self.followed.has_rung = false;
         let is_same_run = last.is_some_and(|it| it.catalogue().run == run);
         // A plan that it has slept through may have begun an input's count anew. If its host has missed that plan
         // too, `change` has allowed for that.
@@ -293,7 +296,7 @@ impl Channel {
         // An input that comes back has not been watched meanwhile.
         owned.retain(|&(number, ..)| !was_dropped[number] || self.is_dropped(Input(number)));
         if kept.is_none() {
-            self.followed.ports.clear();
+            self.followed.agenda = Default::default();
             self.restart_lamps(is_same_run)?;
         }
         let numbers = owned.iter().filter_map(|&(number, ..)| self.lock_number(number));

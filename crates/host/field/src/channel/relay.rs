@@ -1,5 +1,6 @@
 //! Joins one channel's [`Linker`] to the output cells and scan cells of this machine's controllers.
 
+use super::agenda::Agenda;
 use super::protocol::field::{
     LinkId, LinkLimit, LinkedInput, Linker, Producer, Telling, Written, sample_links,
 };
@@ -84,7 +85,7 @@ impl Channel {
 
         let locks = unclaimed.iter().filter_map(|&it| self.lock_number(it)).collect();
         lock_with(&mut self.owner, |it| it.review(&locks))?;
-        self.followed.ports = outputs.keys().copied().collect();
+        self.followed.agenda = Agenda::of(outputs.keys().copied());
         // The host waits for this lock to go, so that its next controllers show the linker their first ticks too.
         SIDE.attempt(|| self.host.try_lock(LINKER_BYTE))?;
         outputs.keys().try_for_each(|&port| self.links[port].listen(&self.host, port))?;

@@ -9,6 +9,7 @@ mod readback;
 mod scan;
 mod scans;
 mod sink;
+mod wait;
 
 pub use scan::TAKEN;
 pub use sink::can_confirm;
@@ -20,12 +21,7 @@ use scans::Scans;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-
-/// How long an output may wait to be noticed. A scan is noticed at once.
-const POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
-/// The same with no stream to follow, or on a [small machine](crate::is_small_machine), where each look takes time from
-/// the controllers.
-const SLOW_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 4_000_000 };
+use wait::Wait;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -66,7 +62,7 @@ fn exchange(
     stop: &AtomicBool,
 ) -> Result<(), Error> {
     let (mut scans, mut has_scans) = (program.scans.map(Scans::new), false);
-    let period = if is_deaf || crate::is_small_machine() { SLOW_POLL } else { POLL };
+    let mut wait = Wait::new(program.scans, (!is_deaf).then_some(program.outputs));
     while !stop.load(Ordering::Relaxed) {
         if let Some(scans) = scans.as_mut().filter(|_| has_scans) {
             let is_open = scans.receive()?;
@@ -91,20 +87,7 @@ fn exchange(
         outbox.has_been_read();
         driver.soundness()?;
         driver.take_notices().into_iter().for_each(program.noticed);
-        let room = if outbox.is_held_up() { PollFlags::OUT } else { PollFlags::empty() };
-        let outputs = (!is_deaf).then(|| PollFd::from_borrowed_fd(program.outputs, room));
-        let scans = program.scans.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        let mut ready = Vec::from_iter(outputs.into_iter().chain(scans));
-        match poll(&mut ready, Some(&period)) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
-            Err(errno) => return Err(Error::Io(errno.into())),
-        }
-        has_scans =
-            program.scans.is_some() && ready.last().is_some_and(|it| !it.revents().is_empty());
-        // Beside a standby it writes nothing, and so would never meet a broken pipe.
-        if !is_deaf && ready[0].revents().intersects(PollFlags::ERR | PollFlags::HUP) {
-            return Err(outbox::unread().into());
-        }
+        has_scans = wait.until_due(driver, outbox.is_held_up())?;
     }
     Ok(())
 }

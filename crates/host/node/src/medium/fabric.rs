@@ -5,6 +5,7 @@ use super::inspection::{Finding, finding};
 use super::patience::Patience;
 use super::{Attached, Config, Cut, Cuts};
 use crate::Error;
+use cells::chime::{Ringer, Slot};
 use cells::{MediumSide, Place};
 use port::NodeId;
 use port::cache::{warm, warm_at};
@@ -82,13 +83,15 @@ struct Attachment {
     /// For each outgoing cell.
     routes: Vec<(End, Route)>,
     /// The cell in which its drivers are shown its gate's proofs.
-    lamps: Option<(MediumSide, Place)>,
+    lamps: Option<(MediumSide, Place, Slot)>,
 }
 
 pub struct Fabric {
     ports: Vec<Attachment>,
     /// One for each port, and then one for each controller elsewhere that writes to a controller here.
     keepers: Vec<Gatekeeper>,
+    /// Wakes the drivers. Without it they find each proof later.
+    pub ringer: Option<Ringer>,
     /// The controllers' clock. It is given `now_ns`, which only a simulation uses.
     pub clock: fn(u64) -> Duration,
     pub now_ns: u64,
@@ -131,7 +134,7 @@ impl Fabric {
             let lamps = port.lamps.as_ref().map(|(path, shape)| {
                 let side = MediumSide::open(path, &shape.layout())?;
                 let place = side.outgoing(shape.proof_cell());
-                Ok::<_, Error>((side, place))
+                Ok::<_, Error>((side, place, Slot::of(path)))
             });
             let is_watched = !partners(port).all(|it| outward.contains(&it));
             ports.push(Attachment {
@@ -205,6 +208,7 @@ impl Fabric {
         let fabric = Self {
             ports,
             keepers,
+            ringer: config.ports.iter().find_map(|it| Ringer::open(&it.lamps.as_ref()?.0).ok()),
             clock: |_| crate::clock::since_boot(),
             now_ns: 0,
             written: Vec::new(),
@@ -431,10 +435,11 @@ impl Fabric {
 
     /// Gives a gate's new proof to the drivers and to the cells that wait for it.
     fn release(&mut self, keeper: usize) {
-        let Self { ports, keepers, remote, sample, .. } = self;
-        if let Some((side, place)) = ports.get_mut(keeper).and_then(|it| it.lamps.as_mut()) {
+        let Self { ports, keepers, remote, sample, ringer, .. } = self;
+        if let Some((side, place, slot)) = ports.get_mut(keeper).and_then(|it| it.lamps.as_mut()) {
             let length = keepers[keeper].gate.show_drivers(sample);
             side.deliver(*place, &sample[..length]);
+            ringer.iter_mut().for_each(|it| it.note(*slot));
         }
         keepers[keeper].release(|gate, route| match route {
             Route::Nowhere => {}

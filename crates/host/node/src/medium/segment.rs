@@ -183,6 +183,7 @@ impl Medium {
                 self.flush(now_ns, packer, wire);
             }
         }
+        self.context.fabric.ringer.iter_mut().for_each(cells::chime::Ringer::ring);
         Ok(())
     }
 

@@ -328,6 +328,7 @@ impl HostBundle {
 
     /// Makes the controllers' field ports in `memory`, and gives the text of their catalogue.
     pub fn make_field(&self, memory: &Path) -> Result<Vec<u8>, Error> {
+        cells::chime::create(memory).at(memory)?;
         let (field, columns) = (&self.settings.field, self.input_columns());
         let (mut inputs, mut streams, mut ports) = (List::default(), List::default(), Vec::new());
         for member in &self.share.members {
