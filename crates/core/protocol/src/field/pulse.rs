@@ -55,8 +55,11 @@ pub struct Pulse {
     cells: Range<usize>,
     /// By their places among the controller's streams.
     streams: BTreeMap<usize, Followed>,
+    /// What follows from those, unless they have changed.
+    summary: Option<(Shown, Vec<Places>)>,
     next_at: Duration,
     margin: Duration,
+    scratch: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,21 +107,22 @@ impl Shown {
 
 impl Pulse {
     pub fn new(shape: Shape, seat: usize) -> Self {
-        let (cells, (streams, next_at, margin)) = (shape.pulse_cells(seat), Default::default());
-        Self { seat, cells, streams, next_at, margin }
+        let (cells, (streams, summary, next_at, margin, scratch)) =
+            (shape.pulse_cells(seat), Default::default());
+        Self { seat, cells, streams, summary, next_at, margin, scratch }
     }
 
     /// Takes on the controller's stream number `place`. One with a safe value or a place is a lamp. One
     /// with no `wiring` plays no part in a handover.
     pub fn add(&mut self, place: usize, is_lamp: bool, wiring: Option<Wiring>) {
         self.streams.insert(place, Followed { is_lamp, wiring, epoch: 0 });
-        self.next_at = Duration::ZERO;
+        (self.summary, self.next_at) = (None, Duration::ZERO);
     }
 
     /// Notes that the device has acknowledged a value of that stream, for the next [`Self::show`].
     pub fn note_written(&mut self, place: usize, epoch: u64) {
         if let Some(stream) = self.streams.get_mut(&place).filter(|it| it.epoch != epoch) {
-            (stream.epoch, self.next_at) = (epoch, Duration::ZERO);
+            (stream.epoch, self.summary, self.next_at) = (epoch, None, Duration::ZERO);
         }
     }
 
@@ -127,18 +131,27 @@ impl Pulse {
         self.margin = margin;
     }
 
-    /// Whether [`Self::show`] would write.
-    #[inline]
-    pub fn is_due(&self, now: Duration) -> bool {
-        now >= self.next_at
-    }
-
     /// A driver that looks less often than twice in `max_age` could not keep a lamp lit.
     pub fn show(&mut self, port: &mut impl Port, now: Duration, max_age: Duration) {
-        if !self.is_due(now) {
+        if now < self.next_at {
             return;
         }
         self.next_at = now + LEASE / 4;
+        let (shown, lamps) = self.summary.take().unwrap_or_else(|| self.summarise());
+        let shown = Shown {
+            until: self.next_at + (max_age / 2).max(2 * LEASE),
+            limit_ms: max_age.saturating_sub(self.margin).as_millis().min(u16::MAX.into()) as u32,
+            ..shown
+        };
+        for (cell, lamps) in self.cells.clone().zip(&lamps) {
+            self.scratch.clear();
+            shown.put(lamps, &mut self.scratch);
+            port.show(cell, &self.scratch);
+        }
+        self.summary = Some((shown, lamps));
+    }
+
+    fn summarise(&self) -> (Shown, Vec<Places>) {
         let epoch = self.streams.values().map(|it| it.epoch).max().unwrap_or(0);
         let those = |is_wanted: &dyn Fn(&Followed) -> bool| {
             let streams = self.streams.iter().filter(|(_, it)| is_wanted(it));
@@ -149,18 +162,13 @@ impl Pulse {
             lamps.as_flattened_mut()[place / Lamps::BITS] |= 1 << Lamps::bit(place);
         }
         let shown = Shown {
-            until: self.next_at + (max_age / 2).max(2 * LEASE),
-            limit_ms: max_age.saturating_sub(self.margin).as_millis().min(u16::MAX.into()) as u32,
             wiring: self.streams.values().filter_map(|it| it.wiring).sum(),
             followed: those(&|it| it.wiring.is_some()),
             epoch,
             unwritten: those(&|it| it.wiring.is_some() && it.epoch != epoch),
+            ..Shown::default()
         };
-        for (cell, lamps) in self.cells.clone().zip(&lamps) {
-            let mut payload = Vec::new();
-            shown.put(lamps, &mut payload);
-            port.show(cell, &payload);
-        }
+        (shown, lamps)
     }
 
     /// What of its instance's role holds for this driver's lamp of that stream. Nobody can be known
