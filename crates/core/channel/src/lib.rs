@@ -22,7 +22,7 @@ use port::{Cells, Layout, Sealed};
 use ports::End;
 use protocol::field::FieldImage;
 use protocol::health::Health;
-use protocol::{Claim, Controller, ControllerImage, ProgramPart, ROTATION, Start, Witnessed};
+use protocol::{Claim, Controller, ControllerImage, ProgramPart, Start, Witnessed};
 use serde::{Deserialize, Serialize};
 use timekeeper::Timekeeper;
 
@@ -112,7 +112,6 @@ impl Channel {
             self.ports[0].warm();
         }
         self.ports[1].warm();
-        port::cache::warm_at(&self.parts, self.turn);
         self.controller.warm();
     }
 
@@ -174,18 +173,23 @@ impl Channel {
         self.ports.each_mut().map(End::outbox)
     }
 
-    /// Whether an outgoing cell may hold these bytes: it has not been shown yet, or they have its seal.
+    /// Whether it has shown an outgoing cell, in this boot and era.
     #[inline(never)]
-    pub fn may_hold(&self, port: usize, cell: usize, bytes: &[u8]) -> bool {
-        let seals = &self.ports[port].seals;
-        !seals.is_shown(cell) || seals.open_own(cell, bytes).is_some()
+    pub fn has_shown(&self, port: usize, cell: usize) -> bool {
+        self.ports[port].seals.is_shown(cell)
     }
 
-    /// A hash of the next parts of its program. [`ROTATION`] calls cover all of it.
+    /// Whether these bytes have that cell's seal.
     #[inline(never)]
-    pub fn next_digest(&mut self) -> u64 {
-        self.turn = (self.turn + 1) % ROTATION;
-        let parts = self.parts.iter().skip(self.turn).step_by(ROTATION);
+    pub fn has_sealed(&self, port: usize, cell: usize, bytes: &[u8]) -> bool {
+        self.ports[port].seals.open_own(cell, bytes).is_some()
+    }
+
+    /// A hash of the next parts of its program. So many `calls` cover all of it.
+    #[inline(never)]
+    pub fn next_digest(&mut self, calls: usize) -> u64 {
+        self.turn = (self.turn + 1) % calls;
+        let parts = self.parts.iter().skip(self.turn).step_by(calls);
         parts.fold(0, |sum, &part| sum.rotate_left(1) ^ self.controller.digest(part))
     }
 

@@ -7,6 +7,7 @@
 
 use alloc::boxed::Box;
 use alloc::vec;
+use core::ops::Range;
 use port::cache::warm;
 use port::{Layout, MAX_SAMPLE, Port, Seals, put_sample};
 use smallvec::SmallVec;
@@ -82,8 +83,26 @@ impl End {
         &mut self.outbox[..self.used]
     }
 
+    #[inline(never)]
+    fn show(&mut self, cells: &[usize], payload: &[u8], annex: &[u8]) {
+        let hash = port::hash(payload);
+        for &cell in cells {
+            let Some(seal) = self.seals.renew(cell, hash) else { continue };
+            let (written, bit) = (&mut self.written[cell / BITS], 1 << (cell % BITS));
+            if core::mem::replace(written, *written | bit) & bit != 0 {
+                self.take_back(cell);
+            }
+            let (head, rest) = self.outbox[self.used..].split_at_mut(HEAD_BYTES);
+            let length = put_sample(&mut rest[..MAX_SAMPLE], seal, payload, annex);
+            let number = cell as u64 | (length as u64) << u32::BITS;
+            head.copy_from_slice(&number.to_le_bytes()[..HEAD_BYTES]);
+            self.used += HEAD_BYTES + length;
+        }
+    }
+
     /// Only the last write of a trigger leaves it.
     #[cold]
+    #[inline(never)]
     fn take_back(&mut self, cell: usize) {
         let mut rest = &mut self.outbox[..self.used];
         let mut written = core::iter::from_fn(|| take_written(&mut rest));
@@ -98,6 +117,17 @@ impl Port for Open<'_> {
     #[inline]
     fn changed(&self, cell: usize) -> bool {
         self.end.unread[cell / BITS] >> (cell % BITS) & 1 == 1
+    }
+
+    #[inline]
+    fn first_changed(&self, Range { mut start, end }: Range<usize>) -> Option<usize> {
+        while start < end {
+            match self.end.unread[start / BITS] >> (start % BITS) {
+                0 => start = (start / BITS + 1) * BITS,
+                bits => return Some(start + bits.trailing_zeros() as usize).filter(|&it| it < end),
+            }
+        }
+        None
     }
 
     #[inline]
@@ -121,19 +151,14 @@ impl Port for Open<'_> {
         self.show_with_annex(cell, payload, &[]);
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn show_with_annex(&mut self, cell: usize, payload: &[u8], annex: &[u8]) {
-        let end = &mut *self.end;
-        let Some(seal) = end.seals.renew(cell, payload) else { return };
-        let (written, bit) = (&mut end.written[cell / BITS], 1 << (cell % BITS));
-        if core::mem::replace(written, *written | bit) & bit != 0 {
-            end.take_back(cell);
-        }
-        let (head, rest) = end.outbox[end.used..].split_at_mut(HEAD_BYTES);
-        let length = put_sample(&mut rest[..MAX_SAMPLE], seal, payload, annex);
-        let number = cell as u64 | (length as u64) << u32::BITS;
-        head.copy_from_slice(&number.to_le_bytes()[..HEAD_BYTES]);
-        end.used += HEAD_BYTES + length;
+        self.end.show(&[cell], payload, annex);
+    }
+
+    #[inline(always)]
+    fn show_in_each(&mut self, cells: &[usize], payload: &[u8]) {
+        self.end.show(cells, payload, &[]);
     }
 }
 

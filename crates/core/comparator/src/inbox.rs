@@ -41,20 +41,36 @@ impl Inbox {
         (&self.filled, &self.places, &self.bytes)
     }
 
-    /// Copies the cells that have changed. The one whose `turn` it is is read in any case, since its last read may
-    /// have been faulty.
+    /// Notes which cells have changed.
     #[inline]
-    pub fn sample(&mut self, cells: &mut (impl Cells + ?Sized), turn: usize, scratch: &mut [u8]) {
-        self.filled.fill(0);
-        let again = turn.checked_rem(self.places.len());
-        for cell in 0..self.places.len() {
-            let has_changed = cells.changed(cell);
-            if has_changed || Some(cell) == again {
+    pub fn look(&mut self, cells: &(impl Cells + ?Sized)) {
+        for (index, filled) in self.filled.iter_mut().enumerate() {
+            *filled = cells.changes(index * BITS..self.places.len().min((index + 1) * BITS));
+        }
+    }
+
+    /// Copies those.
+    #[inline]
+    pub fn sample(&mut self, cells: &mut (impl Cells + ?Sized), scratch: &mut [u8]) {
+        for index in 0..self.filled.len() {
+            let mut bits = self.filled[index];
+            while bits != 0 {
+                let cell = index * BITS + bits.trailing_zeros() as usize;
                 let length = cells.read(cell, scratch);
-                if has_changed || scratch[..length] != *self.get(cell) {
-                    self.fill(cell, &scratch[..length]);
-                }
+                self.fill(cell, &scratch[..length]);
+                bits &= bits - 1;
             }
+        }
+    }
+
+    /// After that, reads the cell whose `turn` it is in any case, since its last read may have been faulty.
+    #[inline]
+    pub fn reread(&mut self, cells: &mut (impl Cells + ?Sized), turn: usize, scratch: &mut [u8]) {
+        let Some(cell) = turn.checked_rem(self.places.len()) else { return };
+        let length = cells.read(cell, scratch);
+        if scratch[..length] != *self.get(cell) {
+            self.fill(cell, &scratch[..length]);
+            self.filled[cell / BITS] |= 1 << (cell % BITS);
         }
     }
 
@@ -66,15 +82,20 @@ impl Inbox {
 
     #[inline]
     fn fill(&mut self, cell: usize, bytes: &[u8]) {
-        let (start, length, room) = &mut self.places[cell];
-        if bytes.len() > usize::from(*room) {
-            let larger = ROOMS[ROOMS.partition_point(|&room| room < bytes.len())];
-            (*start, *room) = (self.bytes.len() as u32, larger as u16);
-            self.bytes.resize(self.bytes.len() + larger, 0);
+        if bytes.len() > usize::from(self.places[cell].2) {
+            self.make_room(cell, bytes.len());
         }
+        let (start, length, _) = &mut self.places[cell];
         *length = bytes.len() as u16;
         self.bytes[*start as usize..][..bytes.len()].copy_from_slice(bytes);
-        self.filled[cell / BITS] |= 1 << (cell % BITS);
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn make_room(&mut self, cell: usize, bytes: usize) {
+        let room = ROOMS[ROOMS.partition_point(|&room| room < bytes)];
+        self.places[cell] = (self.bytes.len() as u32, 0, room as u16);
+        self.bytes.resize(self.bytes.len() + room, 0);
     }
 }
 

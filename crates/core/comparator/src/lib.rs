@@ -16,8 +16,17 @@ pub use fault::Fault;
 use channel::take_written;
 use core::time::Duration;
 use inbox::Inbox;
+use port::cache::warm;
 use port::{Cells, MAX_SAMPLE, SEAL_BYTES};
 use protocol::Controller;
+
+/// The checks that go round in rotation take so many turns at once, at every so many triggers. Their code is then
+/// fetched less often, and their cache misses overlap.
+const TURNS_AT_ONCE: usize = 8;
+/// So many such triggers cover the program.
+pub const CHECKS: usize = protocol::ROTATION / TURNS_AT_ONCE;
+
+const USUAL_SAMPLE: usize = 128;
 
 /// A file's bytes for each channel, from a read of its own.
 pub type Copies<'a> = [&'a [u8]; 2];
@@ -49,6 +58,7 @@ pub trait Host {
 }
 
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub struct Comparator {
     a: channel::Channel,
     b: channel_b::Channel,
@@ -91,6 +101,15 @@ impl Comparator {
         self.a.is_idle()
     }
 
+    /// Asks the processor's cache for itself, as far as a usual trigger uses that.
+    #[inline]
+    pub fn warm(&self) {
+        warm(core::slice::from_ref(&self.inboxes));
+        warm(core::slice::from_ref(&self.b));
+        warm(&self.scratch[..USUAL_SAMPLE]);
+        warm(core::slice::from_ref(&self.a));
+    }
+
     /// As [`Controller::resign`].
     pub fn resign(&mut self) {
         self.a.resign();
@@ -124,10 +143,15 @@ impl Comparator {
         count: u64,
         host: &mut impl Host,
     ) -> Result<(), Fault> {
+        self.triggers = self.triggers.wrapping_add(1);
         self.inboxes.iter().for_each(Inbox::warm);
+        self.inboxes.iter_mut().zip(&ports).for_each(|(inbox, cells)| inbox.look(*cells));
         self.b.warm();
         for (inbox, cells) in self.inboxes.iter_mut().zip(&mut ports) {
-            inbox.sample(*cells, self.triggers, &mut self.scratch);
+            inbox.sample(*cells, &mut self.scratch);
+        }
+        if self.has_checked() {
+            self.reread(&mut ports);
         }
         let (samples, now) = (self.inboxes.each_ref().map(Inbox::samples), host.now());
 
@@ -135,13 +159,18 @@ impl Comparator {
         self.b.trigger(samples, count, now);
         self.a.warm();
         // Damage from before this check is found by it. Later damage has not touched channel B's results.
-        Fault::Code.unless(host.is_shared_code_intact())?;
+        // While B writes nothing, no cell can leave, and the damage is still there when one could.
+        if self.has_checked() || self.b.outboxes().iter().any(|it| !it.is_empty()) {
+            Fault::Code.unless(host.is_shared_code_intact())?;
+        }
         Fault::Timer.unless(self.a.is_on_time(count, now, (host.now(), host.timer_ns())))?;
         self.a.trigger(samples, count, now);
 
         Fault::ChannelsDiffer.unless(!self.b.has_dispute())?;
         let (of_a, of_b) = (self.a.outboxes(), self.b.outboxes());
-        Fault::ChannelsDiffer.unless(of_a == of_b)?;
+        Fault::ChannelsDiffer.unless(
+            of_a.iter().zip(&of_b).all(|(a, b)| a.len() == b.len() && (a.is_empty() || a == b)),
+        )?;
         for ((mut of_a, mut of_b), cells) in of_a.into_iter().zip(of_b).zip(&mut ports) {
             while let Some(((cell, sample), (_, sealed))) =
                 take_written(&mut of_a).zip(take_written(&mut of_b))
@@ -151,17 +180,42 @@ impl Comparator {
             }
         }
 
-        Fault::Program.unless(self.a.next_digest() == self.b.next_digest())?;
-        self.triggers = self.triggers.wrapping_add(1);
-        Fault::Cell.unless((0..PORTS).all(|port| self.is_next_cell_intact(port, ports[port])))
+        if self.has_checked() {
+            Fault::Program.unless(self.a.next_digest(CHECKS) == self.b.next_digest(CHECKS))?;
+            Fault::Cell.unless(self.are_next_cells_intact(&ports))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the latest trigger is one of the [`CHECKS`].
+    #[inline]
+    pub fn has_checked(&self) -> bool {
+        self.triggers.is_multiple_of(TURNS_AT_ONCE)
+    }
+
+    fn turns(&self) -> impl Iterator<Item = usize> + use<> {
+        self.triggers..=self.triggers + (TURNS_AT_ONCE - 1)
+    }
+
+    #[inline(never)]
+    fn reread(&mut self, ports: &mut [&mut (impl Cells + ?Sized); PORTS]) {
+        for (port, cells) in ports.iter_mut().enumerate() {
+            self.turns()
+                .for_each(|turn| self.inboxes[port].reread(*cells, turn, &mut self.scratch));
+        }
     }
 
     /// A steady cell is never written again, and only its writer can tell that it is damaged.
-    #[inline]
-    fn is_next_cell_intact(&mut self, port: usize, cells: &(impl Cells + ?Sized)) -> bool {
-        self.triggers.checked_rem(self.a.cells(port).1).is_none_or(|cell| {
-            let length = cells.read_back(cell, &mut self.scratch);
-            self.a.may_hold(port, cell, &self.scratch[..length])
+    #[inline(never)]
+    fn are_next_cells_intact(&mut self, ports: &[&mut (impl Cells + ?Sized); PORTS]) -> bool {
+        ports.iter().enumerate().all(|(port, cells)| {
+            let count = self.a.cells(port).1;
+            self.turns().take(count).map(|turn| turn % count).all(|cell| {
+                !self.a.has_shown(port, cell) || {
+                    let length = cells.read_back(cell, &mut self.scratch);
+                    self.a.has_sealed(port, cell, &self.scratch[..length])
+                }
+            })
         })
     }
 }

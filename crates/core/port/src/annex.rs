@@ -37,6 +37,12 @@ pub fn replace(buffer: &mut [u8], length: usize, annex: &[u8]) -> usize {
     if start < SEAL_BYTES {
         return length;
     }
+    append(buffer, start, annex)
+}
+
+/// The same for a sample that has none, and ends at `start`.
+#[inline]
+pub(crate) fn append(buffer: &mut [u8], start: usize, annex: &[u8]) -> usize {
     match (buffer.get_mut(start..start + room(annex.len())), u8::try_from(annex.len())) {
         (Some([bytes @ .., last]), Ok(count @ 1..)) => {
             bytes.copy_from_slice(annex);

@@ -8,13 +8,16 @@ extern crate alloc;
 pub mod annex;
 pub mod bytes;
 pub mod cache;
+mod kept;
 mod layout;
 mod sealed;
 mod seals;
 
+use core::ops::Range;
+pub use kept::Kept;
 pub use layout::{Cell, Layout, NodeId};
 pub use sealed::Sealed;
-pub use seals::{SEAL_BYTES, Seals, put_sample};
+pub use seals::{SEAL_BYTES, Seals, hash, put_sample};
 
 /// Builds with the same number run side by side. Builds with different numbers refuse each other's requests and hear
 /// nothing of each other's cells. `scripts/record-protocol` raises it when a message has changed.
@@ -33,6 +36,11 @@ pub const MAX_CELLS_A_TICK: usize = 640;
 pub trait Cells {
     /// Whether incoming `cell` may have been written since it was last read.
     fn changed(&self, cell: usize) -> bool;
+    /// A bit for each of these incoming `cells`, of which there are up to 64, that has [changed](Self::changed).
+    /// They are about to be read.
+    fn changes(&self, cells: Range<usize>) -> u64 {
+        cells.rev().fold(0, |bits, cell| bits << 1 | u64::from(self.changed(cell)))
+    }
     /// Copies the latest contents of incoming `cell` and returns their length; 0 if there are none.
     fn read(&mut self, cell: usize, into: &mut [u8]) -> usize;
     fn write(&mut self, cell: usize, bytes: &[u8]);
@@ -62,6 +70,14 @@ pub trait Port {
     /// As [`Self::show`]. The [annex](annex) must follow from the payload, and may be lost.
     fn show_with_annex(&mut self, cell: usize, payload: &[u8], _annex: &[u8]) {
         self.show(cell, payload);
+    }
+    /// As [`Self::show`], for each of the `cells`.
+    fn show_in_each(&mut self, cells: &[usize], payload: &[u8]) {
+        cells.iter().for_each(|&cell| self.show(cell, payload));
+    }
+    /// The first of these incoming `cells` that has [changed](Self::changed).
+    fn first_changed(&self, mut cells: Range<usize>) -> Option<usize> {
+        cells.find(|&cell| self.changed(cell))
     }
     /// What outgoing `cell` shows, whoever wrote that, if the port can tell.
     fn recall(&mut self, _cell: usize) -> Option<&[u8]> {

@@ -84,7 +84,7 @@ impl<C: Cells> Port for Sealed<C> {
 
     #[inline]
     fn show_with_annex(&mut self, cell: usize, payload: &[u8], annex: &[u8]) {
-        if let Some(seal) = self.seals.renew(cell, payload) {
+        if let Some(seal) = self.seals.renew(cell, crate::hash(payload)) {
             let length = put_sample(&mut self.scratch, seal, payload, annex);
             self.cells.write(cell, &self.scratch[..length]);
         }

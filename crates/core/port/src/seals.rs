@@ -89,11 +89,11 @@ impl Seals {
         self.outgoing[cell].seal != UNSHOWN
     }
 
-    /// The seal with which outgoing `cell` is to show `payload`. None if it shows that already.
+    /// The seal with which outgoing `cell` is to show a payload of this [`hash`]. None if it shows that already.
     #[inline]
-    pub fn renew(&mut self, cell: usize, payload: &[u8]) -> Option<[u8; SEAL_BYTES]> {
+    pub fn renew(&mut self, cell: usize, hash: u64) -> Option<[u8; SEAL_BYTES]> {
         let shown = &mut self.outgoing[cell];
-        let seal = seal_of(payload, shown.key);
+        let seal = seal_of(hash, shown.key);
         (core::mem::replace(&mut shown.seal, seal) != seal).then(|| seal.to_le_bytes())
     }
 
@@ -124,20 +124,25 @@ pub fn put_sample(
     let length = SEAL_BYTES + payload.len();
     buffer[..SEAL_BYTES].copy_from_slice(&seal);
     buffer[SEAL_BYTES..length].copy_from_slice(payload);
-    if annex.is_empty() { length } else { annex::replace(buffer, length, annex) }
+    if annex.is_empty() { length } else { annex::append(buffer, length, annex) }
 }
 
 /// It is called from many places, and one copy of its code stays in the cache.
 #[inline(never)]
-fn seal_of(payload: &[u8], key: u64) -> u64 {
-    (xxh3_64(payload) ^ key) & !UNSHOWN
+pub fn hash(payload: &[u8]) -> u64 {
+    xxh3_64(payload)
+}
+
+#[inline(always)]
+fn seal_of(hash: u64, key: u64) -> u64 {
+    (hash ^ key) & !UNSHOWN
 }
 
 #[inline]
 fn unseal(sample: &[u8], key: u64) -> (Option<&[u8]>, &[u8]) {
     let (sealed, annex) = annex::split(sample);
     let is_sound = |&(seal, payload): &(&[u8; SEAL_BYTES], _)| {
-        u64::from_le_bytes(*seal) & !UNSHOWN == seal_of(payload, key)
+        u64::from_le_bytes(*seal) & !UNSHOWN == seal_of(hash(payload), key)
     };
     (sealed.split_first_chunk().filter(is_sound).map(|it| it.1), annex)
 }

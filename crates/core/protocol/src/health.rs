@@ -14,6 +14,7 @@ use crate::entry::StopCause;
 use alloc::vec::Vec;
 use core::ops::Range;
 use machine::program::BufferRef;
+use port::bytes::{Pen, Put};
 use port::{MAX_PAYLOAD, Port};
 use quorum::{Claim, Epoch};
 use serde::{Deserialize, Serialize};
@@ -193,19 +194,54 @@ pub(crate) fn cells_for(buffers: usize, streams: usize) -> usize {
     (4 + buffers + streams + buffers.min(streams)).div_ceil(ITEMS_PER_CELL)
 }
 
-pub(crate) fn show(
-    port: &mut impl Port,
+/// Fills the cells with a report's items, one after another.
+pub(crate) struct Sheet<'a, P> {
+    port: &'a mut P,
     cells: Range<usize>,
-    mut items: impl Iterator<Item = Item>,
-) {
-    let mut payload = [0; MAX_PAYLOAD];
-    for cell in cells {
-        let mut length = 0;
-        for item in items.by_ref().take(ITEMS_PER_CELL) {
-            let written = postcard::to_slice(&item, &mut payload[length..]);
-            length += written.expect("a cell has room for its items").len();
+    out: Pen<'a>,
+    items: usize,
+}
+
+impl<'a, P: Port> Sheet<'a, P> {
+    pub fn new(port: &'a mut P, cells: Range<usize>, bytes: &'a mut [u8; MAX_PAYLOAD]) -> Self {
+        Self { port, cells, out: Pen { bytes, at: 0 }, items: 0 }
+    }
+
+    #[inline(never)]
+    pub fn add(&mut self, item: &Item) {
+        if self.items == ITEMS_PER_CELL {
+            self.show_next();
         }
-        port.show(cell, &payload[..length]);
+        postcard::serialize_with_flavor(item, Bytes(&mut self.out)).expect("a pen takes any byte");
+        self.items += 1;
+    }
+
+    pub fn finish(mut self) {
+        while !self.cells.is_empty() {
+            self.show_next();
+        }
+    }
+
+    fn show_next(&mut self) {
+        self.cells.next().into_iter().for_each(|cell| self.port.show(cell, self.out.written()));
+        (self.out.at, self.items) = (0, 0);
+    }
+}
+
+/// Byte by byte, since a call of `memcpy` for each field is slower.
+struct Bytes<'a, 'b>(&'a mut Pen<'b>);
+
+impl postcard::ser_flavors::Flavor for Bytes<'_, '_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.put_byte(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 

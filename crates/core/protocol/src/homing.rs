@@ -64,6 +64,12 @@ impl Homing {
         }
     }
 
+    /// Whether the next [trigger](Self::observe) may ask if it is a sound home.
+    #[inline]
+    pub fn is_nearly_rested(&self) -> bool {
+        self.stood_by >= REST - 1
+    }
+
     /// For an instance that has just stood still, and would have lost the lead for that.
     pub fn rest_again(&mut self) {
         self.stood_by = 0;

@@ -45,6 +45,7 @@ mod restraint;
 mod ring;
 mod routes;
 mod rows;
+mod running;
 mod scalar;
 mod snapshots;
 mod start;

@@ -11,6 +11,7 @@ use crate::field::{FieldImage, Inputs, LEASE, Outputs};
 use crate::image::ControllerImage;
 use crate::offer::{Echo, FeedCells, Offer, PROBING, TIMELESS, challenged_at};
 use crate::probe::ROUND_LEASES;
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::bytes::Put;
@@ -39,9 +40,15 @@ pub struct ProcessIo {
     /// Whether it shows a challenge even to a feeder of a file's rows.
     pub probes: bool,
     is_paired: bool,
+    /// Whether the feeder supplies any input.
+    has_feeder: bool,
+    /// [`Self::lacked`], until a driver comes, goes or changes.
+    lacked: Option<(u32, u32)>,
+    feeder_lease: Duration,
+    round: u32,
     stands_by: bool,
     scratch: Vec<u8>,
-    field: FieldImage,
+    field: Box<FieldImage>,
     inputs: Inputs,
     outputs: Outputs,
 }
@@ -75,10 +82,14 @@ impl ProcessIo {
             probes: false,
             stands_by: false,
             is_paired: image.log.writer.instance.is_some(),
+            has_feeder: true,
+            lacked: None,
+            feeder_lease: field.feeder_lease,
+            round: ROUND_LEASES * field.lease_triggers,
             scratch: Vec::with_capacity(MAX_PAYLOAD),
             inputs: Inputs::new(image, &field),
             outputs: Outputs::new(&field),
-            field,
+            field: Box::new(field),
         }
     }
 
@@ -95,7 +106,10 @@ impl ProcessIo {
         self.inputs = Inputs::new(image, &field);
         self.outputs = Outputs::new(&field);
         self.unoffered = alloc::vec![0; field.fed_safe.len()];
-        self.field = field;
+        self.has_feeder =
+            self.leases.iter().any(|&it| it != Lease::Unused) || !field.fed_safe.is_empty();
+        (self.feeder_lease, self.round) = (field.feeder_lease, ROUND_LEASES * field.lease_triggers);
+        *self.field = field;
     }
 
     /// As [`FieldImage::linked`].
@@ -113,7 +127,10 @@ impl ProcessIo {
     /// The same for what only a leader uses.
     #[inline]
     pub fn warm_outputs(&self) {
-        warm_at(&self.scratch, 0);
+        if self.has_feeder {
+            warm_at(&self.scratch, 0);
+        }
+        self.inputs.warm_leads();
         self.outputs.warm();
     }
 
@@ -129,6 +146,7 @@ impl ProcessIo {
     }
 
     /// In place of a trigger's other calls, while another instance leads. It asks for no lease.
+    #[inline]
     pub fn stand_by(&mut self, pairs: &[FeedCells], port: &mut impl Port) {
         if !core::mem::replace(&mut self.stands_by, true) {
             self.challenged = None;
@@ -136,6 +154,7 @@ impl ProcessIo {
         }
     }
 
+    #[inline]
     pub fn sample(
         &mut self,
         pairs: &[FeedCells],
@@ -143,8 +162,20 @@ impl ProcessIo {
         engine: &mut Engine,
         now: Duration,
     ) {
-        let (length, sampled) =
-            (self.field.feeder_lease, core::mem::replace(&mut self.sampled, true));
+        if self.has_feeder {
+            self.sample_offers(pairs, port, engine, now);
+        }
+    }
+
+    #[inline(never)]
+    fn sample_offers(
+        &mut self,
+        pairs: &[FeedCells],
+        port: &mut impl Port,
+        engine: &mut Engine,
+        now: Duration,
+    ) {
+        let (length, sampled) = (self.feeder_lease, core::mem::replace(&mut self.sampled, true));
         let latest = self.challenged.unwrap_or_default();
         for (cells, lease) in pairs.iter().zip(&mut self.leases) {
             let has_run_out = matches!(*lease, Lease::Since(since) if now >= since + length);
@@ -192,10 +223,12 @@ impl ProcessIo {
     }
 
     /// The triggers of a [probe's](crate::probe) round.
+    #[inline]
     pub fn round(&self) -> u32 {
-        ROUND_LEASES * self.field.lease_triggers
+        self.round
     }
 
+    #[inline]
     pub fn is_unfed(&self) -> bool {
         self.unleased >= self.round()
     }
@@ -212,6 +245,7 @@ impl ProcessIo {
     }
 
     /// A controller that is starting shows its challenge alone, so the answer is there in time.
+    #[inline]
     pub fn show(
         &mut self,
         pairs: &[FeedCells],
@@ -219,6 +253,9 @@ impl ProcessIo {
         engine: Option<(&mut Engine, &mut Appender)>,
         now: Duration,
     ) {
+        if !self.has_feeder {
+            return;
+        }
         self.stands_by = false;
         let latest = self.challenged.get_or_insert(now);
         if now >= *latest + RENEWAL
@@ -231,6 +268,7 @@ impl ProcessIo {
         self.show_needs(pairs, port, engine, challenge);
     }
 
+    #[inline(never)]
     fn show_needs(
         &mut self,
         pairs: &[FeedCells],
@@ -262,13 +300,24 @@ impl ProcessIo {
     }
 
     /// For the recorders and the other instance.
+    #[inline]
     pub fn note(&self) -> Note {
         let lacks = Lacks { inputs: self.inputs.lacks(), lamps: self.outputs.lacks() };
         Note { lacks, lamps: self.outputs.written(), ..Note::default() }
     }
 
-    /// A digest of the inputs that have no driver, and of how many drivers each stream has.
-    pub fn lacked(&self) -> u32 {
+    /// A digest of the inputs that have no driver, and of how many drivers each stream has. With it, [`Self::undriven`].
+    #[inline]
+    pub fn lacked(&mut self) -> (u32, u32) {
+        if self.inputs.take_turn() | self.outputs.take_turn() {
+            self.lacked = None;
+        }
+        *self.lacked.insert(self.lacked.unwrap_or_else(|| (self.digest_drivers(), self.undriven())))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn digest_drivers(&self) -> u32 {
         let lamps = self.outputs.drivers().enumerate().map(|(at, count)| (2 * at + 1, count));
         let all = self.inputs.lacked().map(|at| (2 * at, 1)).chain(lamps.filter(|it| it.1 > 0));
         all.fold(0, |sum, (key, count)| {
@@ -278,7 +327,9 @@ impl ProcessIo {
     }
 
     /// How many streams have no driver of a lamp.
-    pub fn undriven(&self) -> u32 {
+    #[cold]
+    #[inline(never)]
+    fn undriven(&self) -> u32 {
         self.outputs.drivers().filter(|&count| count == 0).count() as u32
     }
 
@@ -291,10 +342,17 @@ impl ProcessIo {
         self.outputs.falls()
     }
 
+    #[inline]
     pub fn show_role(&mut self, port: &mut impl Port, log: &Writer, now: Duration) {
         if self.is_paired {
-            self.outputs.show_role(port, log, now, self.field.feeder_lease);
+            self.outputs.show_role(port, log, now, self.feeder_lease);
         }
+    }
+
+    /// The same for an idle standby, whose log has no news. Returns whether a driver of lamps has come, gone or changed.
+    #[inline]
+    pub fn keep_role(&mut self, port: &mut impl Port, log: &Writer, now: Duration) -> bool {
+        self.outputs.keep_role(port, log, now, self.feeder_lease)
     }
 
     pub fn show_field(&mut self, port: &mut impl Port, engine: &mut Engine, log: &Appender) {

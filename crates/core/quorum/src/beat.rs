@@ -7,7 +7,7 @@
 //! The other instance shows nothing until a recorder alerts it, and then echoes the alert.
 
 use crate::SEATS;
-use crate::epoch::{Vote, quorums};
+use crate::epoch::Pairs;
 use serde::{Deserialize, Serialize};
 
 /// How many beats a writer may be ahead of an echo. With the time-out, it covers the 300 ms for which a crowded
@@ -70,13 +70,12 @@ impl Beats {
 
     /// Each recorder's beat for this trigger.
     #[inline]
-    pub fn next(&mut self, echoes: [u8; SEATS], votes: [Option<Vote>; SEATS]) -> [Beat; SEATS] {
+    pub fn next(&mut self, echoes: [u8; SEATS], voters: Pairs) -> [Beat; SEATS] {
         let (resigns, replays) = (self.resigning > 0, self.replaying > 0);
         self.replaying -= u8::from(replays);
         self.resigning -= u8::from(resigns);
         let is_echoed = [0, 1, 2].map(|it| self.counts[it].wrapping_sub(echoes[it]) < UNECHOED);
-        let is_heard =
-            quorums([0, 1, 2].map(|it| votes[it].filter(|_| is_echoed[it]))).next().is_some();
+        let is_heard = voters.each().any(|(a, b)| is_echoed[a] && is_echoed[b]);
         core::array::from_fn(|seat| {
             let (count, beats) = (&mut self.counts[seat], is_heard && is_echoed[seat]);
             *count = count.wrapping_add(beats.into());

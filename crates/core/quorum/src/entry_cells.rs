@@ -35,17 +35,20 @@ impl EntryCells {
         Self { starts: VecDeque::with_capacity(cells.len()), ..Self::default() }
     }
 
-    /// Shows as much of `tail` as fits, from `first` on. The cells of a reader that has stopped
-    /// fill up and then stay as they are.
     #[inline]
-    pub fn show(
+    pub fn has_empty_ring(&self) -> bool {
+        self.starts.is_empty()
+    }
+
+    /// Shows as much of `tail` from `first` on as fits the ring, and returns what is left for the first cell: the end of its
+    /// entries, their bytes, and where the others are. The cells of a reader that has stopped fill up and then stay as they are.
+    #[inline]
+    pub fn show_rest<'a>(
         &mut self,
         (port, cells): (&mut impl Port, &Range<usize>),
         encoder: &mut FrameEncoder,
-        tail: &Tail,
-        first: u64,
-        beat: Beat,
-    ) {
+        (tail, first): (&'a Tail, u64),
+    ) -> (u64, &'a [u8], Rest) {
         let (end, framed) = tail.fit(first, RUN_ROOM);
         let is_dropped = first < tail.first();
         let rest = (!is_dropped && end < tail.end() && cells.len() > 1).then_some(end);
@@ -57,10 +60,12 @@ impl EntryCells {
             Some(_) => Rest::Ring(self.place as u32),
             None => Rest::NotShown,
         };
-        encoder.put_run(tail, first..end, rest, beat, framed).show(port, cells.start);
+        (end, framed, rest)
     }
 
     /// Has the ring hold the entries `from` there on, or none.
+    #[cold]
+    #[inline(never)]
     fn show_ring(
         &mut self,
         (port, cells): (&mut impl Port, &Range<usize>),

@@ -87,10 +87,27 @@ pub(crate) struct Vote {
     pub rank: Rank,
 }
 
+const PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
+
+/// The seats of some [`quorums`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Pairs([bool; PAIRS.len()]);
+
+impl Pairs {
+    pub fn of(votes: [Option<Vote>; SEATS]) -> Self {
+        Self(PAIRS.map(|pair| quorums(votes).any(|[(a, _), (b, _)]| (a, b) == pair)))
+    }
+
+    #[inline(always)]
+    pub fn each(self) -> impl Iterator<Item = (usize, usize)> {
+        (0..PAIRS.len()).filter(move |&at| self.0[at]).map(|at| PAIRS[at])
+    }
+}
+
 /// The pairs of votes that count together: neither knows a later start of the other (rule 8).
 #[inline(always)]
 pub(crate) fn quorums(votes: [Option<Vote>; SEATS]) -> impl Iterator<Item = [(usize, Rank); 2]> {
-    [(0, 1), (0, 2), (1, 2)].into_iter().filter_map(move |(a, b)| {
+    PAIRS.into_iter().filter_map(move |(a, b)| {
         let (one, other) = (votes[a]?, votes[b]?);
         let current = one.starts[b] <= other.starts[b] && other.starts[a] <= one.starts[a];
         (current || without!(StartNumbers)).then_some([(a, one.rank), (b, other.rank)])

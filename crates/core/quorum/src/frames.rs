@@ -11,7 +11,7 @@ use crate::wiring::RUN_BYTES;
 use alloc::vec::Vec;
 use core::ops::Range;
 use port::Port;
-use port::bytes::{Put, Take};
+use port::bytes::{Pen, Put, Take};
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -67,6 +67,29 @@ pub(crate) struct Status {
     pub note: Note,
 }
 
+/// The fields of a [`Status`] that move from one receipt to the next.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Progress {
+    length: u64,
+    digest: Digest,
+    echo: u8,
+    clock: i64,
+}
+
+impl Progress {
+    /// Finds it in postcard's bytes of a receipt that has a clock, with the bytes before and after it.
+    #[inline(always)]
+    pub fn split(sample: &[u8]) -> Option<(&[u8], Self, &[u8])> {
+        let mut rest = sample;
+        (0..=crate::SEATS).try_for_each(|_| rest.number::<u64>().map(drop))?;
+        rest.array::<8>()?;
+        let head = &sample[..sample.len() - rest.len()];
+        let (length, digest) = (rest.number()?, Digest(u64::from_le_bytes(rest.array()?)));
+        let [0, echo, 1] = rest.array()? else { return None };
+        Some((head, Self { length, digest, echo, clock: rest.number()? }, rest))
+    }
+}
+
 /// What a writer is told until it writes. The instance that stands by is told the recorder's era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Call {
@@ -106,6 +129,12 @@ impl Status {
     /// For the instance that stands by. Nothing of its log is gathered, which leaves room for the call.
     pub fn calling(self, call: Call, note: Note) -> Self {
         Self { call, note, promise: self.promise.map(|it| Promise { gathered: 0, ..it }), ..self }
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self, Progress { length, digest, echo, clock }: Progress) {
+        (self.rank.length, self.digest, self.echo, self.clock) =
+            (length, digest, echo, Some(clock));
     }
 
     /// Whether its numbers can all be true of one log (rule 25).
@@ -259,14 +288,17 @@ impl FrameEncoder {
         let before = Prefix { length: entries.start, digest };
         let settled = tail.settled.min(entries.end);
         let seal = Run::seal(entries.start, settled, tail.digest(entries.end).unwrap_or_default());
-        self.put(&Run { epoch: tail.epoch, before, settled, seal, rest, beat });
+        let mut head = Pen { bytes: &mut [0; RUN_HEAD], at: 0 };
+        Run { epoch: tail.epoch, before, settled, seal, rest, beat }.put(&mut head);
+        self.0.extend_from_slice(head.written());
         self.0.extend_from_slice(framed);
         self
     }
 
     /// Shows all that was put since the last call.
     pub fn show(&mut self, port: &mut impl Port, cell: usize) {
-        self.show_in_each(port, [cell]);
+        port.show(cell, &self.0);
+        self.0.clear();
     }
 
     pub fn show_with_annex(&mut self, port: &mut impl Port, cell: usize, annex: &[u8]) {
@@ -274,8 +306,9 @@ impl FrameEncoder {
         self.0.clear();
     }
 
-    pub fn show_in_each<const N: usize>(&mut self, port: &mut impl Port, cells: [usize; N]) {
-        cells.into_iter().for_each(|cell| port.show(cell, &self.0));
+    #[inline]
+    pub fn show_in_each(&mut self, port: &mut impl Port, cells: &[usize]) {
+        port.show_in_each(cells, &self.0);
         self.0.clear();
     }
 }
@@ -296,6 +329,29 @@ impl Flavor for &mut FrameEncoder {
 }
 
 impl Run {
+    /// Postcard's bytes, without its cost.
+    #[inline(always)]
+    pub fn put(&self, out: &mut Pen) {
+        out.put(self.epoch.counter);
+        out.put_array(self.epoch.nonce.to_le_bytes());
+        out.put(self.before.length);
+        out.put_array(self.before.digest.0.to_le_bytes());
+        out.put(self.settled);
+        out.put_array(self.seal.to_le_bytes());
+        match self.rest {
+            Rest::NotShown => out.put_byte(0),
+            Rest::Ring(place) => [1, place].into_iter().for_each(|it| out.put(it)),
+            Rest::WithPeers => out.put_byte(2),
+        }
+        match self.beat {
+            Beat::None => out.put_byte(0),
+            Beat::Count(count) => out.put_array([1, count]),
+            Beat::Waiting(count) => out.put_array([2, count]),
+            Beat::Resign(count) => out.put_array([3, count]),
+            Beat::Replaying(count) => out.put_array([4, count]),
+        }
+    }
+
     /// Of where a run begins, what is settled, and the digest of its last entry.
     #[inline]
     fn seal(first: u64, settled: u64, last: Digest) -> u32 {

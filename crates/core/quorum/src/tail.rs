@@ -4,7 +4,6 @@ use crate::chain::{Digest, Prefix};
 use crate::entry::{Entry, MAX_FRAMED};
 use crate::epoch::Epoch;
 use crate::wiring::Limits;
-use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use port::cache::warm_at;
 
@@ -15,9 +14,9 @@ pub(crate) struct Tail {
     pub settled: u64,
     /// The entries before the first.
     before: Prefix,
-    /// Where each entry begins in `bytes`, and its digest. Bytes before the first belong to dropped
-    /// entries.
-    heads: VecDeque<(usize, Digest)>,
+    /// Where each entry begins in `bytes`, and its digest. So many at the front of both are `dropped`.
+    heads: Vec<(usize, Digest)>,
+    dropped: usize,
     bytes: Vec<u8>,
 }
 
@@ -25,7 +24,7 @@ impl Tail {
     /// A tail that never allocates again while it stays within `limits`.
     pub fn with_room(limits: &Limits) -> Self {
         Self {
-            heads: VecDeque::with_capacity(limits.tail_entries),
+            heads: Vec::with_capacity(2 * limits.tail_entries + 1),
             bytes: Vec::with_capacity(2 * limits.tail_bytes + MAX_FRAMED),
             ..Self::default()
         }
@@ -33,29 +32,36 @@ impl Tail {
 
     /// Empties the tail, to go on after the entries `before` in the log of `epoch`.
     pub fn reset(&mut self, epoch: Epoch, before: Prefix, settled: u64) {
-        (self.epoch, self.before, self.settled) = (epoch, before, settled);
+        (self.epoch, self.before, self.settled, self.dropped) = (epoch, before, settled, 0);
         self.heads.clear();
         self.bytes.clear();
     }
 
     #[inline]
     pub fn warm(&self) {
-        warm_at(self.heads.as_slices().0, 0);
+        warm_at(&self.heads, self.dropped);
         warm_at(&self.bytes, self.bytes.len());
     }
 
+    #[inline(always)]
     pub fn first(&self) -> u64 {
         self.before.length
     }
 
+    #[inline(always)]
     pub fn end(&self) -> u64 {
-        self.first() + self.heads.len() as u64
+        self.first() + self.heads().len() as u64
+    }
+
+    #[inline(always)]
+    fn heads(&self) -> &[(usize, Digest)] {
+        &self.heads[self.dropped..]
     }
 
     /// The whole log.
     #[inline]
     pub fn tip(&self) -> Prefix {
-        let digest = self.heads.back().map_or(self.before.digest, |head| head.1);
+        let digest = self.heads().last().map_or(self.before.digest, |head| head.1);
         Prefix { length: self.end(), digest }
     }
 
@@ -64,14 +70,14 @@ impl Tail {
     pub fn digest(&self, length: u64) -> Option<Digest> {
         match length.checked_sub(self.first())?.checked_sub(1) {
             None => Some(self.before.digest),
-            Some(place) => Some(self.heads.get(place as usize)?.1),
+            Some(place) => Some(self.heads().get(place as usize)?.1),
         }
     }
 
     #[inline]
     fn offset(&self, index: u64) -> usize {
         let place = index.saturating_sub(self.first()) as usize;
-        self.heads.get(place).map_or(self.bytes.len(), |head| head.0)
+        self.heads().get(place).map_or(self.bytes.len(), |head| head.0)
     }
 
     /// The framed size of the entries from `index` on.
@@ -88,7 +94,9 @@ impl Tail {
     #[inline]
     pub fn fit(&self, first: u64, room: usize) -> (u64, &[u8]) {
         let start = self.offset(first);
-        let mut end = first;
+        let is_all =
+            (self.first()..=self.end()).contains(&first) && self.bytes.len() - start <= room;
+        let mut end = if is_all { self.end() } else { first };
         while (self.first()..self.end()).contains(&end) && self.offset(end + 1) - start <= room {
             end += 1;
         }
@@ -97,19 +105,29 @@ impl Tail {
 
     #[inline]
     pub fn push(&mut self, entry: Entry<&[u8]>) {
-        let dropped = self.offset(self.first());
-        if dropped > self.bytes.len() / 2 {
-            self.bytes.drain(..dropped);
-            self.heads.iter_mut().for_each(|head| head.0 -= dropped);
+        let start = self.offset(self.first());
+        if start > self.bytes.len() / 2 || self.dropped > self.heads.len() / 2 {
+            self.bytes.copy_within(start.., 0);
+            self.bytes.truncate(self.bytes.len() - start);
+            let kept = self.heads().len();
+            for at in 0..kept {
+                let (offset, digest) = self.heads[self.dropped + at];
+                self.heads[at] = (offset - start, digest);
+            }
+            self.heads.truncate(kept);
+            self.dropped = 0;
         }
-        self.heads.push_back((self.bytes.len(), entry.digest));
+        self.heads.push((self.bytes.len(), entry.digest));
         entry.frame(&mut self.bytes);
     }
 
+    /// Drops the entries that it has before `index`.
     #[inline]
-    pub fn drop_first(&mut self) {
-        if let Some((_, digest)) = self.heads.pop_front() {
-            self.before = Prefix { length: self.first() + 1, digest };
+    pub fn drop_before(&mut self, index: u64) {
+        let count = index.min(self.end()).saturating_sub(self.first()) as usize;
+        if let Some(&(_, digest)) = self.heads()[..count].last() {
+            self.before = Prefix { length: self.first() + count as u64, digest };
+            self.dropped += count;
         }
     }
 }

@@ -3,7 +3,6 @@
 use port::cache::warm_at;
 use std::fs;
 use std::io;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Hashes some code in rotation, and compares each share with its hash from the start.
 pub struct Rotation {
@@ -42,7 +41,25 @@ impl Rotation {
 fn digest(spans: &[&[u8]], turn: usize, turns: usize) -> u64 {
     let shares = spans.iter().map(|it| &it[it.len() * turn / turns..it.len() * (turn + 1) / turns]);
     // The compiler takes it that code never changes.
-    shares.fold(0, |sum, share| sum.rotate_left(1) ^ xxh3_64(std::hint::black_box(share)))
+    shares.fold(0, |sum, share| sum.rotate_left(1) ^ checksum(std::hint::black_box(share)))
+}
+
+/// Fletcher's two sums, over eight lanes of words. Damage escapes it only if several words of one lane cancel in both.
+/// It takes a third of the instructions of `xxh3`.
+#[inline(never)]
+fn checksum(bytes: &[u8]) -> u64 {
+    let (mut sums, mut sums_of_sums) = ([0u64; 8], [0u64; 8]);
+    let (lines, rest) = bytes.as_chunks::<64>();
+    for line in lines {
+        for (lane, &word) in line.as_chunks().0.iter().enumerate() {
+            sums[lane] = sums[lane].wrapping_add(u64::from_le_bytes(word));
+            sums_of_sums[lane] = sums_of_sums[lane].wrapping_add(sums[lane]);
+        }
+    }
+    let mix =
+        |all: u64, word: u64| (all ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    let all = std::hint::black_box([sums, sums_of_sums]);
+    rest.iter().map(|&byte| byte.into()).chain(all.into_iter().flatten()).fold(0, mix)
 }
 
 /// All code and constants of the program and its libraries: some tens of megabytes.
@@ -129,4 +146,22 @@ pub fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
     };
     let spans: Option<_> = routines.into_iter().map(span).collect();
     spans.ok_or_else(|| io::Error::other("the C library is not among the mapped files"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_flipped_bit_changes_the_checksum_and_so_does_a_swap_of_two_lines() {
+        let bytes = Vec::from_iter((0..200u32).map(|at| (at * at / 7) as u8));
+        let sound = super::checksum(&bytes);
+        for bit in 0..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_ne!(super::checksum(&damaged), sound);
+        }
+        assert_ne!(
+            super::checksum(&[&bytes[64..128], &bytes[..64], &bytes[128..]].concat()),
+            sound
+        );
+    }
 }

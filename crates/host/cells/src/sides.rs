@@ -8,6 +8,7 @@ use port::Layout;
 use port::cache::{warm, warm_at};
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -39,33 +40,32 @@ impl NodeSide {
         Ok(side)
     }
 
-    /// Asks the cache for the tables that [`Self::begin_batch`] goes through.
+    /// Asks the cache for what tells which cells have changed.
+    #[inline]
+    pub fn warm_incoming(&self) {
+        warm(self.mapping.banks.incoming.states(self.mapping.words()));
+        warm(&self.seen);
+    }
+
+    /// Asks the cache for the other tables.
     #[inline]
     pub fn warm(&self) {
         let (words, banks) = (self.mapping.words(), &self.mapping.banks);
         claim(words, banks.dirty.start);
-        warm(banks.incoming.states(words));
         banks.outgoing.claim_states(words);
         warm(&banks.incoming.places);
         warm(&banks.outgoing.places);
-        warm(&self.seen);
         warm(&self.batch);
     }
 
     /// Until [`Self::end_batch`], the medium is not told of writes. Telling it takes a locked
     /// instruction, which would wait for each write's cache misses in turn.
     ///
-    /// Also asks the cache for the cells that have changed since a read, and for those of the last batch.
+    /// Also asks the cache for the cells of the last batch.
     #[inline]
     pub fn begin_batch(&mut self) {
         self.end_batch();
         let (words, banks) = (self.mapping.words(), &self.mapping.banks);
-        let incoming = banks.incoming.states(words).iter().zip(&banks.incoming.places);
-        for ((state, place), &seen) in incoming.zip(&self.seen) {
-            if cell::version(state) != seen && seen != UNREAD {
-                place.warm_read(words);
-            }
-        }
         for (index, written) in self.batch.iter_mut().enumerate() {
             let cells = cells_of(index, std::mem::take(written));
             cells.for_each(|cell| banks.outgoing.places[cell].warm_write(words));
@@ -114,6 +114,17 @@ impl port::Cells for NodeSide {
     fn changed(&self, cell: usize) -> bool {
         let state = &self.mapping.banks.incoming.states(self.mapping.words())[cell];
         cell::version(state) != self.seen[cell]
+    }
+
+    #[inline]
+    fn changes(&self, cells: Range<usize>) -> u64 {
+        let (words, bank, first) =
+            (self.mapping.words(), &self.mapping.banks.incoming, cells.start);
+        let states = bank.states(words)[cells.clone()].iter().zip(&self.seen[cells]);
+        let bits = states
+            .rfold(0, |bits, (state, &seen)| bits << 1 | u64::from(cell::version(state) != seen));
+        cells_of(0, bits).for_each(|cell| bank.places[first + cell].warm_read(words));
+        bits
     }
 
     #[inline]

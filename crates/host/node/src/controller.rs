@@ -9,9 +9,7 @@ use crate::mark::Mark;
 use cells::NodeSide;
 use cells::code::{self, Rotation};
 pub use comparator::Job;
-use comparator::{Boot, Comparator, Copies, Host, Loaded};
-use port::cache::warm;
-use protocol::ROTATION;
+use comparator::{Boot, CHECKS, Comparator, Copies, Host, Loaded};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -77,7 +75,7 @@ impl Process {
         let open = |path, layout| NodeSide::open(path, layout).map_err(Error::from);
         let ports = [open(&port, &layouts[0])?, open(&field_port, &layouts[1])?];
         let shared_code = Rotation::new(code::shared_by_channels().map_err(Error::OwnCode)?, 1);
-        let code = Rotation::new(code::of_channels(), ROTATION);
+        let code = Rotation::new(code::of_channels(), CHECKS);
         let timer = Timer::new(clock);
         let boot = Boot { nonce: rand::random(), timetable: timer.timetable() };
         let loaded = Loaded::new(jobs, boot, &ports[0]).ok_or(Error::Undecodable)?;
@@ -111,7 +109,9 @@ impl Process {
         loop {
             let is_idle = channels.is_idle();
             timer.wait_at(port);
-            warm(std::slice::from_ref(channels));
+            port.warm_incoming();
+            field_port.warm_incoming();
+            channels.warm();
             if !is_idle {
                 code::warm_process();
                 field_port.warm();
@@ -133,6 +133,9 @@ impl Process {
             port.end_batch();
             port.beat();
             let outcome = outcome.and_then(|()| {
+                if !channels.has_checked() {
+                    return Ok(());
+                }
                 Fault::Code.unless(code.is_next_intact())?;
                 Fault::Tables
                     .unless(!code.has_come_round() || port.is_intact() && field_port.is_intact())

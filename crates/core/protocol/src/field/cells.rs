@@ -127,10 +127,12 @@ impl Shape {
     }
 }
 
-pub(super) fn put_time(out: &mut Vec<u8>, time: Duration) {
+#[inline]
+pub(super) fn put_time(out: &mut impl Put, time: Duration) {
     out.put(time.as_nanos() as u64);
 }
 
+#[inline]
 pub(super) fn take_time(bytes: &mut &[u8]) -> Option<Duration> {
     bytes.number().map(Duration::from_nanos)
 }
@@ -197,11 +199,17 @@ impl Point {
         }
     }
 
+    /// When a scan was taken and written.
+    #[inline]
+    pub(super) fn take_times(bytes: &mut &[u8]) -> Option<[Duration; 2]> {
+        Some([take_time(bytes)?, take_time(bytes)?])
+    }
+
     /// Returns when the scan was taken.
     #[inline]
     pub(super) fn take_all(mut bytes: &[u8], points: &mut [Option<Self>]) -> Option<Duration> {
         let (bytes, mut boot) = (&mut bytes, 0);
-        let times = [take_time(bytes)?, take_time(bytes)?];
+        let times = Self::take_times(bytes)?;
         for point in points {
             *point = match bytes.number()? {
                 NOTHING => None,
@@ -254,13 +262,18 @@ impl Saved {
     pub(super) fn put_run(run: &[Self], out: &mut impl Put) {
         out.put(run.len());
         out.put(run.first().map_or(0, |first| first.tick));
-        let mut last = 0;
-        for value in run {
-            let born = value.born.map_or(0, |time| time.as_micros() as i64 + 1);
-            out.put(born - core::mem::replace(&mut last, born));
-            out.put(value.bits as i64);
-            out.put_byte((value.lag_ms / LAG_UNIT_MS).min(u8::MAX.into()) as u8);
-        }
+        run.iter().fold(0, |last, value| value.put(last, out));
+    }
+
+    /// One value of a run. It takes the birth of the value before as that has returned it, or 0.
+    #[inline]
+    pub(super) fn put(&self, last: i64, out: &mut impl Put) -> i64 {
+        let micros = |time: Duration| time.as_secs() * 1_000_000 + u64::from(time.subsec_micros());
+        let born = self.born.map_or(0, |time| micros(time) as i64 + 1);
+        out.put(born - last);
+        out.put(self.bits as i64);
+        out.put_byte((self.lag_ms / LAG_UNIT_MS).min(u8::MAX.into()) as u8);
+        born
     }
 
     pub(super) fn take_run(bytes: &mut &[u8], mut visit: impl FnMut(Self)) -> Option<()> {

@@ -24,7 +24,7 @@ pub(super) const FINDINGS_PER_CELL: usize = MAX_PAYLOAD / FINDING_BYTES;
 #[derive(Clone, Debug)]
 pub(super) struct Findings {
     times: Vec<[Duration; KINDS.len()]>,
-    has_news: bool,
+    pub has_news: bool,
 }
 
 impl Findings {

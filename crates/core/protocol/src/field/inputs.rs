@@ -6,6 +6,9 @@
 //! Waits are counted in the instance's own triggers. Time in which it did not run does not count, since the
 //! driver may have been held up with it.
 //!
+//! An input is *at rest* once it has been judged with no effect, and no wait is running. It is then not judged again
+//! until something that the verdict depends on has changed.
+//!
 //! A [link's](super::Linker) input has [rules of its own](Latch), an age limit in place of a lease, and never waits. Its lack of a value is the
 //! other end's doing as a rule, so that is no reason for a takeover.
 
@@ -15,8 +18,8 @@ use super::linker::Latch;
 use super::loans::Loan;
 use super::reports::{Own, Reports};
 use super::{
-    FieldImage, LEASE, LENT_SEAT, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Relayed, Report,
-    Sources, Trunk,
+    FieldImage, LEASE, LENT_SEAT, Ledger, Life, LinkLimit, NO_SEAT, PROBATION, Patience, Relayed,
+    Report, Sources, Trunk,
 };
 use crate::appender::Appender;
 use crate::engine::{Engine, Scanned};
@@ -24,7 +27,7 @@ use crate::image::ControllerImage;
 use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
-use port::{MAX_PAYLOAD, Port};
+use port::{Kept, MAX_PAYLOAD, Port};
 use quorum::Writer;
 
 /// So many times as long as for a reading, a leader waits for a standby that vouches to be elected. That
@@ -40,7 +43,10 @@ const UNASKED: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug)]
 pub struct Inputs {
     shape: Shape,
+    scans_end: usize,
     lines: Vec<Line>,
+    /// One for each line.
+    leads: Vec<Lead>,
     /// A scan while it is being read.
     staged: Vec<Option<Point>>,
     /// This instance's number among the sources.
@@ -50,6 +56,10 @@ pub struct Inputs {
     /// Only with a standby, and inputs that have safe values.
     reports: Option<Reports>,
     lacks: u16,
+    /// Whether an input has gained or lost its good reading since that was last asked.
+    has_turned: bool,
+    /// The seat of the last scan and its bytes after the times, if it has one cell, and all of it were readings that were taken.
+    last_scan: (u8, Kept<94>),
     /// The commit index, and the triggers for which that has kept entries waiting.
     commits: (u64, u32),
     findings: Findings,
@@ -73,7 +83,6 @@ struct Line {
     /// The triggers in a row that have had no good reading, and the end of the probation for them.
     blind: u32,
     trusted_from: Duration,
-    lead: Lead,
 }
 
 /// What only a leader knows of an input.
@@ -89,6 +98,8 @@ struct Lead {
     waited: u32,
     /// Whether the sensors disagreed when all was last quiet.
     differs: bool,
+    /// While it is at rest: the other source's life, and what ticks have made of its ledger.
+    rest: Option<(Life, [u8; 4])>,
     link: Latch,
 }
 
@@ -105,12 +116,16 @@ impl Inputs {
         let reports = || Reports::new(&image.layout, image.other_node()?, field);
         Self {
             shape: field.shape(),
+            scans_end: field.shape().pulse_cells(0).start,
             lines: field.inputs.iter().map(line).collect(),
+            leads: vec![Lead::default(); field.inputs.len()],
             staged: vec![None; field.inputs.len()],
             own: image.instance().unwrap_or_default() as usize,
             patience: super::patience(field.lease_triggers, image.instance().is_some()),
             reports: field.counts_trains().then(reports).flatten(),
             lacks: 0,
+            has_turned: false,
+            last_scan: Default::default(),
             commits: (0, 0),
             findings: Findings::new(field),
             thawed: None,
@@ -122,11 +137,15 @@ impl Inputs {
     #[inline]
     pub fn warm(&self) {
         port::cache::warm(&self.lines);
-        port::cache::warm(&self.staged);
-        self.reports.iter().for_each(Reports::warm);
+    }
+
+    #[inline]
+    pub fn warm_leads(&self) {
+        port::cache::warm(&self.leads);
     }
 
     /// Takes the other instance's challenge, and then each driver's new scan, if all of it is there.
+    #[inline]
     pub fn sample(
         &mut self,
         port: &mut impl Port,
@@ -136,37 +155,75 @@ impl Inputs {
         if let Some(length) = self.reports.as_mut().and_then(|it| it.listen(port, &clock)) {
             self.thaw(length, clock());
         }
-        for seat in 0..self.shape.seats() {
+        let (cells, parts) =
+            (self.shape.scan_cells(0).start..self.scans_end, self.shape.scan_cells(0).len());
+        let mut next = cells.start;
+        while let Some(cell) = field.first_changed(next..cells.end) {
+            let seat = if parts == 1 { cell - cells.start } else { (cell - cells.start) / parts };
+            next = cells.start + (seat + 1) * parts;
             // A driver writes this cell last, so a scan that is not whole yet will change it again.
-            if !field.changed(self.shape.scan_cells(seat).end - 1)
-                || !(0..READ_ATTEMPTS).any(|_| self.stage(seat, field).is_some())
+            if field.changed(next - 1)
+                && (parts > 1 || self.repeat_scan(seat, cell, field).is_none())
             {
-                continue;
-            }
-            for (at, (line, point)) in self.lines.iter_mut().zip(&self.staged).enumerate() {
-                if point.is_some_and(|point| line.hear(seat as u8, point)) {
-                    self.reports.iter_mut().for_each(|it| it.note_change(at));
-                }
+                self.take_scan(seat, field);
             }
         }
     }
 
-    /// None unless all cells are of one scan.
-    fn stage(&mut self, seat: usize, port: &mut impl Port) -> Option<()> {
-        let mut scan = None;
-        let parts = self.shape.scan_cells(seat).zip(self.staged.chunks_mut(INPUTS_PER_CELL));
-        parts.rev().try_for_each(|(cell, points)| {
-            let taken = Point::take_all(port.sample(cell)?, points)?;
-            (*scan.get_or_insert(taken) == taken).then_some(())
-        })
+    /// As a rule, a scan differs from the last only in its times. None if it does not.
+    #[inline]
+    fn repeat_scan(&mut self, seat: usize, cell: usize, field: &mut impl Port) -> Option<()> {
+        (usize::from(self.last_scan.0) == seat).then_some(())?;
+        let mut bytes = field.sample(cell)?;
+        let [taken, written] =
+            Point::take_times(&mut bytes).filter(|_| self.last_scan.1.is(bytes))?;
+        let lines = self.lines.iter_mut().filter(|line| usize::from(line.seat) == seat);
+        for point in lines.filter_map(|line| line.point.as_mut()).filter(|it| written >= it.written)
+        {
+            (point.taken, point.written) = (taken, written);
+        }
+        Some(())
     }
 
-    /// Counts this trigger against each input that has no good reading, whether or not it leads.
-    pub fn judge_drivers(&mut self, log: &Writer, now: Duration) {
-        let stands_by = !self.lines.is_empty() && log.stands_by();
-        self.lacks = 0;
+    #[inline(never)]
+    fn take_scan(&mut self, seat: usize, field: &mut impl Port) {
+        let Some(kept) = (0..READ_ATTEMPTS).find_map(|_| self.stage(seat, field)) else { return };
+        let (seat, mut is_plain) = (seat as u8, self.lines.len() <= INPUTS_PER_CELL);
+        for (at, (line, staged)) in self.lines.iter_mut().zip(&self.staged).enumerate() {
+            is_plain &= match staged {
+                Some(point) => {
+                    point.bits.is_some() && point.source.is_none() && point.replaces(line.point)
+                }
+                None => line.seat != seat,
+            };
+            if staged.is_some_and(|point| line.hear(seat, point)) {
+                self.reports.iter_mut().for_each(|it| it.note_change(at));
+            }
+        }
+        self.last_scan = (if is_plain { seat } else { NO_SEAT }, kept);
+    }
+
+    /// None unless all cells are of one scan. Gives the first cell's bytes after the times.
+    fn stage<const N: usize>(&mut self, seat: usize, port: &mut impl Port) -> Option<Kept<N>> {
+        let (mut scan, mut kept) = (None, Kept::default());
+        for (cell, points) in
+            self.shape.scan_cells(seat).zip(self.staged.chunks_mut(INPUTS_PER_CELL)).rev()
+        {
+            let mut bytes = port.sample(cell)?;
+            let taken = Point::take_all(bytes, points)?;
+            (*scan.get_or_insert(taken) == taken).then_some(())?;
+            kept = Point::take_times(&mut bytes).map(|_| Kept::new(bytes))?;
+        }
+        Some(kept)
+    }
+
+    /// Counts this trigger against each input that has no good reading, whether or not it leads. Returns whether
+    /// [`Self::lacks`] has changed.
+    #[inline(never)]
+    pub fn judge_drivers(&mut self, stands_by: bool, now: Duration) -> bool {
+        let lacked = core::mem::take(&mut self.lacks);
         for (at, line) in self.lines.iter_mut().enumerate() {
-            let is_good = line.point.is_some_and(|it| match line.link_limit {
+            let is_good = line.point.as_ref().is_some_and(|it| match line.link_limit {
                 Some(limit) => {
                     it.taken >= self.last_thaw
                         && it
@@ -176,6 +233,7 @@ impl Inputs {
                 None => it.bits.is_some() && now < it.taken + LEASE,
             });
             if is_good != (line.blind == 0) {
+                self.has_turned = true;
                 self.reports.iter_mut().for_each(|it| it.note_change(at));
             }
             if is_good {
@@ -186,6 +244,13 @@ impl Inputs {
             let is_lacking = !is_good || stands_by && now < line.trusted_from;
             self.lacks += u16::from(is_lacking && line.link_limit.is_none());
         }
+        self.lacks != lacked
+    }
+
+    /// Whether [`Self::lacked`] may have changed since the last call.
+    #[inline]
+    pub fn take_turn(&mut self) -> bool {
+        core::mem::take(&mut self.has_turned)
     }
 
     /// How many inputs it cannot read.
@@ -222,8 +287,8 @@ impl Inputs {
         // The streams have already waited for the election, which the other instance has lost.
         let spent =
             u32::from(log.has_taken_over()) * (self.patience - self.patience / AFTER_TAKEOVER);
-        for line in &mut self.lines {
-            line.lead = Lead { waited: line.blind.min(spent), ..Lead::default() };
+        for (line, lead) in self.lines.iter().zip(&mut self.leads) {
+            *lead = Lead { waited: line.blind.min(spent), ..Lead::default() };
             engine.sensor(line.buffer).0.keep_ledger(line.safe.is_some());
         }
         let scanned = image.inputs.iter().flat_map(|input| {
@@ -237,6 +302,7 @@ impl Inputs {
     }
 
     /// For the leader: hears the sources, logs what that changes, and tells each sensor what it may latch.
+    #[inline]
     pub fn offer(
         &mut self,
         port: &mut impl Port,
@@ -244,45 +310,77 @@ impl Inputs {
         log: &mut Appender,
         now: Duration,
     ) {
-        let (lines, other) = (&mut self.lines, 1 - self.own);
+        let other = 1 - self.own;
         if let Some(reports) = &mut self.reports {
             reports.sample(port, now, |at, told| {
-                let Some(Line { buffer, lead, .. }) = lines.get_mut(at) else { return true };
+                let Some((Line { buffer, .. }, lead)) =
+                    self.lines.get(at).zip(self.leads.get_mut(at))
+                else {
+                    return true;
+                };
                 let heard = told.as_ref().zip(engine.sensor(*buffer).0.ledger());
                 let is_taken =
                     heard.is_none_or(|it| lead.sources.hear(other, it.0.report, it.1, now));
+                lead.rest = None;
                 lead.loan.lent = told.as_ref().and_then(|it| it.lent).filter(|_| is_taken);
                 lead.other_live_until = told.and_then(|it| it.live_until).filter(|_| is_taken);
                 is_taken
             });
         }
-        let is_outdone = log.writer.other_note().is_none_or(|it| it.lacks.inputs < self.lacks);
         let is_waiting = log.committed() == self.commits.0 && log.committed() < log.next_index();
         self.commits = (log.committed(), u32::from(is_waiting) * self.commits.1.saturating_add(1));
-        let patience = self.patience;
-        let is_in_need = |line: &Line| line.blind >= patience && line.link_limit.is_none();
-        let loans = self.lines.iter().filter(|it| is_in_need(it)).map(|it| &it.lead.loan);
-        let is_whole = self.lacks > 0 && Loan::are_one_fresh_scan(loans, now);
+        let mut is_whole = None;
         for at in 0..self.lines.len() {
-            let line = &mut self.lines[at];
-            let good = line.point.filter(|_| line.blind == 0);
-            let reading = good.and_then(|it| Some((it.bits?, it.taken)));
-            let is_needed = is_in_need(line);
-            let borrowed = line.lead.loan.take(is_needed, is_whole, (patience, now));
-            let seat = borrowed.map_or(line.seat, |it| LENT_SEAT + it.seat);
-            let borrowed = borrowed.map(|it| (it.bits, it.scanned));
+            let (line, lead) = (&self.lines[at], &mut self.leads[at]);
             let sensor = engine.sensor(line.buffer).0;
-            sensor.offer_reading(seat, reading.or(borrowed));
-            sensor.trunk = line.trunk.filter(|_| line.link_limit.is_some() || seat != NO_SEAT);
-            match (line.safe, line.link_limit) {
-                (Some(safe), None) => self.judge_trains((at, safe), engine, log, (is_outdone, now)),
-                (Some(safe), Some(_)) => self.judge_link((at, safe), engine, log, now),
-                (None, _) => {}
+            if let Some((other_life, latched)) = lead.rest
+                && let Some(Point { bits: Some(bits), watch, taken, .. }) = line.point
+                && line.blind == 0
+                && sensor.ledger().map(Ledger::latched) == Some(latched)
+                && lead.other_life(self.reports.as_ref(), at, now) == other_life
+                && lead.sources.hear_at_rest(self.own, watch, taken)
+            {
+                sensor.offer_reading(line.seat, Some((bits, taken)));
+                sensor.trunk = line.trunk.filter(|_| line.seat != NO_SEAT);
+            } else {
+                self.judge((at, &mut is_whole), engine, log, now);
             }
         }
         self.reports.iter_mut().for_each(|it| it.challenge(port, now));
     }
 
+    /// `is_whole` says whether the loans are one fresh scan, once the trigger has found that out.
+    #[inline(never)]
+    fn judge(
+        &mut self,
+        (at, is_whole): (usize, &mut Option<bool>),
+        engine: &mut Engine,
+        log: &mut Appender,
+        now: Duration,
+    ) {
+        let patience = self.patience;
+        let is_in_need = |line: &Line| line.blind >= patience && line.link_limit.is_none();
+        let loans =
+            self.lines.iter().zip(&self.leads).filter(|it| is_in_need(it.0)).map(|it| &it.1.loan);
+        let is_whole =
+            *is_whole.get_or_insert_with(|| self.lacks > 0 && Loan::are_one_fresh_scan(loans, now));
+        let (line, lead) = (&self.lines[at], &mut self.leads[at]);
+        let good = line.point.filter(|_| line.blind == 0);
+        let reading = good.and_then(|it| Some((it.bits?, it.taken)));
+        let borrowed = lead.loan.take(is_in_need(line), is_whole, (patience, now));
+        let seat = borrowed.map_or(line.seat, |it| LENT_SEAT + it.seat);
+        let borrowed = borrowed.map(|it| (it.bits, it.scanned));
+        let sensor = engine.sensor(line.buffer).0;
+        sensor.offer_reading(seat, reading.or(borrowed));
+        sensor.trunk = line.trunk.filter(|_| line.link_limit.is_some() || seat != NO_SEAT);
+        match (line.safe, line.link_limit) {
+            (Some(safe), None) => self.judge_trains((at, safe), engine, log, now),
+            (Some(safe), Some(_)) => self.judge_link((at, safe), engine, log, now),
+            (None, _) => {}
+        }
+    }
+
+    #[inline(never)]
     fn judge_link(
         &mut self,
         (at, safe): (usize, u64),
@@ -290,7 +388,7 @@ impl Inputs {
         log: &mut Appender,
         now: Duration,
     ) {
-        let Line { buffer, point, blind, lead, .. } = &mut self.lines[at];
+        let (Line { buffer, point, blind, .. }, lead) = (&self.lines[at], &mut self.leads[at]);
         let good = point.filter(|_| *blind == 0);
         let young = good
             .and_then(|it| Some(Relayed { bits: it.bits?, dated: Some((it.taken, it.source?)) }));
@@ -304,25 +402,24 @@ impl Inputs {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     fn judge_trains(
         &mut self,
         (at, safe): (usize, u64),
         engine: &mut Engine,
         log: &mut Appender,
-        (is_outdone, now): (bool, Duration),
+        now: Duration,
     ) {
-        let (Line { buffer, point, blind, lead, .. }, own) = (&mut self.lines[at], self.own);
+        let is_outdone = log.writer.other_note().is_none_or(|it| it.lacks.inputs < self.lacks);
+        let (Line { buffer, point, blind, .. }, lead, own) =
+            (&self.lines[at], &mut self.leads[at], self.own);
         let (other, mut ledger) = (1 - own, engine.ledger(*buffer, safe));
+        let before = (ledger, lead.sources.stirred, lead.waited);
         if let Some(Point { watch, taken, .. }) = *point {
             lead.sources.hear(own, Report { watch, echo: now, scanned: taken }, &ledger, now);
         }
         let mut lives = [if *blind == 0 { Life::Live } else { Life::Silent }; 2];
-        lives[other] = match lead.other_live_until.zip(self.reports.as_ref()) {
-            Some((until, _)) if now < until => Life::Live,
-            Some((_, reports)) if !reports.is_overdue(at, now) => Life::Presumed,
-            _ => Life::Silent,
-        };
+        lives[other] = lead.other_life(self.reports.as_ref(), at, now);
         // Recorders that commit nothing can elect nobody, so the wait for a takeover has yet to begin.
         if self.commits.1 > self.patience && lead.waited != u32::MAX {
             lead.waited = lead.waited.min(self.patience);
@@ -355,17 +452,24 @@ impl Inputs {
         };
         engine.post_ledger(*buffer, ledger, verdict, log);
 
+        let mut is_at_rest = *blind == 0
+            && (ledger, sources.stirred, lead.waited) == before
+            && !(verdict.is_stuck || verdict.differs || verdict.has_overflowed)
+            && engine.sensor(*buffer).0.ledger() == Some(&ledger)
+            && point.is_some_and(|it| sources.hear_at_rest(own, it.watch, it.taken));
+
         if let Some(reports) = self.reports.as_mut().filter(|_| lives[other] != Life::Silent) {
             let agree = sources.agree(&ledger);
             lead.differs &= !agree;
-            if verdict.is_stuck
+            let is_wanted = verdict.is_stuck
                 || lead.loan.is_wanted()
-                || verdict.shows_train() && !ledger.is_safe && ledger.owed == 0
-                || !agree && now >= sources.stirred + UNASKED
-            {
+                || verdict.shows_train() && !ledger.is_safe && ledger.owed == 0;
+            if is_wanted || !agree && now >= sources.stirred + UNASKED {
                 reports.want(at);
             }
+            is_at_rest &= agree && !is_wanted;
         }
+        lead.rest = is_at_rest.then_some((lives[other], ledger.latched()));
         if verdict.differs && !core::mem::replace(&mut lead.differs, true) {
             self.findings.add(at, Finding::Disagreement, now);
         }
@@ -375,6 +479,7 @@ impl Inputs {
     }
 
     /// Shows the other instance its reports, and the field what it has found.
+    #[inline]
     pub fn show(
         &mut self,
         port: &mut impl Port,
@@ -382,8 +487,23 @@ impl Inputs {
         leads: bool,
         now: Duration,
     ) {
-        if let Some(reports) = &mut self.reports {
-            reports.show(port, (leads, now), &self.lines, |line| {
+        let are_due = self.reports.as_ref().is_some_and(|it| it.are_due(leads, now));
+        if are_due || self.thawed.is_some() || self.findings.has_news {
+            self.show_news(port, field, leads, now);
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn show_news(
+        &mut self,
+        port: &mut impl Port,
+        field: &mut impl Port,
+        leads: bool,
+        now: Duration,
+    ) {
+        if let Some(reports) = self.reports.as_mut().filter(|it| it.are_due(leads, now)) {
+            reports.show(port, now, &self.lines, |line| {
                 let point = line.safe.and(line.point).filter(|_| line.link_limit.is_none())?;
                 let Point { watch, taken, .. } = point;
                 let bits = point.bits.filter(|_| taken >= self.last_thaw);
@@ -401,6 +521,17 @@ impl Inputs {
             field.show(THAW, &self.scratch);
         }
         self.findings.show(self.shape, field, &mut self.scratch);
+    }
+}
+
+impl Lead {
+    #[inline]
+    fn other_life(&self, reports: Option<&Reports>, at: usize, now: Duration) -> Life {
+        match self.other_live_until.zip(reports) {
+            Some((until, _)) if now < until => Life::Live,
+            Some((_, reports)) if !reports.is_overdue(at, now) => Life::Presumed,
+            _ => Life::Silent,
+        }
     }
 }
 

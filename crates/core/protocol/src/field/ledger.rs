@@ -131,6 +131,12 @@ impl Ledger {
         self.is_broken &= !is_safe;
     }
 
+    /// All that [a tick](Self::latch) can change.
+    #[inline(always)]
+    pub fn latched(&self) -> [u8; 4] {
+        [self.owed, self.is_safe.into(), self.is_broken.into(), self.is_new.into()]
+    }
+
     fn words(&self) -> [u64; WORDS] {
         let flags = [self.is_safe, self.is_broken, self.is_new, self.safe.is_some()];
         let flags =

@@ -22,6 +22,7 @@ mod outputs;
 mod pulse;
 mod reports;
 mod role;
+mod runs;
 mod scanner;
 mod sources;
 mod trails;

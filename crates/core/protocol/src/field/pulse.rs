@@ -16,8 +16,8 @@ use alloc::vec::Vec;
 use core::iter::Sum;
 use core::ops::Range;
 use core::time::Duration;
-use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
+use port::{Kept, Port};
 use quorum::{Lacks, Lamps};
 
 /// Some of a controller's streams, by their places. A pulse has a cell for each such part.
@@ -182,9 +182,12 @@ impl Pulse {
 /// The controller's end.
 #[derive(Clone, Debug)]
 pub(super) struct Pulses {
-    seats: [Seat; MAX_DRIVERS],
-    /// No later seat has ever been taken.
-    used: usize,
+    /// No later seat has ever been taken. It has room for all.
+    seats: Vec<Seat>,
+    cells: Range<usize>,
+    /// How many lamps there can be, and how many of them are not served.
+    most: u32,
+    lacks: u32,
     /// For each part, the lamps of each seat.
     lamps: Vec<[Places; MAX_DRIVERS]>,
     /// The same for the seats that count, less the lamps that an earlier seat with the same wiring has. So a
@@ -195,62 +198,106 @@ pub(super) struct Pulses {
 #[derive(Clone, Copy, Debug, Default)]
 struct Seat {
     shown: Shown,
+    /// The part that was last sampled, and its bytes after the time.
+    last: (usize, Kept<30>),
     is_alive: bool,
+    counts: bool,
     trusted_from: Duration,
 }
 
 impl Pulses {
     pub fn new(shape: Shape) -> Self {
         let lamps = vec![Default::default(); shape.pulse_cells(0).len()];
-        Self { seats: Default::default(), used: 0, served: lamps.clone(), lamps }
+        let cells = shape.pulse_cells(0).start..shape.pulse_cells(MAX_DRIVERS).start;
+        let most = ((MAX_DRIVERS * shape.streams) as u32).min(Lacks::MOST_LAMPS);
+        let seats = Vec::with_capacity(MAX_DRIVERS);
+        Self { seats, cells, most, lacks: most, served: lamps.clone(), lamps }
     }
 
     #[inline]
     pub fn warm(&self) {
-        for part in self.lamps.iter().chain(&self.served) {
-            port::cache::warm(&part[..self.used]);
-        }
+        port::cache::warm(&self.seats);
     }
 
-    pub fn sample(&mut self, shape: Shape, port: &mut impl Port, now: Duration, stands_by: bool) {
-        let (first, parts) = (shape.pulse_cells(0).start, self.lamps.len());
-        for at in 0..MAX_DRIVERS * parts {
-            let Some(news) = port.news(first + at).and_then(Shown::take) else { continue };
-            let (number, part) = (at / parts, &mut self.lamps[at % parts]);
-            let seat = &mut self.seats[number];
-            if seat.shown.until <= now {
-                seat.trusted_from = now + PROBATION;
+    /// As a rule, a pulse differs from the last only in its time, and no driver has come or gone. Returns whether more has changed.
+    #[inline(never)]
+    pub fn sample(&mut self, port: &mut impl Port, now: Duration, stands_by: bool) -> bool {
+        let (mut next, mut has_turned) = (self.cells.start, false);
+        while let Some(cell) = port.first_changed(next..self.cells.end) {
+            next = cell + 1;
+            let Some(sample) = port.sample(cell) else { continue };
+            let (at, parts, mut rest) = (cell - self.cells.start, self.lamps.len(), sample);
+            let (number, part) = if parts == 1 { (at, 0) } else { (at / parts, at % parts) };
+            match (take_time(&mut rest), self.seats.get_mut(number)) {
+                (Some(until), Some(seat))
+                    if seat.last.0 == part && seat.last.1.is(rest) && now < seat.shown.until =>
+                {
+                    seat.shown.until = until;
+                }
+                _ => has_turned |= self.take((number, part), (sample, rest), now).is_some(),
             }
-            ((seat.shown, part[number]), self.used) = (news, self.used.max(number + 1));
         }
-        let seats = &mut self.seats[..self.used];
-        seats.iter_mut().for_each(|seat| seat.is_alive = now < seat.shown.until);
-        let counts = |seat: &Seat| seat.is_alive && !(stands_by && now < seat.trusted_from);
+        for seat in &mut self.seats {
+            let is_alive = now < seat.shown.until;
+            let counts = is_alive && !(stands_by && now < seat.trusted_from);
+            has_turned |= (seat.is_alive, seat.counts) != (is_alive, counts);
+            (seat.is_alive, seat.counts) = (is_alive, counts);
+        }
+        if has_turned {
+            self.count_lamps();
+        }
+        has_turned
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn take(
+        &mut self,
+        (number, part): (usize, usize),
+        (sample, rest): (&[u8], &[u8]),
+        now: Duration,
+    ) -> Option<()> {
+        let (shown, lamps) = Shown::take(sample)?;
+        self.seats.resize(self.seats.len().max(number + 1), Seat::default());
+        let seat = &mut self.seats[number];
+        if seat.shown.until <= now {
+            seat.trusted_from = now + PROBATION;
+        }
+        (seat.shown, seat.last, self.lamps[part][number]) = (shown, (part, Kept::new(rest)), lamps);
+        Some(())
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn count_lamps(&mut self) {
+        let seats = &self.seats;
         for (served, part) in self.served.iter_mut().zip(&self.lamps) {
             for (number, seat) in seats.iter().enumerate() {
-                let mut own = if counts(seat) { part[number] } else { Places::default() };
+                let mut own = if seat.counts { part[number] } else { Places::default() };
                 for twin in (0..number).filter(|&it| seats[it].shown.wiring == seat.shown.wiring) {
                     own.iter_mut().zip(served[twin]).for_each(|(own, its)| *own &= !its);
                 }
                 served[number] = own;
             }
         }
+        let words = self.served.iter().flat_map(|part| part[..seats.len()].as_flattened());
+        self.lacks = self.most.saturating_sub(words.map(|it| it.count_ones()).sum());
     }
 
+    #[inline]
     fn alive(&self) -> impl Iterator<Item = &Seat> {
-        self.seats[..self.used].iter().filter(|seat| seat.is_alive)
+        self.seats.iter().filter(|seat| seat.is_alive)
     }
 
     /// How many lamps it has fewer than the most, which is one for each stream and seat.
-    pub fn lacks(&self, shape: Shape) -> u32 {
-        let words = self.served.iter().flat_map(|part| part[..self.used].as_flattened());
-        let most = ((MAX_DRIVERS * shape.streams) as u32).min(Lacks::MOST_LAMPS);
-        most.saturating_sub(words.filter(|&&it| it != 0).map(|it| it.count_ones()).sum())
+    #[inline]
+    pub fn lacks(&self) -> u32 {
+        self.lacks
     }
 
     /// The age at which each lamp of that stream falls.
     pub fn limits(&self, place: usize) -> impl Iterator<Item = Duration> {
-        let seats = self.served[place / STREAMS_PER_PULSE][..self.used].iter().zip(&self.seats);
+        let seats = self.served[place / STREAMS_PER_PULSE].iter().zip(&self.seats);
         let own =
             seats.filter(move |it| it.0[place / Lamps::BITS % WORDS] >> Lamps::bit(place) & 1 == 1);
         own.map(|it| Duration::from_millis(it.1.shown.limit_ms.into()))
@@ -262,6 +309,7 @@ impl Pulses {
     }
 
     /// The streams that all of their drivers have written in this epoch, which is 0 for an instance that does not lead.
+    #[inline]
     pub fn written(&self, epoch: u64) -> Lamps {
         if epoch == 0 {
             return Lamps::default();
@@ -276,7 +324,7 @@ impl Pulses {
     }
 
     fn counted(&self, has_silent: bool) -> impl Iterator<Item = (usize, &Seat)> {
-        let seats = self.seats[..self.used].iter().enumerate();
+        let seats = self.seats.iter().enumerate();
         seats.filter(move |(_, seat)| seat.is_alive || has_silent)
     }
 
@@ -286,6 +334,7 @@ impl Pulses {
 
     /// The seats whose lamps the other host's drivers have too. A driver that is silent here may
     /// have ended, or may only be paused, so the drivers are compared both with and without those.
+    #[inline]
     pub fn alike(&self, other: Lamps) -> u16 {
         let mut alike = 0;
         for has_silent in [false, true].into_iter().filter(|_| other.streams != 0) {
@@ -305,8 +354,8 @@ mod tests {
     fn is_written_beside_a_leader(drivers: usize) -> bool {
         let (shape, ms) = (Shape { inputs: 0, streams: 2, links: 0 }, Duration::from_millis);
         let host = |used| {
-            let mut pulses = Pulses { used, ..Pulses::new(shape) };
-            for (number, seat) in (0..).zip(&mut pulses.seats[..used]) {
+            let mut pulses = Pulses { seats: vec![Seat::default(); used], ..Pulses::new(shape) };
+            for (number, seat) in (0..).zip(&mut pulses.seats) {
                 let (wiring, followed) = (Wiring(1 + number), 1 << number);
                 seat.shown = Shown { wiring, followed, epoch: 2, ..seat.shown };
                 seat.is_alive = true;

@@ -11,11 +11,11 @@
 use super::cells::{put_time, take_time};
 use super::{FieldImage, MAX_INPUTS, NO_SEAT, Report, Watch};
 use crate::age::{Lead, Stamp};
-use alloc::vec;
 use alloc::vec::Vec;
 use core::time::Duration;
 use port::bytes::{MAX_VARINT, Put, Take};
 use port::{Cell, Layout, NodeId, Port};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) const INPUTS_PER_REPORT: usize = 32;
@@ -46,7 +46,7 @@ pub(super) struct Reports {
     declared: u32,
     /// How long a report shows its source to be live. It outlasts a round trip.
     lease: Duration,
-    parts: Vec<Part>,
+    parts: SmallVec<[Part; 1]>,
     /// Names this leader, and when it last challenged.
     term: u64,
     asked: Duration,
@@ -111,7 +111,10 @@ impl Reports {
             incoming: first(&layout.incoming)?,
             declared: declared as u32,
             lease: image.feeder_lease * 5 / 2,
-            parts: vec![Part::default(); image.inputs.len().div_ceil(INPUTS_PER_REPORT)],
+            parts: SmallVec::from_elem(
+                Part::default(),
+                image.inputs.len().div_ceil(INPUTS_PER_REPORT),
+            ),
             term: 0,
             asked: Duration::ZERO,
             challenge: Default::default(),
@@ -120,11 +123,6 @@ impl Reports {
             resamples: [true; 2],
             scratch: Vec::with_capacity(port::MAX_PAYLOAD),
         })
-    }
-
-    #[inline]
-    pub fn warm(&self) {
-        port::cache::warm(&self.parts);
     }
 
     /// For a new leader, whose `term` no other has had.
@@ -151,11 +149,13 @@ impl Reports {
     }
 
     /// Whether the other instance has left a challenge for this input unanswered for a lease.
+    #[inline]
     pub fn is_overdue(&self, input: usize, now: Duration) -> bool {
         self.parts[input / INPUTS_PER_REPORT].awaited.is_some_and(|it| now >= it + self.lease)
     }
 
     /// For the leader: visits each input of each report that is new.
+    #[inline]
     pub fn sample(
         &mut self,
         port: &mut impl Port,
@@ -174,6 +174,8 @@ impl Reports {
     }
 
     /// A report that `visit` refuses is asked for again.
+    #[cold]
+    #[inline(never)]
     fn take(
         &mut self,
         part: usize,
@@ -210,10 +212,18 @@ impl Reports {
     }
 
     /// For the leader, once it has said what it wants.
+    #[inline]
     pub fn challenge(&mut self, port: &mut impl Port, now: Duration) {
-        if now < self.asked + URGENT {
-            return;
+        if self.parts.iter().any(|it| it.is_wanted || now >= it.asked + CALM)
+            && now >= self.asked + URGENT
+        {
+            self.ask(port, now);
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn ask(&mut self, port: &mut impl Port, now: Duration) {
         let is_round_due = self.parts.iter().any(|part| now >= part.asked + CALM);
         let mut asked = 0u64;
         for (at, part) in self.parts.iter_mut().enumerate() {
@@ -222,24 +232,33 @@ impl Reports {
                 part.awaited.get_or_insert(now);
             }
         }
-        if asked != 0 {
-            self.asked = now;
-            self.scratch.clear();
-            self.scratch.put(self.term);
-            put_time(&mut self.scratch, now);
-            self.scratch.put(asked);
-            port.show(self.outgoing, &self.scratch);
-        }
+        self.asked = now;
+        self.scratch.clear();
+        self.scratch.put(self.term);
+        put_time(&mut self.scratch, now);
+        self.scratch.put(asked);
+        port.show(self.outgoing, &self.scratch);
     }
 
     /// Samples the challenge. Call it before the drivers' scans are sampled, so that a report is no older than
     /// the challenge that it echoes. Returns for how long this machine's clock is found to have stood still.
+    #[inline]
     pub fn listen(
         &mut self,
         port: &mut impl Port,
         clock: impl Fn() -> Duration,
     ) -> Option<Duration> {
         (core::mem::take(&mut self.resamples[0]) || port.changed(self.incoming)).then_some(())?;
+        self.take_challenge(port, clock)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn take_challenge(
+        &mut self,
+        port: &mut impl Port,
+        clock: impl Fn() -> Duration,
+    ) -> Option<Duration> {
         let mut bytes = port.sample(self.incoming)?;
         let (term, time, asked) = (bytes.number()?, take_time(&mut bytes)?, bytes.number::<u64>()?);
         let last = core::mem::replace(&mut self.challenge, (term, time));
@@ -254,17 +273,21 @@ impl Reports {
             .then(|| self.lead.gain())
     }
 
-    /// Shows the reports that are due. An instance that `leads` reports only to another that takes itself for the leader.
+    /// An instance that `leads` reports only to another that takes itself for the leader.
+    #[inline]
+    pub fn are_due(&self, leads: bool, now: Duration) -> bool {
+        !(leads && (self.challenged.is_zero() || now > self.challenged + 2 * CALM))
+            && self.parts.iter().any(|it| it.must_show)
+    }
+
+    /// Shows the reports that [are due](Self::are_due).
     pub fn show<T>(
         &mut self,
         port: &mut impl Port,
-        (leads, now): (bool, Duration),
+        now: Duration,
         inputs: &[T],
         watch: impl Fn(&T) -> Option<Own>,
     ) {
-        if leads && (self.challenged.is_zero() || now > self.challenged + 2 * CALM) {
-            return;
-        }
         let parts = self.parts.iter_mut().zip(inputs.chunks(INPUTS_PER_REPORT));
         for (cell, (part, inputs)) in (self.outgoing + 1..).zip(parts) {
             if !core::mem::take(&mut part.must_show) {

@@ -8,7 +8,6 @@
 
 use super::cells::{ROLE, put_time, take_time};
 use super::pulse::Pulses;
-use alloc::vec::Vec;
 use core::time::Duration;
 use port::Port;
 use port::bytes::{MAX_VARINT, Put, Take};
@@ -37,7 +36,8 @@ impl Role {
         alike: 0,
     };
 
-    pub(super) fn put(self, out: &mut Vec<u8>) {
+    #[inline]
+    pub(super) fn put(self, out: &mut impl Put) {
         out.put(self.epoch);
         put_time(out, self.leads_until);
         out.put(self.other.epoch);
@@ -67,7 +67,7 @@ pub(super) struct Lead {
     /// Each recorder's last echo of a beat, and a time before that or its promise came.
     echoes: [(u8, Duration); SEATS],
     have_promised: [bool; SEATS],
-    last_trigger: Duration,
+    pub last_trigger: Duration,
     /// Its epoch is 0 while the instance does not run.
     pub written: Lamps,
     /// The last epoch in which it ran.
@@ -75,6 +75,7 @@ pub(super) struct Lead {
 }
 
 impl Lead {
+    #[inline]
     pub fn sample(&mut self, pulses: &Pulses, log: &Writer, now: Duration) {
         // An echo may have waited through a pause, so it is no younger than the last look for it.
         let last_trigger = core::mem::replace(&mut self.last_trigger, now);
@@ -90,11 +91,12 @@ impl Lead {
     }
 
     /// An instance counts as leading for a `lease` from when two recorders last echoed it, or promised its epoch.
+    #[inline]
     pub fn role(&self, pulses: &Pulses, log: &Writer, lease: Duration) -> Role {
-        let mut heard = self.echoes.map(|(_, time)| time);
-        heard.sort_unstable();
+        let [a, b, c] = self.echoes.map(|(_, time)| time);
         let epoch = self.written.epoch;
-        let leads_until = if epoch == 0 { Duration::ZERO } else { heard[1] + lease };
+        let leads_until =
+            if epoch == 0 { Duration::ZERO } else { a.min(b).max(a.max(b).min(c)) + lease };
         let noted = log.other_note().map(|note| note.lamps).unwrap_or_default();
         // The recorders keep the last note of an instance that has died.
         let other = if noted.epoch > self.led { noted } else { Lamps::default() };

@@ -166,6 +166,16 @@ impl Sources {
         is_later
     }
 
+    /// In place of [`Self::hear`], for a source whose scans have outlasted the skew of the last change. Returns whether it
+    /// is such a source, and has this watch. Its later scans then change no verdict.
+    #[inline]
+    pub fn hear_at_rest(&mut self, source: usize, watch: Watch, scanned: Duration) -> bool {
+        let known = self.heard[source]
+            .as_mut()
+            .filter(|it| it.watch == watch && it.scanned > self.stirred + SKEW);
+        known.map(|known| known.scanned = known.scanned.max(scanned)).is_some()
+    }
+
     /// For when a silent source is heard again. Its first scan may have been read before the silence, and its
     /// watch may hide a change. So only later scans show that the skew has passed.
     #[inline]

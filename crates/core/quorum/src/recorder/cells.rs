@@ -230,7 +230,7 @@ impl Cells {
                 break;
             }
             self.encoder
-                .show_in_each(port, self.peers.each_ref().map(|to| to.outgoing.start + row));
+                .show_in_each(port, &self.peers.each_ref().map(|to| to.outgoing.start + row));
         }
         self.stale_rows.clear();
         Ok(())

@@ -93,6 +93,40 @@ fn the_largest_of_everything_fits() {
     assert!(size(&Reply { route, answer }) + entries <= MAX_MESSAGE);
 }
 
+#[test]
+fn what_a_writer_encodes_and_decodes_by_hand_has_postcards_bytes() {
+    use crate::beat::Beat;
+    for number in [0, 127, 128, 1 << 20, crate::epoch::MAX_COUNTER] {
+        let (epoch, digest) = (Epoch { counter: number, nonce: !number }, Digest(number ^ 0x55));
+        let before = Prefix { length: number + 1, digest };
+        for rest in [Rest::NotShown, Rest::Ring(number as u32), Rest::WithPeers] {
+            let counted =
+                [Beat::Count, Beat::Waiting, Beat::Resign, Beat::Replaying].map(|it| it(200));
+            for beat in counted.into_iter().chain([Beat::None]) {
+                let run = Run { epoch, before, settled: number + 2, seal: 0x0102_0384, rest, beat };
+                let mut out = port::bytes::Pen { bytes: &mut [0; RUN_HEAD], at: 0 };
+                run.put(&mut out);
+                assert_eq!(out.written(), postcard::to_stdvec(&run).unwrap());
+            }
+        }
+        let receipt = |step: u64| Status {
+            starts: [number, 3, number],
+            rank: Rank { epoch, length: number * step },
+            digest: Digest(step),
+            promise: None,
+            echo: 200 + step as u8,
+            clock: Some(-7 * step as i64),
+            call: Call::None,
+            note: Default::default(),
+        };
+        let [first, next] = [1, 2].map(|step| postcard::to_stdvec(&receipt(step)).unwrap());
+        let [first, next] = [&first, &next].map(|it| crate::frames::Progress::split(it).unwrap());
+        let mut status = receipt(1);
+        status.advance(next.1);
+        assert_eq!((first.0, status, first.2), (next.0, receipt(2), next.2));
+    }
+}
+
 /// Overwrites some bytes, and may cut the rest short.
 #[derive(Clone, Debug)]
 struct Damage {

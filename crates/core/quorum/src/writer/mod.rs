@@ -6,22 +6,25 @@
 
 mod adoption;
 mod clocks;
+mod outlook;
 mod restarts;
+mod showing;
 mod standby;
 
 use crate::SEATS;
-use crate::beat::{Beat, Beats};
+use crate::beat::Beats;
 use crate::chain::{Digest, Prefix};
 use crate::claim::Claim;
 use crate::entry::{Entry, MAX_ENTRY, MAX_FRAMED};
 use crate::entry_cells::EntryCells;
-use crate::epoch::{Epoch, EraTag, Rank, Vote, mark};
-use crate::frames::{Control, Demand, FrameEncoder, Status, decode};
+use crate::epoch::{Epoch, EraTag, Rank};
+use crate::frames::{FrameEncoder, Status};
 use crate::note::Note;
 use crate::proof::Tip;
 use crate::suspects::Suspects;
 use crate::tail::Tail;
 use crate::wiring::WriterWiring;
+use outlook::{Outlook, Setting};
 use port::Port;
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +71,8 @@ pub struct Writer {
     phase: WriterPhase,
     /// The latest sample from each recorder.
     statuses: [Option<Status>; SEATS],
+    settings: [Setting; SEATS],
+    outlook: Outlook,
     /// How the annex of each began.
     annexes: [Option<[u8; 8]>; SEATS],
     /// The highest promise that it has ever known of, if it has a twin. Recorders that go back with their memory
@@ -88,6 +93,8 @@ pub struct Writer {
     beats: Beats,
     note: Note,
     other_note: Option<Note>,
+    /// Whether its demand may have changed since it was shown.
+    must_show_control: bool,
     /// Its clock at this trigger, and when it first showed its present request or offer. They serve ages alone.
     clock: Option<u32>,
     asked_at: Option<u32>,
@@ -104,6 +111,8 @@ impl Writer {
             epoch: Epoch { counter: 0, nonce },
             phase: WriterPhase::Electing,
             statuses: [None; SEATS],
+            settings: Default::default(),
+            outlook: Outlook::default(),
             annexes: [None; SEATS],
             highest: Epoch::default(),
             adopted: Adopted::default(),
@@ -118,6 +127,7 @@ impl Writer {
             beats: Beats::default(),
             note: Note::default(),
             other_note: None,
+            must_show_control: true,
             clock: None,
             asked_at: None,
             encoder: FrameEncoder::new(),
@@ -137,12 +147,6 @@ impl Writer {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
-    }
-
-    /// For how many entries of this epoch each of those statuses is a receipt.
-    #[inline]
-    pub fn receipt_lengths(&self) -> [u64; SEATS] {
-        self.votes(true).map(|vote| vote.map_or(0, |it| it.rank.length))
     }
 
     /// Stops writing, and asks for an audit that replays the logs. The controller must forget its
@@ -218,9 +222,9 @@ impl Writer {
             self.replay_from
         );
         let needed = (0..SEATS).map(|seat| self.needed_by(seat).unwrap_or(0));
-        let unwanted = needed.fold(self.tail.settled, u64::min);
-        while self.tail.first() < unwanted || self.room_after(self.tail.first()) == 0 {
-            self.tail.drop_first();
+        self.tail.drop_before(needed.fold(self.tail.settled, u64::min));
+        while self.room_after(self.tail.first()) == 0 {
+            self.tail.drop_before(self.tail.first() + 1);
         }
         self.tail.push(Entry::after(self.tail.tip().digest, replay_from, payload));
         self.replay_from = replay_from;
@@ -228,40 +232,19 @@ impl Writer {
     }
 
     /// Takes the promises and receipts. The commit index and the room grow only here.
+    #[inline]
     pub fn sample(&mut self, port: &mut impl Port) -> Option<Event> {
-        let seats = self.statuses.iter_mut().zip(&mut self.annexes);
-        for ((status, annex), link) in seats.zip(&self.wiring.links) {
-            if status.is_none() || port.changed(link.status) {
-                let (sample, noted) = port.sample_with_annex(link.status);
-                let sample = sample.and_then(decode::<Status>);
-                if sample.is_some_and(|it| it.is_coherent() || without!(Coherence)) {
-                    (*status, *annex) = (sample, noted.first_chunk().copied());
-                }
-            }
-        }
-        self.shun();
-        if self.wiring.instance.is_some() {
-            self.other_note = self.agreed_note().or(self.other_note);
+        self.sample_statuses(port);
+        if !self.suspects.is_empty() {
+            self.age_strikes();
         }
         let was_running = self.phase == WriterPhase::Running;
-        let promised = self.statuses.iter().flatten().map(Status::promised);
-        let highest = promised.fold(self.epoch, Epoch::max);
-        let is_outdated = highest > self.epoch || self.is_rolled_back() || self.has_lost_era();
+        let is_outdated = self.outlook.is_outdated || self.is_rolled_back();
         if is_outdated || self.epoch.counter == 0 || self.out_of_patience() {
-            self.blame_restart(is_outdated);
-            (self.doubts, self.asked_at) = (false, self.clock);
-            self.epoch = highest.next(self.epoch.nonce);
-            invariant!(self.epoch > highest, "an election asks for more than any promise");
-            self.enter(WriterPhase::Electing);
+            self.restart(is_outdated);
             return was_running.then_some(Event::Superseded);
         }
-        if self.phase == WriterPhase::Electing && !self.doubts {
-            self.adopt();
-        }
-        if self.phase == WriterPhase::Reading {
-            self.read_back(port);
-        }
-        if !matches!(self.phase, WriterPhase::Committing | WriterPhase::Running) {
+        if !was_running && !self.has_adopted(port) {
             return None;
         }
         let is_settled = self.adopted.settled == self.adopted.rank.length;
@@ -279,71 +262,47 @@ impl Writer {
         if was_running || committed < self.adopted.rank.length {
             return None;
         }
-        invariant!(self.tail.epoch == self.epoch, "a writer appends under its own epoch");
-        invariant!(self.tail.settled == self.len(), "a writer starts on a committed log");
-        (self.tail.first()..self.replay_from).for_each(|_| self.tail.drop_first());
-        self.enter(WriterPhase::Running);
-        self.patience = self.wiring.limits.patience;
+        self.start();
         Some(Event::Started)
     }
 
-    /// Shows each recorder the entries that it lacks, and beats once.
-    pub fn show(&mut self, port: &mut impl Port) {
-        if self.stands_by() {
-            self.asked_at = self.clock.filter(|_| !self.is_idle());
+    #[cold]
+    #[inline(never)]
+    fn restart(&mut self, is_outdated: bool) {
+        self.blame_restart(is_outdated);
+        (self.doubts, self.asked_at) = (false, self.clock);
+        let highest = self.epoch.max(self.outlook.latest);
+        self.epoch = highest.next(self.epoch.nonce);
+        invariant!(self.epoch > highest, "an election asks for more than any promise");
+        self.enter(WriterPhase::Electing);
+    }
+
+    /// Takes a start as far as it can. Returns whether it has a whole log to offer.
+    #[cold]
+    #[inline(never)]
+    fn has_adopted(&mut self, port: &mut impl Port) -> bool {
+        if self.phase == WriterPhase::Electing && !self.doubts {
+            self.adopt();
         }
-        let read = |from| Demand::Read { from, committed: self.known, clock: self.asked_at };
-        let demand = match self.phase {
-            WriterPhase::Electing if self.doubts => Demand::Audit { committed: self.known },
-            WriterPhase::Electing => read(None),
-            WriterPhase::Reading => read(Some(self.len())),
-            _ => {
-                let Adopted { rank, digest, settled, era, .. } = self.adopted;
-                Demand::Write { adopted: rank, digest, settled, era }
-            }
-        };
-        if self.wiring.instance.is_some() {
-            let earlier = self.highest.max(self.known.epoch);
-            self.highest =
-                if without!(TakeoverIsKept) { self.latest() } else { self.latest().max(earlier) };
+        if self.phase == WriterPhase::Reading {
+            self.read_back(port);
         }
-        let latest = self.highest;
-        let alerts: [_; SEATS] = core::array::from_fn(|seat| {
-            self.beats.answer(seat, self.statuses[seat].and_then(|it| Some(it.alert()?.0)))
-        });
-        let control = |alert| Control { epoch: self.epoch, demand, note: self.note, alert, latest };
-        let cells = self.wiring.links.each_ref().map(|link| link.control);
-        // Encoding is most of the work, and the three seldom differ.
-        if alerts == [alerts[0]; SEATS] {
-            self.encoder.put(&control(alerts[0])).show_in_each(port, cells);
-        } else {
-            for (alert, cell) in alerts.into_iter().zip(cells) {
-                self.encoder.put(&control(alert)).show(port, cell);
-            }
-        }
-        let beats = match (self.wiring.instance, demand) {
-            (Some(_), Demand::Write { .. }) => self.beats.next(
-                self.echoes(),
-                self.statuses.each_ref().map(|it| it.as_ref().map(Status::vote)),
-            ),
-            _ => [Beat::None; SEATS],
-        };
-        for (seat, link) in self.wiring.links.iter().enumerate() {
-            if let (Demand::Write { .. }, Some(first)) = (demand, self.needed_by(seat)) {
-                let cells = &mut self.entry_cells[seat];
-                cells.show(
-                    (port, &link.entries),
-                    &mut self.encoder,
-                    &self.tail,
-                    first,
-                    beats[seat],
-                );
-            }
-        }
+        self.phase == WriterPhase::Committing
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn start(&mut self) {
+        invariant!(self.tail.epoch == self.epoch, "a writer appends under its own epoch");
+        invariant!(self.tail.settled == self.len(), "a writer starts on a committed log");
+        self.tail.drop_before(self.replay_from);
+        self.enter(WriterPhase::Running);
+        self.patience = self.wiring.limits.patience;
     }
 
     fn enter(&mut self, phase: WriterPhase) {
         (self.phase, self.waited) = (phase, 0);
+        self.review();
     }
 
     /// Whether its log is seen not to begin with `prefix`.
@@ -351,38 +310,6 @@ impl Writer {
     fn lacks(&self, prefix: Prefix, by_length: bool) -> bool {
         prefix.length > self.len()
             || self.tail.digest(prefix.length).is_some_and(|it| it != prefix.digest && !by_length)
-    }
-
-    /// The recorders' promises or receipts for this epoch.
-    #[inline]
-    fn votes(&self, receipts: bool) -> [Option<Vote>; SEATS] {
-        self.statuses.map(|status| {
-            let status = status.filter(|status| status.promised() == self.epoch)?;
-            (status.promise.is_none() == receipts).then(|| status.vote())
-        })
-    }
-
-    #[inline]
-    fn count_receipts(&self) -> Option<u64> {
-        if without!(CommitAdopted) && self.phase == WriterPhase::Committing {
-            return Some(self.adopted.rank.length);
-        }
-        mark(self.votes(true)).map(|mark| mark.length)
-    }
-
-    /// The first entry that a recorder lacks, if it has promised this epoch.
-    #[inline]
-    fn needed_by(&self, seat: usize) -> Option<u64> {
-        let status = self.statuses[seat].filter(|status| status.promised() == self.epoch)?;
-        let held = status.promise.map_or(status.rank.length, |promise| {
-            let is_prefix = self.tail.digest(status.rank.length) == Some(status.digest);
-            promise.settled.max(promise.gathered).max(if is_prefix {
-                status.rank.length
-            } else {
-                0
-            })
-        });
-        Some(held.min(self.len()))
     }
 }
 
@@ -394,7 +321,8 @@ impl Writer {
 
     /// Drops what the next trigger can sample afresh, so that the model check meets fewer states.
     pub(crate) fn forget_samples(&mut self) {
-        (self.statuses, self.other_note, self.entry_cells) = Default::default();
+        (self.statuses, self.settings, self.other_note, self.entry_cells) = Default::default();
+        self.review();
         self.adopted.includes.take_if(|_| self.phase != WriterPhase::Reading);
     }
 }

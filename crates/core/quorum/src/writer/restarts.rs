@@ -10,24 +10,23 @@ impl Writer {
     /// Then it is an image of its own earlier memory (rule 16).
     #[inline]
     pub(super) fn is_rolled_back(&self) -> bool {
-        let is_foreign = |it| self.is_foreign_receipt(it);
-        !self.doubts && self.statuses.iter().flatten().any(is_foreign) && !without!(WriterImage)
+        !self.doubts
+            && (0..SEATS).any(|seat| self.has_foreign_receipt(seat))
+            && !without!(WriterImage)
     }
 
     #[inline]
-    fn is_foreign_receipt(&self, status: &Status) -> bool {
+    fn has_foreign_receipt(&self, seat: usize) -> bool {
         let has_offered = matches!(self.phase, WriterPhase::Committing | WriterPhase::Running);
-        let is_receipt = status.promise.is_none() && status.rank.epoch == self.epoch;
-        is_receipt && (!has_offered || self.lacks(status.tip(), without!(ReceiptDigest)))
+        self.receipt(seat)
+            .is_some_and(|it| !has_offered || self.lacks(it.tip(), without!(ReceiptDigest)))
     }
 
     /// Rule 26. A writer that waits for ever keeps no time, and so shuns nobody. One that stands by can do without a
     /// recorder only while the two others agree: beside a cut link, the recorder that hears both instances is always alone.
-    #[inline]
-    pub(super) fn shun(&mut self) {
-        if let Some(seat) = self.suspects.shunned() {
-            self.statuses[seat] = None;
-        }
+    #[cold]
+    #[inline(never)]
+    pub(super) fn age_strikes(&mut self) {
         if self.patience.is_some() && !self.doubts {
             let is_moving = self.waited == 0 || self.tail.settled == self.len();
             let is_informed = || {
@@ -42,8 +41,8 @@ impl Writer {
     /// Strikes the recorder whose word alone ends this epoch, or whose log could not be read.
     pub(super) fn blame_restart(&mut self, is_outdated: bool) {
         let ends_epoch = |&seat: &usize| {
-            self.statuses[seat]
-                .is_some_and(|it| it.promised() > self.epoch || self.is_foreign_receipt(&it))
+            self.statuses[seat].is_some_and(|it| it.promised() > self.epoch)
+                || self.has_foreign_receipt(seat)
         };
         let mut seats = (0..SEATS).filter(ends_epoch);
         match (seats.next(), seats.next()) {
@@ -60,7 +59,6 @@ impl Writer {
 
     /// Whether two recorders are in another era than the log that it has adopted. One alone may have been left
     /// behind (rule 12).
-    #[inline]
     pub(super) fn has_lost_era(&self) -> bool {
         let promises = self.statuses.iter().flatten().filter_map(|it| it.promise.as_ref());
         let mut others = promises.filter(|it| it.epoch == self.epoch && it.era != self.adopted.era);

@@ -5,35 +5,31 @@ use crate::SEATS;
 use crate::epoch::{Epoch, EraTag};
 use crate::frames::{Call, Status};
 use crate::note::Note;
-use port::Port;
 
 impl Writer {
     /// The highest epoch that it knows a recorder to have promised.
+    #[inline]
     pub fn latest(&self) -> Epoch {
-        self.statuses.iter().flatten().map(Status::promised).max().unwrap_or_default()
+        self.outlook.latest
     }
 
     /// Whether that is the other instance's.
+    #[inline]
     pub fn stands_by(&self) -> bool {
         let leader = self.latest().instance();
         self.phase == WriterPhase::Electing && self.wiring.instance.is_some_and(|it| it != leader)
     }
 
     /// Whether it stands by, and no recorder has warned that it may be elected soon.
+    #[inline]
     pub fn is_idle(&self) -> bool {
-        self.stands_by() && !self.statuses.iter().flatten().any(|status| status.alert().is_some())
+        self.stands_by() && !self.outlook.is_alerted
     }
 
-    /// Whether it is idle, and suspects no recorder. Once a trigger has had no [news](Self::has_news), further calls of
-    /// [`sample`](Self::sample) and [`show`](Self::show) then do nothing until there is news, or its note changes.
+    /// Whether it is idle, and suspects no recorder. Once a trigger has had no new status, further calls of
+    /// [`sample`](Self::sample) and [`show`](Self::show) then do nothing until there is one, or its note changes.
     pub fn is_at_rest(&self) -> bool {
         self.is_idle() && self.suspects.is_empty()
-    }
-
-    /// Whether any recorder's status may have changed since the last [`sample`](Self::sample).
-    #[inline]
-    pub fn has_news(&self, port: &impl Port) -> bool {
-        self.wiring.links.iter().any(|link| port.changed(link.status))
     }
 
     /// The era in which two recorders have warned of that.
@@ -43,8 +39,9 @@ impl Writer {
     }
 
     /// The era of the leader for which it stands by.
+    #[inline]
     pub fn stands_by_in(&self) -> Option<EraTag> {
-        leaders_era(&self.statuses).filter(|_| self.stands_by())
+        self.stands_by().then(|| leaders_era(&self.statuses))?
     }
 
     /// Whether each recorder's latest status answers this writer's epoch, or alerts it.
@@ -56,7 +53,7 @@ impl Writer {
     /// Whether each recorder's latest status has promised this writer's epoch.
     #[inline]
     pub fn have_promised(&self) -> [bool; SEATS] {
-        self.statuses.each_ref().map(|it| it.as_ref().is_some_and(|it| it.promised() == self.epoch))
+        self.outlook.have_promised
     }
 
     /// Whether the other instance was the last to write the log that this one has adopted.
@@ -81,8 +78,9 @@ impl Writer {
     }
 
     /// For the recorders and the other instance, from the next [`show`](Self::show) on.
+    #[inline]
     pub fn set_note(&mut self, note: Note) {
-        self.note = note;
+        self.must_show_control |= core::mem::replace(&mut self.note, note) != note;
     }
 
     #[inline]
@@ -102,15 +100,10 @@ impl Writer {
         self.statuses.iter().flatten().map(|status| status.note)
     }
 
-    #[inline]
-    pub(super) fn agreed_note(&self) -> Option<Note> {
-        shown_twice(self.statuses.each_ref().map(|it| it.as_ref().map(|it| it.note)))
-    }
-
     /// The last beat that each recorder has echoed. Without a standby there are none.
     #[inline]
     pub fn echoes(&self) -> [u8; SEATS] {
-        self.statuses.each_ref().map(|status| status.map_or(0, |status| status.echo))
+        self.statuses.each_ref().map(|status| status.as_ref().map_or(0, |status| status.echo))
     }
 }
 
@@ -121,6 +114,7 @@ pub(super) fn shown_twice<T: Copy + PartialEq>([a, b, c]: [Option<T>; SEATS]) ->
 
 /// A recorder that has missed an era may have the latest promise too, since the standby tells it. But it has no peer
 /// that agrees, and none of that era's entries.
+#[inline(never)]
 fn leaders_era(statuses: &[Option<Status>; SEATS]) -> Option<EraTag> {
     let standing = |status: &Status| match status.call {
         Call::None | Call::Answer(_) => (status.promised(), None),
@@ -160,6 +154,7 @@ mod tests {
             for turn in 0..SEATS {
                 writer.statuses = [Some(sound), Some(stale), third];
                 writer.statuses.rotate_left(turn);
+                writer.review();
                 assert_eq!(writer.stands_by_in(), Some(era));
             }
         }
