@@ -7,10 +7,14 @@ use crate::file::{Error, Mapping, Side};
 use port::Layout;
 use port::cache::{warm, warm_at};
 use rustc_hash::FxBuildHasher;
+use rustix::thread::futex;
 use std::hash::BuildHasher;
+use std::num::NonZero;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 /// The node's side: it writes the outgoing cells and samples the incoming ones.
 pub struct NodeSide {
@@ -82,11 +86,24 @@ impl NodeSide {
     }
 
     /// Says that the node will neither write nor sample before this time of the monotonic clock.
-    /// It only spares the medium some work, and a node need not say it.
+    /// The medium judges by that whether the node is late, and a node need not say it.
     #[inline]
     pub fn set_alarm(&self, at_ns: u64) {
         // Release: a medium that sees it sees the dirty bits of the trigger before.
         self.mapping.words()[ALARM].store(at_ns, Release);
+    }
+
+    /// Sleeps until the medium has news for the node, from the first of these times of the monotonic clock on, and at the
+    /// most until the second.
+    pub fn await_news(&self, from_ns: u64, until_ns: u64) {
+        // The kernel compares only 32 bits with those of an alarm that has rung.
+        let (alarm, from_ns) = (&self.mapping.words()[ALARM], from_ns | 1);
+        self.set_alarm(from_ns);
+        let expected =
+            u32::from_ne_bytes(*from_ns.to_ne_bytes().first_chunk().expect("it has eight"));
+        let until = Duration::from_nanos(until_ns).try_into().expect("that is under 600 years");
+        let flags = futex::Flags::empty();
+        _ = futex::wait_bitset(as_futex(alarm), flags, expected, Some(&until), NonZero::<u32>::MAX);
     }
 
     /// Shows [observers](Observer::pulse) that the node's loop goes round.
@@ -158,11 +175,18 @@ impl port::Cells for NodeSide {
     }
 }
 
+/// A word's first half, for the kernel alone to read.
+#[allow(unsafe_code)]
+fn as_futex(word: &AtomicU64) -> &AtomicU32 {
+    // SAFETY: that half is aligned, and lives as long as the word. No code here reads or writes through the result.
+    unsafe { AtomicU32::from_ptr(word.as_ptr().cast()) }
+}
+
 /// The cells that `bits` name in word number `index` of a set.
 #[inline]
 fn cells_of(index: usize, mut bits: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
-        let lowest = std::num::NonZero::new(bits)?.trailing_zeros();
+        let lowest = NonZero::new(bits)?.trailing_zeros();
         bits &= bits - 1;
         Some(index * BITS + lowest as usize)
     })
@@ -197,11 +221,16 @@ impl MediumSide {
         Some(self.0.0.words()[ALARM].load(Acquire)).filter(|&at_ns| at_ns != 0)
     }
 
-    /// Whether [`Self::take_written`] would name a cell.
+    /// Ends a [`NodeSide::await_news`] whose earliest time has come, and says whether there was one.
     #[inline]
-    pub fn has_written(&self) -> bool {
-        let mapping = &self.0.0;
-        mapping.words()[mapping.banks.dirty.clone()].iter().any(|word| word.load(Relaxed) != 0)
+    pub fn wake(&self, now_ns: u64) -> bool {
+        let alarm = &self.0.0.words()[ALARM];
+        let is_due = |at_ns| (1..=now_ns).contains(&at_ns).then_some(0);
+        let has_rung = alarm.fetch_update(Release, Relaxed, is_due).is_ok();
+        if has_rung {
+            _ = futex::wake(as_futex(alarm), futex::Flags::empty(), 1);
+        }
+        has_rung
     }
 
     /// Asks the cache for what [`Self::take_written`] looks at.

@@ -169,7 +169,7 @@ impl Timer {
         self.0[0].count(now_ns())
     }
 
-    /// For a node that uses its port only at its triggers, so that its medium may sleep too.
+    /// The same, and tells the medium when that is.
     #[inline]
     pub fn wait_at(&mut self, port: &cells::NodeSide) {
         let due_ns = self.next_ns(now_ns());

@@ -8,7 +8,7 @@ use crate::store::{self, Reach, Readiness, Store};
 use crate::{Config, http, mender};
 use axum::{Json, routing::get};
 use cells::priority::{self, Rank};
-use node::clock::Timer;
+use node::clock::now_ns;
 use quorum::{Recorder, RecorderPhase, Store as _};
 use std::path::Path;
 use std::sync::Arc;
@@ -19,6 +19,8 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LOCK_POLL: Duration = Duration::from_millis(2);
 /// Longer than the gap between two commits of a zone that is moving.
 const IDLE: Duration = Duration::from_millis(30);
+/// How often it steps if its medium brings no news. The detector would take a longer time for a stall.
+const LONGEST_STEP: Duration = Duration::from_millis(10);
 /// Longer than the time between two notices of a change.
 const ALERT: Duration = Duration::from_millis(1500);
 
@@ -91,7 +93,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
     }
 
-    let (mut timer, mut uptime) = (Timer::new(config.clock), Uptime::new());
+    let mut uptime = Uptime::new();
     let logs = vec![Reach::default(); config.image.logs.len()];
     let mut readiness =
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, why: None, logs };
@@ -100,7 +102,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut rank_as = |new| (rank.replace(new) != Some(new)).then(|| priority::raise(new));
     let (mut woken_by, mut alert_until) = (None, Instant::now());
     loop {
-        let began = Instant::now();
+        let (began, began_ns) = (Instant::now(), now_ns());
         rank_as(match core.era() {
             // Real-time work may leave the sealer no core. Commits then share its lot, and so cannot outrun it.
             _ if store.is_volume_overdue() => Rank::Ordinary,
@@ -196,7 +198,10 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             let rest = config.clock.period.saturating_sub(began.elapsed());
             woken_by = core.guard(|| peers.inbox.recv_timeout(rest).ok());
         } else {
-            core.guard(|| timer.wait_at(port.cells()));
+            let [from_ns, until_ns] = [1, 2].map(|periods| {
+                began_ns + LONGEST_STEP.min(periods * config.clock.period).as_nanos() as u64
+            });
+            core.guard(|| port.cells().await_news(from_ns, until_ns));
         }
     }
 }

@@ -3,11 +3,14 @@
 use deploy::share::{Job, Member, Share};
 use net::{Directory, Endpoint, Host, Key};
 use node::clock::{Clock, Schedule};
-use node::medium::{Attached, Boot, Config, Medium, Rest};
+use node::medium::{Attached, Boot, Config, Ear, Medium};
 use protocol::field::Shape;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+/// What Linux grants a socket by default.
+const BUFFER_BYTES: usize = 416 << 10;
 
 type Sent = Vec<(SocketAddr, Vec<u8>)>;
 
@@ -20,7 +23,7 @@ pub struct Station {
     pub gap_ns: u64,
     boots: u64,
     schedule: Schedule,
-    rest: Rest,
+    ear: Ear,
     /// What has arrived while the medium slept.
     backlog: Vec<Vec<u8>>,
 }
@@ -55,12 +58,12 @@ impl Station {
         };
         Some(Self {
             host: share.host as usize,
+            ear: Ear::new(&config, BUFFER_BYTES),
             config,
             medium: None,
             gap_ns: 0,
             boots: 0,
             schedule: Schedule::new(clock, 0),
-            rest: Rest::NONE,
             backlog: Vec::new(),
         })
     }
@@ -74,13 +77,14 @@ impl Station {
     }
 
     pub fn stop(&mut self) {
-        (self.medium, self.rest) = (None, Rest::NONE);
+        self.medium = None;
         self.backlog.clear();
     }
 
     pub fn receive(&mut self, now_ns: u64, datagram: Vec<u8>) -> Sent {
+        self.ear.note_arrival(datagram.len());
         self.backlog.push(datagram);
-        let is_awake = self.gap_ns == 0 && now_ns < self.rest.deaf_from_ns;
+        let is_awake = self.gap_ns == 0 && self.ear.listens(now_ns);
         if is_awake { self.take_backlog(now_ns) } else { Sent::new() }
     }
 
@@ -90,9 +94,8 @@ impl Station {
         if let Some(medium) = &mut self.medium {
             let mut wire = |to, datagram: &[u8]| sent.push((to, datagram.to_vec()));
             medium.refresh(now_ns, &mut wire).expect("no host is replaced");
-            self.rest = medium.rest(now_ns);
         }
-        (sent, self.schedule.next_ns((now_ns + self.gap_ns).max(self.rest.until_ns)))
+        (sent, self.schedule.next_ns(now_ns + self.gap_ns))
     }
 
     fn take_backlog(&mut self, now_ns: u64) -> Sent {

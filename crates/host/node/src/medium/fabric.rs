@@ -11,7 +11,7 @@ use port::NodeId;
 use port::cache::{warm, warm_at};
 use protocol::age::Arrival;
 use protocol::gate::Awaited;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 /// Cells are fetched into the cache and then copied, this many at a time or up to twice as many.
@@ -42,6 +42,8 @@ enum Kind {
     },
     /// A controller's end of a cell to or from a recorder.
     Log,
+    /// A recorder's end of any cell.
+    Recorder,
     /// No cell, but the slot in which one medium announces a gate's proofs to another. It borrows a link cell's place.
     Announcement {
         keeper: u32,
@@ -77,9 +79,6 @@ struct Attachment {
     side: MediumSide,
     node: NodeId,
     cut: Cut,
-    /// Whether the medium must be awake for this node's triggers. It need not be for one, such as a
-    /// feeder, that shares cells only with nodes of this segment for whose triggers it is.
-    is_watched: bool,
     /// For each outgoing cell.
     routes: Vec<(End, Route)>,
     /// The cell in which its drivers are shown its gate's proofs.
@@ -99,6 +98,8 @@ pub struct Fabric {
     /// Those that [`Self::sweep`] has come to.
     stale: Vec<Number>,
     remote: Vec<Remote>,
+    /// The ports of the recorders that have had a cell since they were last woken.
+    unwoken: Vec<u32>,
     /// The next cell for [`Self::sweep`].
     swept: Number,
     /// Where the next collection starts, so that no port is always the last in a burst.
@@ -113,9 +114,6 @@ impl Fabric {
         let peer_of: HashMap<NodeId, usize> =
             peers.flat_map(|(at, peer)| peer.nodes.iter().map(move |&node| (node, at))).collect();
         let (outgoing, incoming) = (ends(config, |l| &l.outgoing), ends(config, |l| &l.incoming));
-        let is_outward = |port: &&Attached| partners(port).any(|it| peer_of.contains_key(&it));
-        let outward: HashSet<NodeId> =
-            config.ports.iter().filter(is_outward).map(|port| port.node).collect();
         let mut ports = Vec::new();
         for (number, port) in (0..).zip(&config.ports) {
             let side = MediumSide::open(&port.path, &port.layout)?;
@@ -136,12 +134,10 @@ impl Fabric {
                 let place = side.outgoing(shape.proof_cell());
                 Ok::<_, Error>((side, place, Slot::of(path)))
             });
-            let is_watched = !partners(port).all(|it| outward.contains(&it));
             ports.push(Attachment {
                 side,
                 node: port.node,
                 cut: Cut::default(),
-                is_watched,
                 routes,
                 lamps: lamps.transpose()?,
             });
@@ -214,6 +210,7 @@ impl Fabric {
             written: Vec::new(),
             stale: Vec::new(),
             remote: Vec::new(),
+            unwoken: Vec::new(),
             swept: Number { port: 0, cell: 0 },
             first_port: 0,
             sample: vec![0; port::SEAL_BYTES + port::MAX_PAYLOAD],
@@ -235,12 +232,9 @@ impl Fabric {
         self.ports.iter().map(|port| port.routes.len()).sum()
     }
 
-    /// When each watched node next triggers. A node whose last trigger is still to be carried, or committed, is due.
-    pub fn alarms(&self) -> impl Iterator<Item = Option<u64>> {
-        self.ports.iter().zip(&self.keepers).filter(|it| it.0.is_watched).map(|(port, keeper)| {
-            let is_due = port.side.has_written() || keeper.is_expectant();
-            Some(port.side.alarm()? * u64::from(!is_due))
-        })
+    /// Wakes each recorder that has news and is ready for a step.
+    pub fn wake_recorders(&mut self) {
+        self.unwoken.retain(|&port| !self.ports[port as usize].side.wake(self.now_ns));
     }
 
     /// When each controller's next trigger is due.
@@ -270,7 +264,6 @@ impl Fabric {
         for port in (self.first_port..self.ports.len()).chain(0..self.first_port) {
             let end = |cell| Number { port: port as u32, cell: cell as u32 };
             self.ports[port].side.take_written(|cell| written.push(end(cell)));
-            self.keepers[port].note_refresh();
             // A port is looked at just before its cells are copied, so that they do not wait for
             // the whole refresh. That wait would add to every hop of a dense group.
             if written.len() >= CELLS_AT_ONCE {
@@ -303,9 +296,6 @@ impl Fabric {
     #[inline(always)]
     fn carry(&mut self, cell: Number) {
         let (from, route) = self.route(cell);
-        if from.kind == Kind::Log {
-            self.keepers[from.port as usize].expect_receipts();
-        }
         match route {
             Route::Nowhere => {}
             Route::Local(to) => {
@@ -416,10 +406,11 @@ impl Fabric {
             }
             Kind::Log => {
                 let arrival = *arrival.get_or_insert_with(|| self.arrival());
-                has_moved = self.keepers[to.port as usize].hear_recorder(sample, arrival);
+                has_moved = self.keepers[to.port as usize].gate.hear_recorder(sample, arrival);
                 annotator = Some((to.port, false));
             }
-            Kind::Other => {}
+            Kind::Recorder if !self.unwoken.contains(&to.port) => self.unwoken.push(to.port),
+            Kind::Recorder | Kind::Other => {}
         }
         if let Some((keeper, is_released)) = annotator {
             let arrival = arrival.unwrap_or_else(|| self.arrival());
@@ -472,9 +463,11 @@ impl Fabric {
 impl Kind {
     /// Unless it is a link's.
     fn of(node: NodeId, cell: &port::Cell) -> Self {
-        let is_log =
-            node.controller().is_some() && matches!(cell.peer, Some(NodeId::Recorder { .. }));
-        if is_log { Self::Log } else { Self::Other }
+        match (node, cell.peer) {
+            (NodeId::Recorder { .. }, _) => Self::Recorder,
+            (_, Some(NodeId::Recorder { .. })) if node.controller().is_some() => Self::Log,
+            _ => Self::Other,
+        }
     }
 }
 
@@ -486,10 +479,6 @@ fn is_gated(writer: NodeId, reader: NodeId) -> bool {
 fn push<T>(items: &mut Vec<T>, item: T) -> u32 {
     items.push(item);
     items.len() as u32 - 1
-}
-
-fn partners(port: &Attached) -> impl Iterator<Item = NodeId> {
-    port.layout.outgoing.iter().chain(&port.layout.incoming).filter_map(|cell| cell.peer)
 }
 
 /// The segment's carried cells of one direction, by id, each with the node at its other end.

@@ -1,11 +1,7 @@
 //! One instance's [`Gate`], and the link cells that it has written and that wait for it here.
 
 use super::fabric::Route;
-use protocol::age::Arrival;
 use protocol::gate::{Awaited, Gate};
-
-/// For how many refreshes after a log entry the medium stays awake for its receipts, at the most.
-const VIGIL: u8 = 16;
 
 #[derive(Default)]
 pub struct Gatekeeper {
@@ -15,7 +11,6 @@ pub struct Gatekeeper {
     awaited: Vec<Option<Awaited>>,
     /// Whether any of those may be some.
     is_awaited: bool,
-    refreshes_left: u8,
 }
 
 impl Gatekeeper {
@@ -48,32 +43,5 @@ impl Gatekeeper {
                 self.is_awaited |= awaited.is_some();
             }
         }
-    }
-
-    /// The instance has written to a recorder.
-    #[inline]
-    pub fn expect_receipts(&mut self) {
-        self.refreshes_left = VIGIL;
-    }
-
-    #[inline]
-    pub fn note_refresh(&mut self) {
-        self.refreshes_left = self.refreshes_left.saturating_sub(1);
-    }
-
-    /// As [`Gate::hear_recorder`].
-    #[inline]
-    pub fn hear_recorder(&mut self, sample: &[u8], arrival: Arrival) -> bool {
-        let has_moved = self.gate.hear_recorder(sample, arrival);
-        if has_moved {
-            self.refreshes_left = 0;
-        }
-        has_moved
-    }
-
-    /// Whether a lamp or a neighbour may notice if the medium sleeps.
-    #[inline]
-    pub fn is_expectant(&self) -> bool {
-        self.refreshes_left > 0
     }
 }

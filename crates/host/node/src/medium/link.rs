@@ -16,7 +16,6 @@ use super::inspection::{Finding, finding};
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::packer::Packer;
-use super::rest::LONGEST_NS as LONGEST_REST_NS;
 use super::session::{Boot, Identity, Refusal, Sessions};
 use super::strain::LinkMeter;
 use super::{Counts, LinkFault, LinkReport, MILLISECOND_NS, Station, Strain};
@@ -240,10 +239,27 @@ impl Link {
         self.is_waiting() && now_ns >= self.waiting_since_ns + duration_ns
     }
 
-    /// Whether its next turn has something to send, even if nothing is written.
-    pub fn has_work(&self, now_ns: u64) -> bool {
-        let is_queued = self.outbox.is_due(now_ns + LONGEST_REST_NS) || !self.repeats.is_empty();
-        is_queued && self.sessions.adopted().is_some() && !self.has_waited(now_ns, STALLED_NS)
+    /// No turn before this time has anything to send, unless a cell is queued, a frame arrives or the medium confers.
+    pub fn next_turn_ns(&self) -> u64 {
+        if self.sessions.adopted().is_none() {
+            return self.greet_at_ns;
+        }
+        if !self.repeats.is_empty() || self.inbox.receipt.highest >= self.receipt_at {
+            return 0;
+        }
+        let waits = self.is_waiting();
+        let times = [
+            self.outbox.due_ns(),
+            self.owes_receipt.then_some(self.sent_ns + RECEIPT_NS),
+            waits.then_some(self.sent_ns + HEARTBEAT_NS),
+            waits.then_some(self.greet_at_ns.max(self.waiting_since_ns + self.patience_ns)),
+            (!waits && self.is_probed()).then_some(self.asked_ns + HEARTBEAT_NS),
+        ];
+        times.into_iter().flatten().fold(u64::MAX, u64::min)
+    }
+
+    fn is_probed(&self) -> bool {
+        self.is_watched || self.exchange.is_asking()
     }
 
     /// Asks the cache for what queueing and sending a slot use.
@@ -253,7 +269,7 @@ impl Link {
         warm_at(&self.outgoing, slot as usize);
     }
 
-    /// Gives the packers what is due. Call it at each turn of the first route's.
+    /// Gives the packers what is due. Call it at each turn of the first route's, from [`Self::next_turn_ns`] on.
     pub fn take_turn(&mut self, now_ns: u64, context: &mut Context) {
         if now_ns >= self.greet_at_ns
             && (self.sessions.needs_keys(now_ns) || self.has_waited(now_ns, self.patience_ns))
@@ -274,9 +290,8 @@ impl Link {
         }
         let is_heartbeat = self.is_waiting() && quiet_ns >= HEARTBEAT_NS;
         let is_kept_alive = self.courier.second.is_none() || self.relation == Relation::Partner;
-        let is_watched = self.is_watched || self.exchange.is_asking();
         if is_kept_alive && quiet_ns >= KEEPALIVE_NS
-            || is_watched && !self.is_waiting() && now_ns >= self.asked_ns + HEARTBEAT_NS
+            || self.is_probed() && !self.is_waiting() && now_ns >= self.asked_ns + HEARTBEAT_NS
         {
             self.outbox.probe(now_ns);
         }

@@ -79,7 +79,11 @@ impl Outbox {
     }
 
     pub fn is_due(&self, now_ns: u64) -> bool {
-        !self.queue.is_empty() && self.due_ns <= now_ns
+        self.due_ns().is_some_and(|it| it <= now_ns)
+    }
+
+    pub fn due_ns(&self) -> Option<u64> {
+        (!self.queue.is_empty()).then_some(self.due_ns)
     }
 
     #[inline]

@@ -33,13 +33,25 @@ pub struct Packer {
     bytes: Vec<u8>,
     ends: Vec<usize>,
     turn_ns: u64,
+    /// No sender has anything before this time. Each report brings it forward, so damage to it costs little.
+    expected_ns: u64,
 }
 
 impl Packer {
     pub fn new(plan: NextHop, link: usize, datagram: usize, refresh: Duration) -> Self {
-        let (senders, bytes, ends) = Default::default();
-        let mut packer =
-            Self { plan, link, senders, datagram, refresh, burst: 0, bytes, ends, turn_ns: 0 };
+        let (senders, burst, bytes, ends, turn_ns, expected_ns) = Default::default();
+        let mut packer = Self {
+            plan,
+            link,
+            senders,
+            datagram,
+            refresh,
+            burst,
+            bytes,
+            ends,
+            turn_ns,
+            expected_ns,
+        };
         packer.share_buffer(0);
         packer
     }
@@ -63,12 +75,28 @@ impl Packer {
         now_ns >= self.turn_ns
     }
 
+    /// One of its senders may have a frame from this time on.
+    #[inline]
+    pub fn expect(&mut self, at_ns: u64) {
+        self.expected_ns = self.expected_ns.min(at_ns);
+    }
+
+    /// Whether its senders are to take a turn. Each must then say again what to [expect](Self::expect).
+    #[inline]
+    pub fn calls_senders(&mut self, now_ns: u64) -> bool {
+        let calls = now_ns >= self.turn_ns.max(self.expected_ns);
+        if calls {
+            self.expected_ns = u64::MAX;
+        }
+        calls
+    }
+
     /// Gives it a turn at once.
     pub fn hurry(&mut self) {
         self.turn_ns = 0;
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.bytes.is_empty()
     }
 

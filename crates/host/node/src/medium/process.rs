@@ -2,8 +2,7 @@
 
 use super::locator;
 use super::outlets::{BUFFER_BYTES, Outlets};
-use super::throng::{Throng, next_look};
-use super::{Boot, Config, MAX_LOOPBACK_DATAGRAM, Medium, Rest};
+use super::{Boot, Config, Ear, MAX_LOOPBACK_DATAGRAM, Medium};
 use crate::Error;
 use crate::clock::{Timer, now_ns, sleep_until, timespec};
 use crate::fault::{self, Fault};
@@ -19,10 +18,6 @@ const MAX_BACKLOG: usize = 1_024;
 
 /// A timer that is only this late has kept nothing waiting.
 const LATE_NS: u64 = super::MILLISECOND_NS / 2;
-
-/// The kernel moves a medium towards the core of the one that wakes it. So many on one machine would queue for a few
-/// cores while others idle (journal/crowded-machines.md).
-const MANY_PEERS: usize = 12;
 
 const SECOND_NS: u64 = 1_000 * super::MILLISECOND_NS;
 
@@ -42,18 +37,16 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
     let failed = |cause| Error::Socket { address, cause };
     let socket = bind(address).map_err(failed)?;
     let bound = socket.local_addr().map_err(failed)?;
-    medium.note_buffer(socket_recv_buffer_size(&socket).unwrap_or(0));
+    let buffer_bytes = socket_recv_buffer_size(&socket).unwrap_or(0);
+    medium.note_buffer(buffer_bytes);
     let mut timer = Timer::new(config.clock);
     let located = locator::spawn(&config).map_err(Error::Thread)?;
-    // Within one host, a hop is so short that a dense group's rate would show any wait.
-    let is_networked = config.peers.iter().any(|it| it.endpoint.host != config.endpoint.host);
-    let may_gather = is_networked || config.peers.len() >= MANY_PEERS;
+    let mut ear = Ear::new(&config, buffer_bytes);
     drop(config);
     let mut outlets = Outlets::new(address.ip());
     // One byte more, so that a longer datagram is not cut down to an authentic one.
     let mut datagram = [0; MAX_LOOPBACK_DATAGRAM + 1];
-    let (mut rest, mut second) = (Rest::NONE, 0);
-    let mut throng = Throng::new(field::is_small_machine());
+    let mut second = 0;
     loop {
         let mut now = now_ns();
         if std::mem::replace(&mut second, now / SECOND_NS) != second {
@@ -61,32 +54,26 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
             Fault::Tables.unless(listens && outlets.are_intact(address.ip()))?;
         }
         let mut wire = |to, datagram: &[u8]| outlets.send(to, datagram);
-        let due = timer.next_ns(now.max(rest.until_ns));
-        let gather_ns = throng.gather_ns(now).filter(|_| may_gather);
+        let (due, listens) = (timer.next_ns(now), ear.listens(now));
         let mut take = |now| {
-            let arrival = socket.recv(&mut datagram).inspect(|_| throng.note_arrival());
+            let arrival = socket.recv(&mut datagram).inspect(|&length| ear.note_arrival(length));
             arrival.map(|length| medium.receive(now, &datagram[..length], &mut wire)).is_ok()
         };
-        let listens = now < due.min(rest.deaf_from_ns);
-        while now < due.min(rest.deaf_from_ns) {
-            match (take(now), gather_ns) {
-                (true, _) => {}
-                (false, Some(gather_ns)) => sleep_until(next_look(now, gather_ns, due)),
-                (false, None) => wait(&socket, due - now).map_err(failed)?,
+        let was_due = now >= due;
+        while now < due {
+            if !listens {
+                sleep_until(due);
+            } else if !take(now) {
+                wait(&socket, due - now).map_err(failed)?;
             }
             now = now_ns();
         }
-        // A late medium reads before it sends, or it would send again what has long arrived.
-        if rest.deaf_from_ns < due || !listens || gather_ns.is_some() || now > due + LATE_NS {
-            if now < due {
-                sleep_until(due);
-                now = now_ns();
-            }
+        // A late medium also reads before it sends, or it would send again what has long arrived.
+        if !listens || was_due || now > due + LATE_NS {
             (0..MAX_BACKLOG).all(|_| take(now));
         }
         located.try_iter().for_each(|station| medium.locate(station));
         medium.refresh(now, &mut wire)?;
-        rest = medium.rest(now);
     }
 }
 

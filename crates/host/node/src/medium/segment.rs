@@ -9,7 +9,6 @@ use super::lookout;
 use super::packer::Packer;
 use super::panel::Display;
 use super::patience::Patience;
-use super::rest::{Rest, Sleeper};
 use super::session::{Boot, Identity, Refusal};
 use super::strain::{HostMeter, LinkMeter};
 use super::{Config, Cut, MILLISECOND_NS, Station, Wire};
@@ -34,7 +33,6 @@ pub struct Medium {
     display: Display,
     cut: Cut,
     replaced_by: Option<Station>,
-    sleeper: Sleeper,
     meter: HostMeter,
     /// Its outgoing cells, and how many of them are due to be swept.
     cells: u32,
@@ -74,7 +72,6 @@ impl Medium {
             display,
             cut: Cut::default(),
             replaced_by: None,
-            sleeper: Sleeper::new(config.clock.period),
             meter: HostMeter::new(config.clock.period),
             cells: cells as u32,
             refreshed_ns: None,
@@ -134,6 +131,7 @@ impl Medium {
         let own = &self.context.identity.station;
         if let Some(&link) = self.link_of_segment.get(&station.segment) {
             self.links[link].locate(station);
+            self.context.packers[self.links[link].courier.first.packer].expect(0);
         } else if station.segment == own.segment && station.tenure > own.tenure {
             self.replaced_by = Some(station);
         }
@@ -167,12 +165,16 @@ impl Medium {
             cells.iter().for_each(|cell| self.links[cell.link as usize].warm(cell.slot));
             for cell in cells {
                 let link = &mut self.links[cell.link as usize];
-                link.outbox.enqueue(cell.slot, written_ns + cell.patience.wait_ns());
+                let packer = &mut self.context.packers[link.courier.first.packer];
+                let due_ns = written_ns + cell.patience.wait_ns();
+                link.outbox.enqueue(cell.slot, due_ns);
+                packer.expect(due_ns);
                 if cell.patience == Patience::Prompt {
-                    self.context.packers[link.courier.first.packer].hurry();
+                    packer.hurry();
                 }
             }
         });
+        self.context.fabric.wake_recorders();
         self.context.initiations_left = INITIATIONS_PER_REFRESH;
         self.context.doubtful_left = DOUBTFUL_PER_REFRESH;
         for packer in 0..self.context.packers.len() {
@@ -200,13 +202,14 @@ impl Medium {
         }
         if std::mem::take(&mut context.must_confer) || is_due {
             lookout::confer(now_ns, meter, links, &self.link_of_segment);
+            context.packers.iter_mut().for_each(|it| it.expect(0));
         }
         display.show_summary((context.counts, self.replaced_by, meter.strain(), now_ns));
     }
 
-    /// Has the links that leave by a packer make their frames, if it is that one's turn.
+    /// Has the links that leave by a packer make their frames, if it is that one's turn and any may have one.
     fn fill(&mut self, now_ns: u64, packer: usize) {
-        if !self.context.packers[packer].has_turn(now_ns) {
+        if !self.context.packers[packer].calls_senders(now_ns) {
             return;
         }
         let mut senders = std::mem::take(&mut self.context.packers[packer].senders);
@@ -215,7 +218,9 @@ impl Medium {
             self.context.packers[packer].is_full()
         });
         senders.rotate_left(served.map_or(0, |last| last + 1));
-        self.context.packers[packer].senders = senders;
+        let packer = &mut self.context.packers[packer];
+        senders.iter().for_each(|&link| packer.expect(self.links[link].next_turn_ns()));
+        packer.senders = senders;
     }
 
     fn flush(&mut self, now_ns: u64, packer: usize, wire: &mut impl Wire) {
@@ -229,28 +234,9 @@ impl Medium {
         });
     }
 
-    /// What may be left out after the refresh that has just been made. Nothing is by a relay, or
-    /// while there is loss, since there may then be something to send at any moment.
-    pub fn rest(&mut self, now_ns: u64) -> Rest {
-        let Context { packers, lossy_until_ns, fabric, .. } = &self.context;
-        if now_ns < *lossy_until_ns || !self.onward.is_empty() {
-            return Rest::NONE;
-        }
-        let mut rest = self.sleeper.rest(now_ns, fabric.alarms());
-        let has_work = || {
-            self.links.iter().any(|it| it.has_work(now_ns)) || !packers.iter().all(Packer::is_empty)
-        };
-        if rest.until_ns > now_ns && has_work() {
-            rest.until_ns = 0;
-        }
-        self.meter.note_rest(now_ns, rest.until_ns);
-        rest
-    }
-
     /// Applies a datagram's frames at once, keeps those of others for their next hops, or counts why not.
     pub fn receive(&mut self, now_ns: u64, mut datagram: &[u8], wire: &mut impl Wire) {
         self.context.fabric.now_ns = now_ns;
-        self.sleeper.note_arrival(datagram.len());
         if self.cut.inbound || self.replaced_by.is_some() {
             return;
         }
@@ -283,7 +269,9 @@ impl Medium {
         let link = *self.link_of_segment.get(&from_segment).ok_or(Refusal::Foreign)?;
         let link = &mut self.links[link];
         let (packer, is_direct) = (link.courier.first.packer, link.courier.second.is_none());
-        match link.receive(now_ns, frame, &mut self.arrival, &mut self.context) {
+        let outcome = link.receive(now_ns, frame, &mut self.arrival, &mut self.context);
+        self.context.packers[packer].expect(link.next_turn_ns());
+        match outcome {
             // A handshake has three messages, and an answer that shares no datagram need not wait.
             Ok(true) if self.context.packers[packer].senders.len() == 1 && is_direct => {
                 self.flush(now_ns, packer, wire)
@@ -302,6 +290,7 @@ impl Medium {
         *boot = Boot { started_ns: boot.started_ns + 1, nonce: boot.nonce.rotate_left(1) ^ now_ns };
         fabric.sweep(fabric.outgoing_cells());
         self.links = self.links.drain(..).map(Link::renewed).collect();
+        self.context.packers.iter_mut().for_each(|it| it.expect(0));
         self.note_constants(now_ns);
     }
 }

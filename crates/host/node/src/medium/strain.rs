@@ -141,8 +141,6 @@ pub struct HostMeter {
     counted_ns: u64,
     /// The longest by which a refresh of this span was late.
     longest_ns: u64,
-    /// The longest rest in this span, and in the one before.
-    rests_ns: [u64; 2],
 }
 
 impl HostMeter {
@@ -154,7 +152,6 @@ impl HostMeter {
             span_began_ns: 0,
             counted_ns: 0,
             longest_ns: 0,
-            rests_ns: [0; 2],
         }
     }
 
@@ -170,15 +167,9 @@ impl HostMeter {
         now_ns - late_ns / 2
     }
 
-    /// The refreshes before `until_ns` are skipped on purpose.
-    pub fn note_rest(&mut self, now_ns: u64, until_ns: u64) {
-        self.expected_ns = self.expected_ns.max(until_ns + self.period_ns);
-        self.rests_ns[0] = self.rests_ns[0].max(until_ns.saturating_sub(now_ns));
-    }
-
     /// How long a datagram may wait for this medium although nothing is wrong.
     pub fn rest_ns(&self) -> u64 {
-        self.rests_ns[0].max(self.rests_ns[1]) + self.period_ns
+        self.period_ns
     }
 
     /// What a medium with too few links can tell by itself, in place of theirs.
@@ -189,7 +180,7 @@ impl HostMeter {
     /// Gives the length of the span, if that ends now.
     pub fn take_span(&mut self, now_ns: u64) -> Option<u64> {
         let length_ns = Some(now_ns - self.span_began_ns).filter(|&it| it >= SPAN_NS)?;
-        (self.span_began_ns, self.rests_ns) = (now_ns, [0, self.rests_ns[0]]);
+        self.span_began_ns = now_ns;
         Some(length_ns)
     }
 

@@ -4,7 +4,6 @@ mod crowding;
 mod healing;
 mod patience;
 mod relays;
-mod rest;
 mod trust;
 mod udp;
 mod world;

@@ -5,7 +5,7 @@ use net::{Directory, Endpoint, Host, Key};
 use node::clock::{Clock, Schedule};
 use node::medium::{
     Attached, Boot, Config, Counts, MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM, Medium, Panel, Peer,
-    Report, Rest,
+    Report,
 };
 use port::{Cell, Cells, Layout, NodeId};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -43,10 +43,6 @@ pub struct Site {
     pub config: Config,
     pub nodes: Vec<NodeSide>,
     pub medium: Option<Medium>,
-    pub refreshes: u64,
-    /// From when arrivals wait for the next refresh, and those that do.
-    deaf_from_ns: u64,
-    backlog: Vec<Vec<u8>>,
     schedule: Schedule,
     refresh_ns: u64,
 }
@@ -170,16 +166,7 @@ impl World {
         let open = |port: &Attached| NodeSide::open(&port.path, &port.layout).unwrap();
         let nodes = config.ports.iter().map(open).collect();
         let schedule = Schedule::new(config.clock, self.now_ns);
-        self.sites.push(Site {
-            config,
-            nodes,
-            medium: None,
-            refreshes: 0,
-            deaf_from_ns: u64::MAX,
-            backlog: Vec::new(),
-            schedule,
-            refresh_ns: self.now_ns,
-        });
+        self.sites.push(Site { config, nodes, medium: None, schedule, refresh_ns: self.now_ns });
     }
 
     pub fn nodes(&self) -> usize {
@@ -257,10 +244,7 @@ impl World {
             self.now_ns = refresh_ns.min(arrival_ns).min(end_ns);
             if self.now_ns == arrival_ns {
                 let (_, (to, datagram)) = self.in_flight.pop_first().unwrap();
-                match self.sites.iter_mut().find(|site| site.config.listen == to) {
-                    Some(site) if arrival_ns >= site.deaf_from_ns => site.backlog.push(datagram),
-                    _ => self.inject(to, &datagram),
-                }
+                self.inject(to, &datagram);
             } else if self.now_ns == refresh_ns {
                 self.refresh(site);
             } else {
@@ -270,15 +254,10 @@ impl World {
     }
 
     fn refresh(&mut self, site: usize) {
-        for datagram in std::mem::take(&mut self.sites[site].backlog) {
-            self.inject(self.sites[site].config.listen, &datagram);
-        }
         let (site, mut sent) = (&mut self.sites[site], Vec::new());
         let mut wire = |to, datagram: &[u8]| sent.push((to, datagram.to_vec()));
         site.medium.take_if(|medium| medium.refresh(self.now_ns, &mut wire).is_err());
-        let rest = site.medium.as_mut().map_or(Rest::NONE, |medium| medium.rest(self.now_ns));
-        (site.deaf_from_ns, site.refreshes) = (rest.deaf_from_ns, site.refreshes + 1);
-        site.refresh_ns = site.schedule.next_ns(self.now_ns.max(rest.until_ns));
+        site.refresh_ns = site.schedule.next_ns(self.now_ns);
         self.send(sent);
     }
 
