@@ -174,3 +174,19 @@ fn a_writer_killed_at_any_moment_leaves_a_whole_value_and_a_free_lock() {
         assert_eq!(written(&mut medium), [0]);
     }
 }
+
+#[test]
+fn a_medium_wakes_a_node_that_awaits_news_once_and_not_before_its_time() {
+    let _guard = NO_SPAWNING.lock();
+    let ((_dir, path), layout) = (place(), layout(&[16]));
+    let node = NodeSide::open(&path, &layout).unwrap();
+    let medium = MediumSide::open(&path, &layout).unwrap();
+    node.await_news(0, 1);
+    let sleeper = std::thread::spawn(move || node.await_news(1_000, u64::MAX >> 2));
+    while medium.alarm() < Some(1_000) {
+        std::thread::yield_now();
+    }
+    assert!(!medium.wake(999) && !sleeper.is_finished());
+    assert!(medium.wake(2_000) && !medium.wake(2_000));
+    sleeper.join().unwrap();
+}

@@ -151,8 +151,10 @@ pub struct Load {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Haste {
     None,
-    /// They go to a core or come from one, so all of that core's lamps are as old as they are.
-    Core,
+    /// They go to a core, so all of that core's lamps are as old as they are.
+    ToCore,
+    /// The same for those that come from one. They are all written at one trigger.
+    FromCore,
     /// A cycle, so a delay may cost rate.
     Cycle,
 }
@@ -288,10 +290,12 @@ fn links(stages: &StageGraph) -> Vec<Link> {
     let scc = is_networked.then(|| component_of(&components(count, rows()), count));
     let hops = stages.channels().filter(|&(channel, to)| stages.is_hop(channel.from, to));
     let mut rows = Vec::from_iter(hops.map(|(channel, to)| {
-        let has_shadow = stages.is_shadow(channel.from) || stages.is_shadow(to);
         let haste = match &scc {
             Some(scc) if scc[channel.from as usize] == scc[to as usize] => Haste::Cycle,
-            Some(_) if channel.role == Role::Data && has_shadow => Haste::Core,
+            Some(_) if channel.role == Role::Data && stages.is_shadow(channel.from) => {
+                Haste::FromCore
+            }
+            Some(_) if channel.role == Role::Data && stages.is_shadow(to) => Haste::ToCore,
             _ => Haste::None,
         };
         (channel.from, stages.stage(to).controller, Reverse((size(stages, channel, to), haste)))

@@ -13,6 +13,8 @@ const DATAGRAM_SHARE: f64 = 0.36;
 const SMALL_LATENESS_MS: f64 = 2.0;
 /// How long such a machine often stands still (journal/small-machine-simulator.md).
 const SMALL_STALL_MS: f64 = 35.0;
+/// The time between two visits of such a machine to one peer, unless a cell is prompt (journal/fewer-visits.md).
+const SMALL_PERIOD_MS: f64 = 10.0;
 /// What a disk is taken to write in a second, in MB.
 pub const DISK_MB_S: f64 = 200.0;
 
@@ -69,6 +71,11 @@ impl Host {
     /// Whether it is often late enough to plan for.
     pub fn is_small(&self) -> bool {
         self.lateness_ms() > 0.5
+    }
+
+    /// The shortest period of its hops. It is late the more often the more it sends, however far below its budget.
+    pub fn least_period_ms(&self) -> f64 {
+        if self.is_small() { SMALL_PERIOD_MS } else { 0.0 }
     }
 
     fn smallness(&self) -> f64 {

@@ -246,8 +246,8 @@ impl StageGraph {
     fn log_trips(&self, home: u32, leader: u32, conditions: &Conditions) -> [Delay; 3] {
         let seats = self.topology.seats[self.topology.segments[home as usize].zone as usize];
         let mut trips = seats.map(|seat| {
-            let [up, down] = [(leader, seat), (seat, leader)]
-                .map(|(from, to)| self.delay_between(from, to, conditions));
+            let up = self.delay_between(leader, seat, conditions);
+            let down = self.routing.delay_of_receipts(seat, leader).unwrap_or(up);
             Delay { network_ms: up.network_ms, wait_ms: (up.wait_ms + down.wait_ms) / 2.0 }
         });
         trips.sort_by(|a, b| a.mean_ms().total_cmp(&b.mean_ms()));

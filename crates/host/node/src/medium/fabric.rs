@@ -168,7 +168,11 @@ impl Fabric {
                 Route::Local(to)
             } else {
                 let link = peer(&reader)?;
-                let is_prompt = config.peers[link].prompt.binary_search(&(writer, reader)).is_ok();
+                // A recorder's steps are few, and the entries that go the same way ride with its receipts.
+                let is_receipt =
+                    matches!(writer, NodeId::Recorder { .. }) && reader.controller().is_some();
+                let is_prompt = is_receipt && config.peers[link].routes.is_none()
+                    || config.peers[link].prompt.binary_search(&(writer, reader)).is_ok();
                 let patience = if is_prompt { Patience::Prompt } else { Patience::Usual };
                 let remote = |slot| Route::Remote(Remote { link: link as u32, slot, patience });
                 let slots = &mut shared[link].outgoing;

@@ -7,7 +7,7 @@ use super::MILLISECOND_NS;
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
 pub enum Patience {
-    /// A cycle waits for it, so it does not even wait for its hop's period.
+    /// A cycle or a commit waits for it, so it does not even wait for its hop's period.
     Prompt,
     Usual,
     /// Its newest rows are of no use without their proof, which takes them along.

@@ -11,10 +11,10 @@ use trace::TICK_MS;
 const PROMPT_SHARE: f64 = 0.75;
 /// A medium is one thread, so a larger host gives a core no more than this in a second.
 const MOST_FOR_A_CORE: f64 = 8_000.0;
-/// A proof leaves a commit later than its rows, and so in another datagram.
+/// A proof leaves a commit later than prompt rows, and so in another datagram. Other rows wait for it.
 const WRITES_WITH_A_PROOF: f64 = 2.0;
 /// How often in a tick a recorder shows what it has stored.
-const RECORDER_STEPS: f64 = 4.0;
+const RECORDER_STEPS: f64 = 2.5;
 /// The cells of a controller with more will probably wait for periods, and show so many rows more.
 const MANY_NEIGHBOURS: u64 = 24;
 const ROWS_WHILE_PACKED: f64 = 0.6;
@@ -50,11 +50,12 @@ impl Flow {
 /// Controllers, the writer first, whose cells go straight and at once, because a cycle or a core waits for them.
 pub type Prompt = FxHashSet<(u32, u32)>;
 
-/// A host with too many links of some haste has none of those.
+/// A host with too many links of some haste has none of those. Nor has a small host any to a core, since each member
+/// writes at another moment.
 fn prompt(stages: &StageGraph, links: &[Link], conditions: &Conditions) -> Prompt {
     let host = |controller: u32| stages.hosts.of_controller[controller as usize] as usize;
     let mut prompt = Prompt::default();
-    for haste in [Haste::Cycle, Haste::Core] {
+    for haste in [Haste::Cycle, Haste::FromCore, Haste::ToCore] {
         let hasty = || links.iter().filter(|it| it.haste >= haste && host(it.from) != host(it.to));
         let mut datagrams = vec![0.0; stages.hosts.hosts.len()];
         for (writer, to) in FxHashSet::from_iter(hasty().map(|it| (it.from, host(it.to)))) {
@@ -62,10 +63,11 @@ fn prompt(stages: &StageGraph, links: &[Link], conditions: &Conditions) -> Promp
                 .iter()
                 .for_each(|&it| datagrams[it] += 1e3 / conditions.trigger_ms());
         }
-        let most = if haste == Haste::Core { MOST_FOR_A_CORE } else { f64::INFINITY };
+        let most = if haste < Haste::Cycle { MOST_FOR_A_CORE } else { f64::INFINITY };
         let has_room = |it| {
-            datagrams[host(it)]
-                <= most.min(PROMPT_SHARE * stages.hosts.hosts[host(it)].datagram_budget())
+            let own = &stages.hosts.hosts[host(it)];
+            datagrams[host(it)] <= most.min(PROMPT_SHARE * own.datagram_budget())
+                && !(haste == Haste::ToCore && own.is_small())
         };
         prompt.extend(
             hasty().map(|it| (it.from, it.to)).filter(|it| has_room(it.0) && has_room(it.1)),
@@ -107,9 +109,11 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
         let is_tight = links.iter().any(|link| link.haste > Haste::None);
         let has_proofs = links.iter().any(|link| link.is_gated)
             && demands[links[0].from as usize].neighbours <= cost::MOST_GATED_READERS as u64;
-        let writes = if has_proofs { WRITES_WITH_A_PROOF * triggers } else { triggers };
+        let is_prompt = links.iter().any(|link| prompt.contains(&(link.from, link.to)));
+        let writes =
+            if has_proofs && is_prompt { WRITES_WITH_A_PROOF * triggers } else { triggers };
         add(from, to, links.iter().map(bytes).sum(), writes, &|flow, side| {
-            if links.iter().any(|link| prompt.contains(&(link.from, link.to))) {
+            if is_prompt {
                 flow.prompt_writes[side] += triggers;
             }
             (flow.has_rows, flow.is_tight) = (true, flow.is_tight || is_tight)
@@ -124,7 +128,10 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
             let bytes =
                 logs * cost::ENTRY_CELL_BYTES + (shown(number, seat) - 1.0).max(1.0) * entries;
             add(number, seat, bytes, logs * triggers, &|flow, side| flow.has_logs_of[side] = true);
-            add(seat, number, logs * STATUS_BYTES, logs.min(RECORDER_STEPS), &|_, _| {});
+            let receipts = logs.min(RECORDER_STEPS);
+            add(seat, number, logs * STATUS_BYTES, receipts, &|flow, side| {
+                flow.prompt_writes[side] += receipts
+            });
             for peer in seats {
                 add(
                     seat,

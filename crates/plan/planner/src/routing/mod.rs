@@ -40,13 +40,21 @@ const RELAY_PERIODS_MS: [f64; 2] = [10.0, 20.0];
 /// What the routes cost. The default is for direct hops whose datagrams cost nothing.
 #[derive(Clone, Debug, Default)]
 pub struct Routing {
-    /// By sending and receiving segment, with the part of the wait that is for periods.
-    delays: FxHashMap<[u32; 2], (Delay, f64)>,
+    /// By sending and receiving segment.
+    delays: FxHashMap<[u32; 2], Way>,
     prompt: Prompt,
     /// For each host.
     pub traffic: Vec<Traffic>,
     /// The two hosts between which the most bytes a second go, and those bytes.
     pub widest: ([u32; 2], f64),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Way {
+    delay: Delay,
+    /// The part of the wait that is for periods.
+    periods_ms: f64,
+    is_direct: bool,
 }
 
 /// From a refresh of the sending medium until a cell has arrived.
@@ -89,7 +97,10 @@ impl Routing {
                         delay.wait_ms += queue_ms(from) + queue_ms(to);
                     }
                     delay.wait_ms += periods_ms;
-                    routing.delays.insert(turned(flow.ends), (delay, periods_ms));
+                    routing.delays.insert(
+                        turned(flow.ends),
+                        Way { delay, periods_ms, is_direct: relays.is_empty() },
+                    );
                     let bytes = TICK_HZ * flow.bytes[side];
                     if bytes > routing.widest.1 && router.hops.is_outside(flow.ends) {
                         routing.widest =
@@ -102,12 +113,18 @@ impl Routing {
     }
 
     pub fn delay(&self, from: u32, to: u32) -> Option<Delay> {
-        self.delays.get(&[from, to]).map(|it| it.0)
+        self.delays.get(&[from, to]).map(|it| it.delay)
+    }
+
+    /// The same for a recorder's receipts, which are prompt where no relay passes them on.
+    pub fn delay_of_receipts(&self, from: u32, to: u32) -> Option<Delay> {
+        let &Way { delay, periods_ms, is_direct } = self.delays.get(&[from, to])?;
+        Some(Delay { wait_ms: delay.wait_ms - if is_direct { periods_ms } else { 0.0 }, ..delay })
     }
 
     /// The same between two controllers, given with their segments.
     pub fn delay_of_link(&self, controllers: (u32, u32), segments: [u32; 2]) -> Option<Delay> {
-        let &(delay, periods_ms) = self.delays.get(&segments)?;
+        let &Way { delay, periods_ms, .. } = self.delays.get(&segments)?;
         let saved_ms = if self.prompt.contains(&controllers) { periods_ms } else { 0.0 };
         Some(Delay { wait_ms: delay.wait_ms - saved_ms, ..delay })
     }
@@ -147,7 +164,7 @@ fn with_routes<T>(
         }
     }
     let seconds = if wants_second_routes { router.second_routes() } else { Vec::new() };
-    periods::choose(&mut router.hops, &targets, scale);
+    periods::choose(&mut router.hops, &targets, scale, &stages.hosts.hosts);
     then(&flows, prompt, &router, seconds)
 }
 

@@ -2,6 +2,7 @@
 
 use super::hops::{Hops, ordered};
 use super::router::{MS_PRICE, PRICE_STEP};
+use crate::hosts::Host;
 use std::collections::{BTreeMap, BinaryHeap};
 
 const PERIODS_MS: [f64; 5] = [4.0, 6.0, 10.0, 14.0, 20.0];
@@ -10,14 +11,17 @@ const URGENT_WEIGHT: f64 = 4.0;
 
 /// The busiest hosts choose first, since their longer periods may spare their neighbours any. A host
 /// takes each longer period that is worth its delay, and any other while its load is over `tolerated` targets.
-pub fn choose(hops: &mut Hops, targets: &[f64], tolerated: f64) {
+pub fn choose(hops: &mut Hops, targets: &[f64], tolerated: f64, hosts: &[Host]) {
     let mut of_host = BTreeMap::<usize, Vec<[u32; 2]>>::new();
     for (segment, neighbours) in (0..).zip(&hops.neighbours) {
         let own = neighbours.iter().map(|&it| ordered(segment, it));
         of_host.entry(hops.host_of[segment as usize] as usize).or_default().extend(own);
     }
-    let refresh_ms = hops.refresh_ms;
-    of_host.values().flatten().for_each(|&ends| hops.set_period(ends, refresh_ms));
+    for &ends in of_host.values().flatten() {
+        let least_ms = ends.map(|it| hosts[hops.host_of[it as usize] as usize].least_period_ms());
+        let least_ms = if hops.is_outside(ends) { least_ms[0].max(least_ms[1]) } else { 0.0 };
+        hops.set_period(ends, least_ms.max(hops.refresh_ms));
+    }
     let mut hosts = Vec::from_iter(of_host);
     let load = |host: usize| hops.datagrams[host] / targets[host];
     hosts.sort_by(|a, b| load(b.0).total_cmp(&load(a.0)));

@@ -27,7 +27,7 @@ pub struct HopPlan {
     pub period_ms: f64,
     /// By sender: whether it passes other segments' frames on by this hop.
     pub relays: [bool; 2],
-    /// Whether both hosts could afford twice their datagrams.
+    /// Whether both hosts could afford twice their datagrams. A small one never can.
     pub has_room: bool,
 }
 
@@ -48,8 +48,9 @@ impl Table {
             table.queues_ms = (0..).zip(hops.host_of).map(queue_ms).collect();
             let has_room = |segment: u32| {
                 let host = hops.host_of[segment as usize] as usize;
-                2.0 * trace::TICK_HZ * hops.datagrams[host]
-                    <= stages.hosts.hosts[host].datagram_budget()
+                let own = &stages.hosts.hosts[host];
+                !own.is_small()
+                    && 2.0 * trace::TICK_HZ * hops.datagrams[host] <= own.datagram_budget()
             };
             // A hop that is idle in calm running is like the one that it stands in for.
             let plan = |like: [u32; 2], ends: [u32; 2]| {

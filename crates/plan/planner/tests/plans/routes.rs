@@ -51,3 +51,20 @@ fn a_host_that_is_far_too_small_does_not_widen_windows_without_bound() {
     });
     assert_eq!(slow, slower);
 }
+
+#[test]
+fn a_small_host_far_below_its_budget_still_packs_its_cells_and_repeats_none() {
+    let (graph, placement) = railway(Kind::Line, 12, 1);
+    let options = Options::default();
+    let [small, large] = [1.0, 8.0].map(|cores| {
+        let hosts = Hosts {
+            hosts: (0..3).map(|domain| Host { domain, cores, ..Host::ample("") }).collect(),
+            of_controller: (0..12).map(|it| it / 4).collect(),
+            ..Hosts::default()
+        };
+        let stages = plan_for(&graph, &placement, hosts, &options).unwrap().stages;
+        let hop = Table::new(&stages, &options.conditions).hop(0, 1).unwrap();
+        (hop.period_ms, hop.has_room)
+    });
+    assert_eq!([small, large], [(10.0, false), (2.0, true)]);
+}
