@@ -146,6 +146,12 @@ impl Channel {
         self.controller.mark_faulty(is_faulty);
     }
 
+    /// As [`Controller::mark_strained`].
+    #[inline(never)]
+    pub fn mark_strained(&mut self, is_strained: bool) {
+        self.controller.mark_strained(is_strained);
+    }
+
     /// Whether a trigger's `count` and time agree with this channel's `own` readings, which were taken later: of
     /// the same clock, and then of the timer's.
     #[inline(never)]

@@ -135,6 +135,13 @@ impl Comparator {
         self.b.mark_faulty(is_faulty);
     }
 
+    /// As [`Controller::mark_strained`].
+    #[inline]
+    pub fn mark_strained(&mut self, is_strained: bool) {
+        self.a.mark_strained(is_strained);
+        self.b.mark_strained(is_strained);
+    }
+
     /// One trigger of both channels. `count` is the timer's. After a fault, the caller must not go on.
     #[inline]
     pub fn trigger(

@@ -13,6 +13,8 @@ pub struct Note {
     pub unheard: Unheard,
     /// Or else a sound machine in place of a faulty one.
     pub timing: Timing,
+    /// Its host is late or full, so it may drop triggers, and would make a poor successor.
+    pub is_strained: bool,
     /// It means nothing to the log: the lamps that the instance's drivers answer for.
     pub lamps: Lamps,
 }

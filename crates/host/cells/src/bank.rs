@@ -1,7 +1,7 @@
 //! Where each cell lies in a port file, in words.
 //!
 //! ```text
-//! | fingerprint, alarm, dirty bits, pulse | states out | states in | heads out | heads in | tails ... |
+//! | fingerprint, alarm, load, dirty bits, pulse | states out | states in | heads out | heads in | tails ... |
 //! ```
 //!
 //! Everything that an ordinary trigger touches is at the front, so it takes few pages and cache
@@ -26,6 +26,8 @@ fn head_words(words: usize) -> usize {
 pub const FINGERPRINT: usize = 0;
 /// When the node next triggers, or zero.
 pub const ALARM: usize = 1;
+/// What the medium says of its host.
+pub const LOAD: usize = 2;
 pub const BITS: usize = u64::BITS as usize;
 
 /// Where a cell is in its port: its state, and the first of its two heads and of its two tails. The
@@ -132,7 +134,7 @@ pub struct Banks {
 
 impl Banks {
     pub fn of(layout: &Layout) -> Self {
-        let mut end = ALARM + 1;
+        let mut end = LOAD + 1;
         let dirty = end..end + layout.outgoing.len().div_ceil(BITS);
         let pulse = dirty.end;
         end = pulse + 1;

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of the fingerprint, so a file in another format is refused.
-const FORMAT_VERSION: u64 = 6;
+const FORMAT_VERSION: u64 = 7;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

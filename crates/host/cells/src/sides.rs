@@ -1,6 +1,6 @@
 //! The three ways to hold a port: as its node, as its medium, or only to look.
 
-use crate::bank::{ALARM, BITS, Place};
+use crate::bank::{ALARM, BITS, LOAD, Place};
 use crate::cell::{self, Version};
 use crate::claim::claim;
 use crate::file::{Error, Mapping, Side};
@@ -104,6 +104,12 @@ impl NodeSide {
         let until = Duration::from_nanos(until_ns).try_into().expect("that is under 600 years");
         let flags = futex::Flags::empty();
         _ = futex::wait_bitset(as_futex(alarm), flags, expected, Some(&until), NonZero::<u32>::MAX);
+    }
+
+    /// The latest [`MediumSide::set_load`], or zero.
+    #[inline]
+    pub fn load(&self) -> u64 {
+        self.mapping.words()[LOAD].load(Relaxed)
     }
 
     /// Shows [observers](Observer::pulse) that the node's loop goes round.
@@ -219,6 +225,14 @@ impl MediumSide {
     #[inline]
     pub fn alarm(&self) -> Option<u64> {
         Some(self.0.0.words()[ALARM].load(Acquire)).filter(|&at_ns| at_ns != 0)
+    }
+
+    /// Tells the node how its host fares.
+    pub fn set_load(&self, load: u64) {
+        let word = &self.0.0.words()[LOAD];
+        if word.load(Relaxed) != load {
+            word.store(load, Relaxed);
+        }
     }
 
     /// Ends a [`NodeSide::await_news`] whose earliest time has come, and says whether there was one.

@@ -163,6 +163,12 @@ impl Timer {
         sleep_until(self.next_ns(now_ns() + pause.as_nanos() as u64));
     }
 
+    /// Leaves out the next triggers, as a pause would. The others keep their times.
+    #[inline]
+    pub fn drop_triggers(&mut self, count: u64) {
+        self.0.iter_mut().for_each(|it| it.trigger += count);
+    }
+
     /// As [`Schedule::count`], now.
     #[inline]
     pub fn count(&self) -> u64 {

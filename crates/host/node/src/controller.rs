@@ -6,6 +6,7 @@ use crate::clock::{Clock, Timer, now_ns, since_boot};
 use crate::fault::{self, Fault, LastTick};
 use crate::hold::{self, Hold};
 use crate::mark::Mark;
+use crate::medium::Load;
 use cells::NodeSide;
 use cells::code::{self, Rotation};
 pub use comparator::Job;
@@ -106,8 +107,11 @@ impl Process {
             machine,
             code,
         } = self;
+        let mut load = Load::default();
         loop {
             let is_idle = channels.is_idle();
+            // The last trigger has announced this rest.
+            timer.drop_triggers(load.dropped(is_idle));
             timer.wait_at(port);
             port.warm_incoming();
             field_port.warm_incoming();
@@ -117,6 +121,8 @@ impl Process {
                 field_port.warm();
                 port.warm();
             }
+            load = Load(port.load());
+            channels.mark_strained(load.is_strained());
             if take(&resigns) {
                 channels.resign();
             }

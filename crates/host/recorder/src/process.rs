@@ -198,8 +198,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             let rest = config.clock.period.saturating_sub(began.elapsed());
             woken_by = core.guard(|| peers.inbox.recv_timeout(rest).ok());
         } else {
+            let steps = 1 + node::medium::Load(port.cells().load()).dropped_by_services();
             let [from_ns, until_ns] = [1, 2].map(|periods| {
-                began_ns + LONGEST_STEP.min(periods * config.clock.period).as_nanos() as u64
+                began_ns + steps * LONGEST_STEP.min(periods * config.clock.period).as_nanos() as u64
             });
             core.guard(|| port.cells().await_news(from_ns, until_ns));
         }

@@ -32,7 +32,8 @@ impl Controller {
         }
         self.homing.observe(stands_by, || {
             let lacks_no_more = others.is_some_and(|it| note.lacks <= it.lacks);
-            self.is_home && lacks_no_more && !self.is_faulty && !self.summary.is_kept_away
+            let is_sound = !self.is_faulty && !self.is_strained;
+            self.is_home && lacks_no_more && is_sound && !self.summary.is_kept_away
         });
         let timing = match unheard.count() == Some(0) && self.homing.has_turn(self.image.controller)
         {
@@ -41,7 +42,7 @@ impl Controller {
             false if self.summary.is_kept_away => Timing::Away,
             false => Timing::Unsaid,
         };
-        writer.set_note(Note { timing, unheard, ..note });
+        writer.set_note(Note { timing, unheard, is_strained: self.is_strained, ..note });
         let home_asks = others.is_some_and(|it| it.timing == Timing::Ready);
         if self.running.is_some()
             && self.summary.hold.is_none()

@@ -71,6 +71,7 @@ pub struct Controller {
     io: ProcessIo,
     /// Whether its machine has computed wrongly.
     is_faulty: bool,
+    is_strained: bool,
     homing: Homing,
     absence: Absence,
     lapses: Lapses,
@@ -140,6 +141,7 @@ impl Controller {
             is_home: image.instance() == Some(Instance::Home),
             io,
             is_faulty: false,
+            is_strained: false,
             homing: Homing::default(),
             absence: Absence::default(),
             lapses: Lapses::default(),
@@ -238,6 +240,13 @@ impl Controller {
     pub fn mark_faulty(&mut self, is_faulty: bool) {
         self.is_idle &= self.is_faulty == is_faulty;
         self.is_faulty = is_faulty;
+    }
+
+    /// While its host is strained it may drop triggers, so its [note](quorum::Note) says that.
+    #[inline]
+    pub fn mark_strained(&mut self, is_strained: bool) {
+        self.is_idle &= self.is_strained == is_strained;
+        self.is_strained = is_strained;
     }
 
     /// While an operator or its host's strain keeps a home away, it does not [ask for the lead](crate::homing).

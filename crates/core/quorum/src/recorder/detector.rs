@@ -25,6 +25,8 @@ pub(super) const MOST_LEARNT: Duration = Duration::from_millis(80);
 /// The same two for a host that has been late as a whole.
 const TIMES_THE_STALL: u32 = 2;
 const MOST_FOR_STALLS: Duration = Duration::from_millis(160);
+/// What a strained host gets in place of those. It covers three dropped triggers, and most of such a host's stalls.
+const FOR_STRAIN: Duration = Duration::from_millis(420);
 /// A leader has lasted once it has beaten for this long.
 const TRIAL: Duration = Duration::from_secs(1);
 /// Two snapshot intervals of ticks that each take a whole trigger.
@@ -53,6 +55,8 @@ pub(super) enum Verdict {
 pub(super) enum Expecting {
     /// Its next trigger.
     Beat,
+    /// The same on a host that has said that it is strained, and so may rest or stall.
+    Rest,
     /// A round trip.
     Answer,
     /// A round trip and its replay, or else there is reason to wait as long as for those.
@@ -169,6 +173,7 @@ impl Detector {
         let early = (allowance / 2).max(step.saturating_sub(QUICK_STEP));
         let (patience, head_start) = match expecting {
             Expecting::Beat => (self.gap + allowance, early),
+            Expecting::Rest => (self.gap + FOR_STRAIN, FOR_STRAIN / 3),
             Expecting::Answer => (self.gap + allowance.max(self.cap()).max(2 * step), early),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
             Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),

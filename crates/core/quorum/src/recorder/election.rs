@@ -269,13 +269,17 @@ impl Election {
             }
             Beat::Resign(_) => return Verdict::Gone,
             Beat::Replaying(_) if !self.detector.is_crash_looping() => Expecting::Replay,
+            _ if own.is_strained && !self.detector.is_crash_looping() => Expecting::Rest,
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
             Beat::None | Beat::Replaying(_) => Expecting::Start,
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,
         };
-        let by_notes = self.detector.judge(hosts, self.outdone, Expecting::Beat);
+        // On a strained host, a driver or a neighbour that seems to be missing is mostly just late.
+        let doubt =
+            if own.is_strained || others.is_strained { Expecting::Rest } else { Expecting::Beat };
+        let by_notes = self.detector.judge(hosts, self.outdone, doubt);
         let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;
         by_silence.max(by_notes)

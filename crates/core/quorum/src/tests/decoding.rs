@@ -38,6 +38,7 @@ fn the_largest_of_everything_fits() {
         unheard: crate::Unheard::new(Some(usize::MAX)),
         lamps,
         timing: crate::Timing::Away,
+        is_strained: true,
     };
     for demand in [read, Demand::Write { adopted: rank, digest, settled: most, era }] {
         assert!(

@@ -247,6 +247,10 @@ impl Fabric {
         controllers.filter_map(|it| it.side.alarm())
     }
 
+    pub fn show_load(&self, load: super::Load) {
+        self.ports.iter().for_each(|it| it.side.set_load(load.0));
+    }
+
     /// Carries the next `cells` outgoing cells again, in rotation.
     pub fn sweep(&mut self, cells: usize) {
         for _ in 0..cells {

@@ -41,6 +41,7 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
     medium.note_buffer(buffer_bytes);
     let mut timer = Timer::new(config.clock);
     let located = locator::spawn(&config).map_err(Error::Thread)?;
+    medium.watch_load()?;
     let mut ear = Ear::new(&config, buffer_bytes);
     drop(config);
     let mut outlets = Outlets::new(address.ip());
@@ -53,6 +54,7 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
             let listens = socket.local_addr().is_ok_and(|it| it == bound);
             Fault::Tables.unless(listens && outlets.are_intact(address.ip()))?;
         }
+        timer.drop_triggers(2 * medium.load().dropped_by_services());
         let mut wire = |to, datagram: &[u8]| outlets.send(to, datagram);
         let (due, listens) = (timer.next_ns(now), ear.listens(now));
         let mut take = |now| {

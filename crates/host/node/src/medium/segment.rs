@@ -121,6 +121,15 @@ impl Medium {
         self.links.iter_mut().for_each(|it| it.prepare_handshake(&self.context.identity));
     }
 
+    /// Starts the thread by which it finds out [whether its host is full](super::load).
+    pub fn watch_load(&mut self) -> Result<(), Error> {
+        self.meter.spawn_canary().map_err(Error::Thread)
+    }
+
+    pub fn load(&self) -> super::Load {
+        self.meter.load()
+    }
+
     /// Has it date arrivals by the times that it is given, and not by the machine's clock.
     pub fn use_virtual_time(&mut self) {
         self.context.fabric.clock = std::time::Duration::from_nanos;
@@ -196,6 +205,7 @@ impl Medium {
         if is_due {
             self.report_at_ns = now_ns + REPORT_NS;
             lookout::measure(now_ns, meter, links, context.fabric.triggers());
+            context.fabric.show_load(meter.load());
             for (position, link) in links.iter().enumerate() {
                 display.show_link(position, link.report(now_ns, meter.strain()));
             }

@@ -5,6 +5,7 @@
 //! beyond the strain of its two ends is that link's *fault*. journal/leaving-a-strained-host.md has the figures.
 
 use super::MILLISECOND_NS;
+use super::load::{Canary, Governor, Load};
 use serde::{Deserialize, Serialize};
 
 /// Delays are averaged over spans of this length.
@@ -33,6 +34,8 @@ pub struct Strain {
     pub recent_us: u32,
     /// Over eight seconds.
     pub usual_us: u32,
+    /// Whether its nodes have lately had to [rest](super::load).
+    pub is_full: bool,
 }
 
 impl Strain {
@@ -40,6 +43,11 @@ impl Strain {
     pub const NOTABLE_US: u32 = 1_000;
     /// A recent strain that is.
     const GROSS_US: u32 = 15_000;
+
+    /// The one judgement that every move of a lead heeds.
+    pub fn is_strained(self) -> bool {
+        self.is_full
+    }
 
     pub fn is_gross(self) -> bool {
         self.recent_us >= Self::GROSS_US
@@ -53,6 +61,7 @@ impl Strain {
         Self {
             recent_us: self.recent_us.max(other.recent_us),
             usual_us: self.usual_us.max(other.usual_us),
+            is_full: self.is_full || other.is_full,
         }
     }
 }
@@ -133,6 +142,9 @@ impl LinkMeter {
 /// Finds what a medium's links have in common.
 pub struct HostMeter {
     strain: Strain,
+    /// A simulated host has none.
+    canary: Option<Canary>,
+    governor: Governor,
     period_ns: u64,
     /// The latest that the next refresh is expected.
     expected_ns: u64,
@@ -147,6 +159,8 @@ impl HostMeter {
     pub fn new(period: std::time::Duration) -> Self {
         Self {
             strain: Strain::default(),
+            canary: None,
+            governor: Governor::default(),
             period_ns: period.as_nanos() as u64,
             expected_ns: u64::MAX,
             span_began_ns: 0,
@@ -157,6 +171,14 @@ impl HostMeter {
 
     pub fn strain(&self) -> Strain {
         self.strain
+    }
+
+    pub fn spawn_canary(&mut self) -> std::io::Result<()> {
+        Canary::spawn().map(|it| self.canary = Some(it))
+    }
+
+    pub fn load(&self) -> Load {
+        self.governor.load(self.strain.is_strained())
     }
 
     /// At each refresh. Gives the time at which its cells count as written: in the middle of any delay.
@@ -181,6 +203,10 @@ impl HostMeter {
     pub fn take_span(&mut self, now_ns: u64) -> Option<u64> {
         let length_ns = Some(now_ns - self.span_began_ns).filter(|&it| it >= SPAN_NS)?;
         self.span_began_ns = now_ns;
+        if let Some(canary) = &mut self.canary {
+            self.governor.end_span(canary.take_wait_ns(now_ns), length_ns);
+            self.strain.is_full = self.governor.is_full();
+        }
         Some(length_ns)
     }
 
@@ -200,11 +226,9 @@ impl HostMeter {
             let triggers_ns = triggers_ns.saturating_sub(TOLERATED_NS / 3);
             let late_ns = median(&mut links_ns).max(triggers_ns).min(MOST_NS);
             let length_ns = now_ns - std::mem::replace(&mut self.counted_ns, now_ns);
-            let Strain { recent_us, usual_us } = self.strain;
-            self.strain = Strain {
-                recent_us: blend(recent_us, late_ns, (length_ns, RECENT_NS)),
-                usual_us: blend(usual_us, late_ns.min(MOST_FOR_USUAL_NS), (length_ns, USUAL_NS)),
-            };
+            let Strain { recent_us, usual_us, .. } = &mut self.strain;
+            *recent_us = blend(*recent_us, late_ns, (length_ns, RECENT_NS));
+            *usual_us = blend(*usual_us, late_ns.min(MOST_FOR_USUAL_NS), (length_ns, USUAL_NS));
         }
         are_few
     }
@@ -233,7 +257,7 @@ mod tests {
     #[test]
     fn one_stall_of_any_length_adds_under_a_millisecond_to_the_usual_strain() {
         let strain = after(&[(100, &[0, 0]), (3_600_000, &[3_600_000; 3])]);
-        assert_eq!(strain, Strain { recent_us: 80_000, usual_us: 750 });
+        assert_eq!([strain.recent_us, strain.usual_us], [80_000, 750]);
     }
 
     #[test]
