@@ -181,6 +181,12 @@ impl Cluster {
         }
     }
 
+    pub fn mark_strained(&mut self, instance: NodeId, is_strained: bool) {
+        if let Some(Boot { machine: Machine::Controller(controller), .. }) = self.boot(instance) {
+            controller.mark_strained(is_strained);
+        }
+    }
+
     /// A living instance's end of its log.
     pub fn writer(&self, instance: NodeId) -> Option<&quorum::Writer> {
         match &self.boots[self.newest[&instance]].as_ref()?.machine {

@@ -27,6 +27,8 @@ impl Site {
                 continue;
             }
             let media = Vec::from_iter(panels.iter().map(Panel::report));
+            let is_strained = media.iter().any(|it| it.strain.is_strained());
+            self.nodes[host].iter().for_each(|&it| self.cluster.mark_strained(it, is_strained));
             for order in steward.look(&media, |node| self.cluster.health_of(node)) {
                 match order {
                     Order::Leave { leaders, reason, .. } => {

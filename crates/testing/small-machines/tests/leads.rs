@@ -119,14 +119,14 @@ fn leads_leave_a_link_that_is_lossy_narrow_or_long() {
 }
 
 #[test]
-fn a_host_with_a_slow_medium_gives_up_its_leads_and_has_them_back_once_that_is_mended() {
+fn a_host_with_a_slow_medium_gives_up_its_leads_and_has_them_back_two_minutes_later() {
     let mut railroad = Railroad::of_pairs(0);
     railroad.site.slow_media(3, 42 * MILLISECOND);
     railroad.assert_recovers("a slow medium");
-    railroad.run(36 * SECOND);
-    assert_eq!([2, 3].map(|it| railroad.leads(it)), [6, 0]);
     railroad.site.slow_media(3, 0);
-    railroad.run(38 * SECOND);
+    railroad.run(105 * SECOND);
+    assert_eq!([2, 3].map(|it| railroad.leads(it)), [6, 0]);
+    railroad.run(22 * SECOND);
     assert_eq!([2, 3].map(|it| railroad.leads(it)), [3, 3]);
     assert!(railroad.site.departures.iter().all(|it| it.host == 3));
 }

@@ -30,6 +30,7 @@ pub async fn keep_stewarding(host: Arc<Host>) -> anyhow::Result<()> {
                     }
                     let (late_ms, link) = match reason {
                         Reason::Strain { late_us } => (Some(late_us.div_ceil(1_000)), None),
+                        Reason::Full => (None, None),
                         Reason::Link { host } => (None, Some(name(host))),
                     };
                     let (to, leads) = (name(partner), leaders.len() as u32);

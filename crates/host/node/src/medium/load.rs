@@ -6,11 +6,14 @@
 
 use super::MILLISECOND_NS;
 use crate::clock::{now_ns, sleep_until};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
 /// How long the canary sleeps. It is no multiple of a tick, so it meets every phase of the triggers.
 const NAP_NS: u64 = 23 * MILLISECOND_NS;
+/// It looks at the idle time after so many.
+const NAPS_A_LOOK: u64 = 64;
 /// The pressure rises while the canary waits for over this many hundredths of the time, and otherwise falls.
 const BEARABLE_PERCENT: i32 = 30;
 /// So many hundredths of pressure make one step of rest. Standbys rest from the second, which no single stall reaches.
@@ -24,6 +27,9 @@ const MOST_STEPS: u64 = 6;
 const IDLE_PERCENT: i32 = 10;
 /// A host counts as full for so many spans after its last rest, since the rest itself relieves it.
 const FULL_SPANS: u32 = 30;
+
+/// The most spare time that a host reports. It takes two bytes.
+pub const MOST_SPARE: u16 = 16_000;
 
 /// What a medium tells each of its nodes, in one word. Every value of that word is safe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -96,6 +102,7 @@ pub struct Canary {
 struct Perch {
     due_ns: AtomicU64,
     naps: AtomicU64,
+    spare: AtomicU16,
 }
 
 impl Canary {
@@ -104,11 +111,18 @@ impl Canary {
         let shared = Arc::new(Perch { due_ns: now_ns().into(), ..Perch::default() });
         let perch = shared.clone();
         std::thread::Builder::new().name("canary".into()).spawn(move || {
+            let mut last = (idle_ms(), now_ns());
             loop {
                 let due_ns = now_ns() + NAP_NS;
                 perch.due_ns.store(due_ns, Relaxed);
-                perch.naps.fetch_add(1, Relaxed);
+                let naps = perch.naps.fetch_add(1, Relaxed) + 1;
                 sleep_until(due_ns);
+                if naps.is_multiple_of(NAPS_A_LOOK) {
+                    let (idle_then, then_ns) = std::mem::replace(&mut last, (idle_ms(), now_ns()));
+                    let idle_ns = last.0.saturating_sub(idle_then) * MILLISECOND_NS;
+                    let spare = (100 * idle_ns / (last.1 - then_ns)).min(MOST_SPARE.into());
+                    perch.spare.store(spare as u16, Relaxed);
+                }
             }
         })?;
         let mut canary = Self { shared, waited_ns: 0 };
@@ -116,12 +130,30 @@ impl Canary {
         Ok(canary)
     }
 
+    /// The hundredths of a core that have lately been idle.
+    pub fn spare(&self) -> u16 {
+        self.shared.spare.load(Relaxed)
+    }
+
     /// For how long it has waited since the last call, which is all the time that it has not slept.
     pub fn take_wait_ns(&mut self, now_ns: u64) -> u64 {
-        let Perch { due_ns, naps } = &*self.shared;
+        let Perch { due_ns, naps, .. } = &*self.shared;
         let sum_ns = now_ns.max(due_ns.load(Relaxed)).saturating_sub(naps.load(Relaxed) * NAP_NS);
         sum_ns.saturating_sub(std::mem::replace(&mut self.waited_ns, sum_ns))
     }
+}
+
+/// The sum over this thread's cores. Work with a raised niceness gives way, and so counts as idle.
+fn idle_ms() -> u64 {
+    let (stat, cores) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None));
+    let of_core = |line: &str| {
+        let mut numbers = line.strip_prefix("cpu")?.split(' ').map(|it| it.parse::<u64>().ok());
+        let core = numbers.next()?? as usize;
+        let [_user, nice, _system, idle, disk] = std::array::from_fn(|_| numbers.next().flatten());
+        (core < CpuSet::MAX_CPU && cores.ok()?.is_set(core)).then_some(nice? + idle? + disk?)
+    };
+    let ticks: u64 = stat.unwrap_or_default().lines().filter_map(of_core).sum();
+    ticks * 1_000 / rustix::param::clock_ticks_per_second()
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@
 //! beyond the strain of its two ends is that link's *fault*. journal/leaving-a-strained-host.md has the figures.
 
 use super::MILLISECOND_NS;
-use super::load::{Canary, Governor, Load};
+use super::load::{Canary, Governor, Load, MOST_SPARE};
 use serde::{Deserialize, Serialize};
 
 /// Delays are averaged over spans of this length.
@@ -36,32 +36,67 @@ pub struct Strain {
     pub usual_us: u32,
     /// Whether its nodes have lately had to [rest](super::load).
     pub is_full: bool,
+    /// The hundredths of a core that its machine has lately had idle.
+    pub spare: u16,
+}
+
+/// Why leads would be better off on another host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excess {
+    /// Its cells are far later just now.
+    Gross,
+    /// They are usually later.
+    Late,
+    Full,
 }
 
 impl Strain {
-    /// A usual strain that is worth a handover.
+    /// A usual strain that makes a host late, and by how much more it is worth a handover.
     pub const NOTABLE_US: u32 = 1_000;
-    /// A recent strain that is.
+    const WORTH_US: u32 = 3_000;
+    /// A recent strain that is both.
     const GROSS_US: u32 = 15_000;
+    /// The hundredths of a core that a lead takes on a rented machine, with its datagrams, and that must stay idle.
+    const LEAD: u16 = 3;
+    const RESERVE: u16 = 12;
 
     /// The one judgement that every move of a lead heeds.
     pub fn is_strained(self) -> bool {
-        self.is_full
+        self.is_full || self.is_gross() || self.usual_us >= Self::NOTABLE_US
     }
 
     pub fn is_gross(self) -> bool {
         self.recent_us >= Self::GROSS_US
     }
 
-    pub fn is_grossly_over(self, other: Self) -> bool {
-        self.recent_us > 2 * other.recent_us + Self::GROSS_US
+    /// None unless this host is strained, and the other is clearly less so.
+    pub fn excess_over(self, other: Self) -> Option<Excess> {
+        let is_later = |one: Self, it: Self| one.usual_us > 2 * it.usual_us + Self::WORTH_US;
+        match () {
+            () if other.is_full => None,
+            () if self.recent_us > 2 * other.recent_us + Self::GROSS_US => Some(Excess::Gross),
+            () if other.is_gross() && other.recent_us >= self.recent_us => None,
+            () if is_later(self, other) => Some(Excess::Late),
+            () => (self.is_full && !is_later(other, self)).then_some(Excess::Full),
+        }
     }
 
+    /// How many more leads the host can take.
+    pub fn room(self) -> usize {
+        if self.is_full {
+            0
+        } else {
+            (self.spare.saturating_sub(Self::RESERVE) / Self::LEAD).into()
+        }
+    }
+
+    /// For the media of one machine.
     pub fn max(self, other: Self) -> Self {
         Self {
             recent_us: self.recent_us.max(other.recent_us),
             usual_us: self.usual_us.max(other.usual_us),
             is_full: self.is_full || other.is_full,
+            spare: self.spare.max(other.spare),
         }
     }
 }
@@ -158,7 +193,7 @@ pub struct HostMeter {
 impl HostMeter {
     pub fn new(period: std::time::Duration) -> Self {
         Self {
-            strain: Strain::default(),
+            strain: Strain { spare: MOST_SPARE, ..Strain::default() },
             canary: None,
             governor: Governor::default(),
             period_ns: period.as_nanos() as u64,
@@ -205,7 +240,7 @@ impl HostMeter {
         self.span_began_ns = now_ns;
         if let Some(canary) = &mut self.canary {
             self.governor.end_span(canary.take_wait_ns(now_ns), length_ns);
-            self.strain.is_full = self.governor.is_full();
+            (self.strain.is_full, self.strain.spare) = (self.governor.is_full(), canary.spare());
         }
         Some(length_ns)
     }
@@ -220,15 +255,18 @@ impl HostMeter {
     ) -> bool {
         self.longest_ns = 0;
         let overdue = alarms_ns.map(|at_ns| now_ns.saturating_sub(at_ns));
-        let triggers_ns = median(&mut Vec::from_iter(overdue.filter(|&it| it < DOWN_NS)));
+        let overdue = overdue.filter(|&it| it < DOWN_NS);
+        let mut triggers_ns = Vec::from_iter(overdue.map(|it| it.saturating_sub(TOLERATED_NS / 3)));
         let are_few = links_ns.len() <= FEWEST_LINKS;
         if links_ns.len() >= FEWEST_LINKS {
-            let triggers_ns = triggers_ns.saturating_sub(TOLERATED_NS / 3);
-            let late_ns = median(&mut links_ns).max(triggers_ns).min(MOST_NS);
+            let late_ns = median(&mut links_ns).max(median(&mut triggers_ns)).min(MOST_NS);
+            // One large controller that keeps overrunning holds up all that read it.
+            let worst_ns = triggers_ns.iter().max().map_or(0, |&it| it.min(TOLERATED_NS));
             let length_ns = now_ns - std::mem::replace(&mut self.counted_ns, now_ns);
             let Strain { recent_us, usual_us, .. } = &mut self.strain;
             *recent_us = blend(*recent_us, late_ns, (length_ns, RECENT_NS));
-            *usual_us = blend(*usual_us, late_ns.min(MOST_FOR_USUAL_NS), (length_ns, USUAL_NS));
+            let late_ns = late_ns.clamp(worst_ns, MOST_FOR_USUAL_NS);
+            *usual_us = blend(*usual_us, late_ns, (length_ns, USUAL_NS));
         }
         are_few
     }
@@ -261,9 +299,25 @@ mod tests {
     }
 
     #[test]
+    fn one_controller_that_keeps_overrunning_is_worth_a_handover_and_one_that_takes_half_a_tick_is_not()
+     {
+        let excess = |trigger_ms: u64| {
+            let mut meter = HostMeter::new(Default::default());
+            for span in 1..=200 {
+                let (now_ns, phase_ms) = (span * SPAN_NS, span * 7 % 20);
+                let large_ns =
+                    now_ns - u64::from(phase_ms < trigger_ms) * phase_ms * MILLISECOND_NS;
+                meter.judge(now_ns, vec![0; 3], [now_ns, now_ns, large_ns].into_iter());
+            }
+            (meter.strain().is_strained(), meter.strain().excess_over(after(&[])))
+        };
+        assert_eq!([10, 20].map(excess), [(false, None), (true, Some(Excess::Late))]);
+    }
+
+    #[test]
     fn only_what_most_links_have_in_common_is_the_hosts() {
         for links_ms in [&[90][..], &[0, 90], &[90, 0, 0], &[0, 90, 90, 0]] {
-            assert_eq!(after(&[(100, links_ms); 50]), Strain::default());
+            assert_eq!(after(&[(100, links_ms); 50]), after(&[]));
         }
         assert_eq!(after(&[(100, &[20, 0, 90][..]); 50]).recent_us / 1_000, 19);
     }

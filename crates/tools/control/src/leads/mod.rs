@@ -2,8 +2,9 @@
 //!
 //! | It leaves if | After |
 //! |---|---|
-//! | its usual [strain](node::medium::Strain) is over twice the partner's | no wait, since that is an average already |
-//! | its recent strain is gross, and over twice the partner's | a second |
+//! | its [strain](Strain::excess_over) is usually far over the partner's | no wait, since that is an average already |
+//! | it is grossly over just now | a second |
+//! | it is full | four seconds, in which its nodes rest |
 //! | a link that its leaders need has a fault, and the partner has none to that host | a second, or two at the end with the lower number |
 //! | such a link has just fallen silent | one look |
 //!
@@ -21,7 +22,7 @@ use alloc::vec::Vec;
 use core::time::Duration;
 use deploy::share::Share;
 use needs::{Group, Paired};
-use node::medium::{Report, Strain};
+use node::medium::{Excess, Report, Strain};
 use port::NodeId;
 use protocol::health::Health;
 use view::View;
@@ -31,6 +32,8 @@ pub const PERIOD: Duration = Duration::from_millis(50);
 
 /// How long a gross strain or a fault must last.
 const TURN: Duration = Duration::from_secs(1);
+/// The same for a full host. One that has rested for only a moment counts as full for three seconds.
+const RESTING: Duration = Duration::from_secs(4);
 /// A fault that has not shown for so long has ended.
 const BREAK: Duration = Duration::from_millis(400);
 /// A link whose receipt is overdue by so many milliseconds has just fallen silent. A longer silence may be that of a
@@ -40,6 +43,8 @@ const JUST_SILENT: core::ops::Range<u32> = 120..600;
 const LAST_RESORT: Duration = Duration::from_secs(6);
 /// The least time between two handovers for usual strain. A link's fault keeps the homes away for as long after it.
 const HOLD: Duration = Duration::from_secs(5);
+/// A host that has left for its strain stays away so long, unless its partner fares worse. Without leads it looks sound.
+const STAY: Duration = Duration::from_secs(120);
 /// The waits double with each departure, up to so many times, until there has been none for [`LASTING`].
 const MOST_DOUBLINGS: u32 = 6;
 const LASTING: Duration = Duration::from_secs(600);
@@ -48,6 +53,8 @@ const LASTING: Duration = Duration::from_secs(600);
 pub enum Reason {
     /// By how much the host's cells are late.
     Strain { late_us: u32 },
+    /// Its nodes have to rest.
+    Full,
     /// The link to this host.
     Link { host: u32 },
 }
@@ -73,8 +80,9 @@ pub struct Steward {
 /// How things stand between a host and one partner.
 #[derive(Default)]
 struct Standing {
-    /// Whether this host is the more strained, by enough to keep its homes away.
-    is_worse: bool,
+    /// Whether this host has left for its strain, and still keeps its homes away.
+    is_relieved: bool,
+    worse_since: Option<Duration>,
     gross_since: Option<Duration>,
     /// For each host whose link has a fault that the partner avoids: when that was first and last seen.
     faults: BTreeMap<u32, (Duration, Duration)>,
@@ -103,6 +111,7 @@ impl Steward {
     /// An operator gives this host leads. For ten minutes, only a gross strain or a link's fault takes them away again.
     pub fn trust(&mut self) {
         self.trusted_until = self.now + LASTING;
+        self.partners.values_mut().for_each(|it| it.1.is_relieved = false);
     }
 
     /// Once in a [`PERIOD`], with the reports of all the host's media. `health` is called only if leads may move.
@@ -121,7 +130,7 @@ impl Steward {
             standing.observe(&look);
             let is_trusted = self.now < self.trusted_until;
             orders.extend(standing.leave(&look, is_trusted, instances, &mut health));
-            let is_away = standing.is_worse && !is_trusted || standing.left_for.is_some();
+            let is_away = standing.is_relieved || standing.left_for.is_some();
             if core::mem::replace(&mut standing.is_away, is_away) != is_away {
                 let homes = instances.iter().map(|it| it.node).filter(|it| !it.is_standby());
                 orders.push(Order::KeepAway { homes: homes.collect(), is_away });
@@ -143,6 +152,10 @@ impl Look<'_> {
         Some([self.view.own, self.view.peers.get(&self.partner)?.strain?])
     }
 
+    fn excess(&self) -> Option<Excess> {
+        self.strains().and_then(|[own, other]| own.excess_over(other))
+    }
+
     /// Whether the group would meet a fault on the partner that it does not have here.
     fn would_hold_up(&self, group: &Group) -> bool {
         let Self { view, partner, .. } = self;
@@ -155,21 +168,16 @@ impl Look<'_> {
     }
 }
 
-fn is_usually_worse([own, other]: [Strain; 2]) -> bool {
-    own.usual_us > 2 * other.usual_us + Strain::NOTABLE_US
-        && (!other.is_gross() || other.recent_us < own.recent_us)
-}
-
 impl Standing {
     fn observe(&mut self, look @ &Look { now, view, partner, .. }: &Look) {
-        let strains = look.strains();
-        let is_gross = strains.is_some_and(|[own, it]| own.is_grossly_over(it));
-        self.gross_since = is_gross.then(|| self.gross_since.unwrap_or(now));
-        if let Some([own, other]) = strains {
-            let is_still_worse = own.usual_us > other.usual_us + Strain::NOTABLE_US / 2;
-            self.is_worse = is_usually_worse([own, other])
-                || self.is_gross(now)
-                || self.is_worse && is_still_worse;
+        let excess = look.excess();
+        let since = |last: Option<Duration>, holds: bool| holds.then(|| last.unwrap_or(now));
+        self.gross_since = since(self.gross_since, excess == Some(Excess::Gross));
+        self.worse_since = since(self.worse_since, excess.is_some());
+        if let Some([own, other]) = look.strains() {
+            let has_stayed = self.has_waited(now, STAY) && !own.is_strained() && own.room() > 0;
+            let must_help = other.excess_over(own).is_some() && own.room() > 0;
+            self.is_relieved &= !(has_stayed || must_help && self.has_waited(now, HOLD));
         }
         self.faults.retain(|_, it| now < it.1 + BREAK);
         for &host in view.faults.keys().filter(|&&it| view.is_avoided(it, partner)) {
@@ -182,8 +190,15 @@ impl Standing {
         }
     }
 
-    fn is_gross(&self, now: Duration) -> bool {
-        self.gross_since.is_some_and(|it| now >= it + TURN)
+    /// The excess that is reason enough by now.
+    fn due_excess(&self, look @ &Look { now, .. }: &Look, is_trusted: bool) -> Option<Excess> {
+        let has_lasted = |since: Option<Duration>, wait| since.is_some_and(|it| now >= it + wait);
+        let is_free = !is_trusted && self.has_waited(now, HOLD);
+        look.excess().filter(|excess| match excess {
+            Excess::Gross => has_lasted(self.gross_since, TURN),
+            Excess::Late => is_free,
+            Excess::Full => is_free && has_lasted(self.worse_since, RESTING),
+        })
     }
 
     fn has_waited(&self, now: Duration, wait: Duration) -> bool {
@@ -196,7 +211,11 @@ impl Standing {
     fn due_faults(&self, &Look { now, view, host, partner }: &Look) -> BTreeMap<u32, Duration> {
         let due = self.faults.iter().filter(|(_, it)| it.1 == now).filter_map(|(&other, it)| {
             let is_just_silent = JUST_SILENT.contains(&view.faults.get(&other)?.overdue_ms);
-            let wait = match (is_just_silent, host > other) {
+            // A strained host's stalls look like faults of its links, and would come with the leads.
+            let hosts = [other, partner].map(|it| view.peers.get(&it).and_then(|it| it.strain));
+            let strains = || hosts.into_iter().flatten().chain([view.own]);
+            let wait = match (is_just_silent && !strains().any(Strain::is_strained), host > other) {
+                _ if strains().any(|it| it.is_full) => RESTING,
                 (true, is_first) if is_first || other != partner => PERIOD / 2,
                 (true, _) | (false, true) => TURN,
                 (false, false) => 2 * TURN,
@@ -214,13 +233,8 @@ impl Standing {
         health: &mut impl FnMut(NodeId) -> Option<Health>,
     ) -> Option<Order> {
         self.has_waited(now, TURN).then_some(())?;
-        let is_usual = !is_trusted && look.strains().is_some_and(is_usually_worse);
-        let late_us = match self.is_gross(now) {
-            true => Some(view.own.recent_us),
-            false => (is_usual && self.has_waited(now, HOLD)).then_some(view.own.usual_us),
-        };
-        let faults = self.due_faults(look);
-        if late_us.is_none() && faults.is_empty() {
+        let (excess, faults) = (self.due_excess(look, is_trusted), self.due_faults(look));
+        if excess.is_none() && faults.is_empty() {
             return None;
         }
         let is_last_resort = faults.values().any(|&it| it >= LAST_RESORT);
@@ -233,21 +247,32 @@ impl Standing {
                 !other.lacks_more && !other.is_away && (is_last_resort || !other.is_faulty);
             (summary.running && summary.hold.is_none() && is_fit).then_some((it, other.moved))
         });
-        let group = Group(leaders.collect(), elsewhere);
+        let mut group = Group(leaders.collect(), elsewhere);
+        let is_for_link = group.is_held_up_by(|it| faults.contains_key(&it));
+        // Only a fault that more work cannot cause is worth filling the partner. Its own leads return first.
+        if !is_for_link && (excess? != Excess::Gross || view.own.is_full) {
+            group.0.sort_by_key(|it| !it.0.node.is_standby());
+            group.0.truncate(look.strains()?[1].room());
+        }
         if group.0.is_empty() || look.would_hold_up(&group) {
             return None;
         }
-        let reason = if group.is_held_up_by(|it| faults.contains_key(&it)) {
+        // Leads that follow others, or that an election has brought back, are no new departure.
+        let is_straggler = !is_for_link && self.is_relieved;
+        let reason = if is_for_link {
             let is_enough = |&host: &u32| group.is_held_up_by(|it| it == host);
             let hosts = faults.keys().copied();
             let host = hosts.clone().find(is_enough).or(hosts.min())?;
             self.left_for = Some((host, now));
             Reason::Link { host }
         } else {
-            Reason::Strain { late_us: late_us? }
+            self.is_relieved = true;
+            match excess? {
+                Excess::Gross => Reason::Strain { late_us: view.own.recent_us },
+                Excess::Late => Reason::Strain { late_us: view.own.usual_us },
+                Excess::Full => Reason::Full,
+            }
         };
-        // Leads that an election has brought back to a host that is still away are no new departure.
-        let is_straggler = self.is_away && self.left_for.is_none() && !self.is_gross(now);
         self.departures += u32::from(!is_straggler);
         self.left_at = Some(now);
         Some(Order::Leave {

@@ -11,9 +11,9 @@ pub struct Paired {
     pub node: NodeId,
     pub controller: u32,
     /// The hosts of its recorders.
-    recorders: Vec<u32>,
+    pub(super) recorders: Vec<u32>,
     /// Each neighbour with the hosts of its home and its standby. Those with standbys come first, as in [`Moved`].
-    neighbours: Vec<(u32, [u32; 2])>,
+    pub(super) neighbours: Vec<(u32, [u32; 2])>,
 }
 
 #[cfg(test)]

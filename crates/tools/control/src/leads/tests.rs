@@ -73,3 +73,53 @@ fn a_leader_follows_a_neighbour_that_has_gone_across_a_cut_unannounced() {
     let (leaders, reason) = (vec![NodeId::Controller(0)], Reason::Link { host: 1 });
     assert_eq!(order, Some(Order::Leave { leaders, partner: 1, reason }));
 }
+
+/// When host 0 has how many of its ten leaders resign in 20 s, and whether its homes are away after five minutes.
+/// It has the `later` strain from then on.
+fn relief([own, later]: [Strain; 2], partners: Strain) -> (Vec<(u64, usize)>, bool) {
+    let paired = |it| Paired { node: NodeId::Controller(it), ..Paired::beside(2) };
+    let (mut standing, instances) = (Standing::default(), Vec::from_iter((0..10).map(paired)));
+    let (mut view, mut gone, mut moves) = (View::default(), Vec::new(), Vec::new());
+    view.peers.entry(1).or_default().strain = Some(partners);
+    for second in 0..300 {
+        view.own = if second < 20 { own } else { later };
+        let look = Look { now: Duration::from_secs(second), view: &view, host: 0, partner: 1 };
+        standing.observe(&look);
+        let mut health = |node| {
+            let summary = Summary { running: !gone.contains(&node), ..Summary::default() };
+            Some(Health { summary, ..Health::default() })
+        };
+        if let Some(Order::Leave { leaders, .. }) =
+            standing.leave(&look, false, &instances, &mut health)
+        {
+            moves.push((second, leaders.len()));
+            gone.extend(leaders);
+        }
+    }
+    (moves, standing.is_relieved)
+}
+
+const CALM: Strain = Strain { recent_us: 0, usual_us: 0, is_full: false, spare: 50 };
+const FULL: Strain = Strain { is_full: true, spare: 0, ..CALM };
+
+#[test]
+fn no_more_leads_move_than_the_partner_has_room_for_unless_a_host_is_grossly_late_with_time_to_spare()
+ {
+    let (late, gross) = (Strain { usual_us: 4_000, ..CALM }, Strain { recent_us: 40_000, ..CALM });
+    let moves = |own, spare| relief([own, CALM], Strain { spare, ..CALM }).0;
+    assert_eq!(moves(FULL, 50), [(4, 10)]);
+    assert_eq!(moves(FULL, 24), [(4, 4), (9, 4), (14, 2)]);
+    assert_eq!(moves(late, 30), [(0, 6), (5, 4)]);
+    assert_eq!(moves(gross, 0), [(1, 10)]);
+    for own in [FULL, late, Strain { is_full: true, ..gross }] {
+        assert_eq!(moves(own, 10), []);
+    }
+    assert_eq!(moves(Strain { usual_us: 2_500, ..CALM }, 50), []);
+    assert_eq!(relief([gross, CALM], FULL).0, []);
+}
+
+#[test]
+fn homes_return_to_a_relieved_host_only_once_it_is_calm_and_has_room() {
+    let later = [CALM, Strain { spare: 5, ..CALM }, Strain { usual_us: 1_500, ..CALM }];
+    assert_eq!(later.map(|it| relief([FULL, it], CALM).1), [false, true, true]);
+}

@@ -32,7 +32,7 @@ pub enum Notice {
     Settled { attempt: Attempt, tick: Option<u64> },
     /// `revoke` has told the host of this.
     Revoked(net::Badge),
-    /// The host has had so many leaders resign, since its cells were so late or its link to that host had a fault.
+    /// The host has had so many leaders resign, since its cells were so late, its link to that host had a fault, or else it was full.
     Left { to: String, leads: u32, late_ms: Option<u32>, link: Option<String> },
     /// A recorder here serves in this era, whose reason arose in its zone.
     EraOpened { era: [u64; 2], why: String },

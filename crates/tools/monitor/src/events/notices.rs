@@ -57,9 +57,10 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
             Event { signals: inputs.clone(), ..new("overflow", text) }
         }
         Notice::Left { to, leads, late_ms, link } => {
-            let why = match link {
-                Some(other) => format!("its link to host {other} was late, lossy or cut"),
-                None => format!("its cells were {} ms late", late_ms.unwrap_or(0)),
+            let why = match (link, late_ms) {
+                (Some(other), _) => format!("its link to host {other} was late, lossy or cut"),
+                (None, Some(ms)) => format!("its cells were {ms} ms late"),
+                (None, None) => "its processor was full".into(),
             };
             let leads = trace::counted(*leads as usize, "lead");
             let text = format!("host {host} gave up {leads} to host {to}, since {why}");

@@ -88,7 +88,8 @@ impl Survey {
             };
             // Its host would hand the lead straight back. A home that is left is kept away, so a standby's cannot.
             let would_bounce = || {
-                strains(host).is_grossly_over(strains(leaders_host))
+                strains(host).excess_over(strains(leaders_host))
+                    == Some(node::medium::Excess::Gross)
                     || has_fault(segment, leaders_segment)
                     || neighbours.get(&leader).is_some_and(|it| it.iter().any(lags))
             };
