@@ -119,6 +119,8 @@ pub struct Site {
     pub nodes: Vec<Vec<NodeId>>,
     /// Stewards look only while a [`Field`] runs the site.
     pub departures: Vec<Departure>,
+    /// When each leader was replaced that lived, and had not resigned.
+    pub depositions_ns: Vec<u64>,
     posts: BTreeMap<usize, stewards::Post>,
     is_on: Vec<bool>,
     machines: Rc<RefCell<Machines>>,
@@ -186,7 +188,7 @@ impl Site {
             let own = stations.iter().filter(|it| it.host == host);
             let panels = own.map(|it| Panel::open(&it.config)).collect::<Result<_, _>>()?;
             posts.extend(
-                Steward::new(share).map(|steward| (host, stewards::Post { steward, panels })),
+                Steward::new(share).map(|steward| (host, stewards::Post { steward, panels, leaders: [].into() })),
             );
         }
         let network = Network {
@@ -219,6 +221,7 @@ impl Site {
             planned,
             nodes,
             departures: Vec::new(),
+            depositions_ns: Vec::new(),
             posts,
             is_on,
             machines,

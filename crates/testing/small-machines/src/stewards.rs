@@ -3,6 +3,9 @@
 use crate::Site;
 use control::leads::{Order, PERIOD, Reason, Steward};
 use node::medium::Panel;
+use port::NodeId;
+use quorum::WriterPhase;
+use std::collections::BTreeSet;
 
 /// Leaders of one host that have been told to resign.
 #[derive(Clone, Copy, Debug)]
@@ -16,19 +19,29 @@ pub struct Departure {
 pub(crate) struct Post {
     pub steward: Steward,
     pub panels: Vec<Panel>,
+    /// At the last look.
+    pub leaders: BTreeSet<NodeId>,
 }
 
 impl Site {
     /// Gives those stewards their look whose turn has come in the last `step_ns`.
     pub(crate) fn look_after_leads(&mut self, step_ns: u64) {
         let (at_ns, period_ns) = (self.cluster.now_ns(), PERIOD.as_nanos() as u64);
-        for (&host, Post { steward, panels }) in &mut self.posts {
+        for (&host, Post { steward, panels, leaders }) in &mut self.posts {
             if !self.is_on[host] || (at_ns + 7 * step_ns * host as u64) % period_ns >= step_ns {
                 continue;
             }
             let media = Vec::from_iter(panels.iter().map(Panel::report));
             let is_strained = media.iter().any(|it| it.strain.is_strained());
             self.nodes[host].iter().for_each(|&it| self.cluster.mark_strained(it, is_strained));
+            for &node in self.nodes[host].iter().filter(|it| it.controller().is_some()) {
+                let Some(writer) = self.cluster.writer(node) else { continue };
+                if writer.phase() == WriterPhase::Running {
+                    leaders.insert(node);
+                } else if leaders.remove(&node) && writer.stands_by() && !writer.has_resigned() {
+                    self.depositions_ns.push(at_ns);
+                }
+            }
             for order in steward.look(&media, |node| self.cluster.health_of(node)) {
                 match order {
                     Order::Leave { leaders, reason, .. } => {

@@ -57,6 +57,8 @@ pub(super) enum Expecting {
     Beat,
     /// The same on a host that has said that it is strained, and so may rest or stall.
     Rest,
+    /// Its next trigger, but its successor's host is strained or has been left.
+    Indispensable,
     /// A round trip.
     Answer,
     /// A round trip and its replay, or else there is reason to wait as long as for those.
@@ -109,6 +111,17 @@ impl Detector {
     pub fn hear_other(&mut self, hosts: &mut Hosts) {
         self.heard_at = hosts.now();
         hosts.hear_other(self.hosts[0]);
+    }
+
+    /// The first beat of a leader that has replaced the other instance.
+    pub fn hear_guest(&self, hosts: &mut Hosts) {
+        hosts.note_guest(self.hosts[0]);
+    }
+
+    /// Whether the leader's host is small, and has just taken leads. Its past beats then say little.
+    #[inline]
+    pub fn is_settling(&self, hosts: &Hosts) -> bool {
+        self.route_wait > BLUR && hosts.is_settling(self.hosts[0])
     }
 
     /// The other instance, which was deposed for its silence, has not died.
@@ -174,6 +187,7 @@ impl Detector {
         let (patience, head_start) = match expecting {
             Expecting::Beat => (self.gap + allowance, early),
             Expecting::Rest => (self.gap + FOR_STRAIN, FOR_STRAIN / 3),
+            Expecting::Indispensable => (self.gap + MOST_FOR_STALLS.min(2 * allowance), early),
             Expecting::Answer => (self.gap + allowance.max(self.cap()).max(2 * step), early),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
             Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),

@@ -30,7 +30,7 @@ use super::hosts::Hosts;
 use crate::beat::Beat;
 use crate::epoch::{Epoch, Instance, Starts};
 use crate::frames::{Control, Holding, Run, decode};
-use crate::note::Note;
+use crate::note::{Note, Timing};
 use crate::wiring::Link;
 use core::time::Duration;
 use port::Port;
@@ -70,6 +70,8 @@ pub(super) struct Election {
     winner: Epoch,
     /// The epoch of a leader that was deposed for its silence, and has not been heard since.
     deposed: Option<Epoch>,
+    /// Whether the leader has replaced the other instance, and has yet to beat.
+    is_new: bool,
 }
 
 /// Asks the other instance for a sign of life.
@@ -118,6 +120,7 @@ impl Election {
             has_had_echo: false,
             winner: Epoch::default(),
             deposed: None,
+            is_new: false,
         }
     }
 
@@ -145,6 +148,7 @@ impl Election {
             let is_for_era = is_for_era && !without!(EraDeposesNobody);
             let was_silent = !matches!(self.beat, Beat::Resign(_)) && !is_for_era;
             self.detector.change_leader(was_silent);
+            self.is_new = !is_for_era;
             self.deposed = (was_silent && self.outdone.is_zero()).then_some(self.promised);
         } else if promised.nonce != self.promised.nonce && !is_for_era {
             self.detector.reboot();
@@ -185,6 +189,9 @@ impl Election {
     pub fn hear_run(&mut self, &Run { epoch, beat, .. }: &Run, hosts: &mut Hosts) -> bool {
         if epoch != self.promised {
             return false;
+        }
+        if core::mem::take(&mut self.is_new) {
+            self.detector.hear_guest(hosts);
         }
         match (core::mem::replace(&mut self.beat, beat), beat) {
             (last, _) if last == beat => return false,
@@ -263,22 +270,25 @@ impl Election {
         let is_outdone = others.outdoes(&own);
         self.outdone = if is_outdone { self.outdone + hosts.step() } else { Duration::ZERO };
         self.is_silent = !matches!(self.beat, Beat::Resign(_));
+        let may_stall = own.is_strained || self.detector.is_settling(hosts);
+        let is_unwelcome = others.is_strained || others.timing == Timing::Away;
         let expecting = match self.beat {
             Beat::Resign(_) if !self.alert.is_raised || self.alert.answered < PREPARATION => {
                 return Verdict::Overdue;
             }
             Beat::Resign(_) => return Verdict::Gone,
             Beat::Replaying(_) if !self.detector.is_crash_looping() => Expecting::Replay,
-            _ if own.is_strained && !self.detector.is_crash_looping() => Expecting::Rest,
+            _ if may_stall && !self.detector.is_crash_looping() => Expecting::Rest,
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
             Beat::None | Beat::Replaying(_) => Expecting::Start,
+            Beat::Count(_) if is_unwelcome => Expecting::Indispensable,
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,
         };
         // On a strained host, a driver or a neighbour that seems to be missing is mostly just late.
         let doubt =
-            if own.is_strained || others.is_strained { Expecting::Rest } else { Expecting::Beat };
+            if may_stall || others.is_strained { Expecting::Rest } else { Expecting::Beat };
         let by_notes = self.detector.judge(hosts, self.outdone, doubt);
         let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;

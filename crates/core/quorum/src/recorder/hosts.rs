@@ -17,6 +17,8 @@ const SLOWEST_STEP: Duration = Duration::from_millis(100);
 const MEMORY: Duration = Duration::from_secs(10);
 /// The first seconds of a plan, in which every machine starts and ends all its processes.
 const CHANGE: Duration = Duration::from_secs(4);
+/// For so long after it has taken a lead, a host replays and finds out what its guests cost.
+const SETTLING: Duration = Duration::from_secs(5);
 /// A lamp does not outlast a longer stall, so a takeover is then worth its cost.
 const LONGEST_STALL: Duration = Duration::from_millis(300);
 
@@ -39,6 +41,7 @@ struct Host {
     recent: Lateness,
     earlier: Lateness,
     span: Duration,
+    settles_until: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +66,15 @@ impl Hosts {
         for host in &mut self.hosts {
             (host.earlier.of_a_leader, host.span) = (excess, MEMORY - CHANGE);
         }
+    }
+
+    pub fn note_guest(&mut self, host: usize) {
+        self.hosts[host].settles_until = self.now + SETTLING;
+    }
+
+    #[inline]
+    pub fn is_settling(&self, host: usize) -> bool {
+        self.now < self.hosts[host].settles_until
     }
 
     /// The observer looks again.

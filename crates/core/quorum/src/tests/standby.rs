@@ -270,6 +270,33 @@ fn each_instance_gets_the_others_note_also_from_an_idle_log_with_two_recorders()
 }
 
 #[test]
+fn a_strained_leader_may_rest_and_a_lack_on_either_side_of_a_strain_must_last() {
+    for strained in [HOME, STANDBY] {
+        let mut zone = running();
+        let say = |zone: &mut Zone, home_lacks| {
+            for (writer, inputs) in [(HOME, home_lacks), (STANDBY, 0)] {
+                let (lacks, is_strained) = (crate::Lacks { inputs, lamps: 0 }, writer == strained);
+                let note = Note { lacks, is_strained, ..Note::default() };
+                zone.controllers[writer].as_mut().unwrap().writer.set_note(note);
+            }
+        };
+        for lacks in [1, 0] {
+            say(&mut zone, lacks);
+            zone.run(15);
+        }
+        if strained == HOME {
+            let resting = zone.controllers[HOME].take();
+            zone.run(15);
+            zone.controllers[HOME] = resting;
+            zone.run(5);
+        }
+        assert_eq!(events(&zone, STANDBY), []);
+        say(&mut zone, 1);
+        assert!(zone.run_until(100, |zone| leads(zone, STANDBY)) <= 30);
+    }
+}
+
+#[test]
 fn a_leader_gives_way_only_to_an_instance_that_lacks_fewer_inputs() {
     let mut zone = running();
     for (home, standby) in [(0, 3), (3, 3)] {
