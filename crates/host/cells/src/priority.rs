@@ -33,15 +33,28 @@ impl Rank {
 ///
 /// It does nothing on a large machine, which has a free core for each thread that wakes, or in a process whose
 /// niceness was raised. A refusal by the kernel only costs time.
-#[allow(unsafe_code)]
 pub fn raise(rank: Rank) {
+    try_raise(rank);
+}
+
+/// Whether the kernel would refuse the highest rank.
+pub fn is_refused() -> bool {
+    std::thread::Builder::new()
+        .spawn(|| try_raise(Rank::Medium))
+        .is_ok_and(|it| matches!(it.join(), Ok(false)))
+}
+
+#[allow(unsafe_code)]
+fn try_raise(rank: Rank) -> bool {
     let is_nice = rustix::process::getpriority_process(None).is_ok_and(|it| it > 0);
     if crate::ration::is_small_machine() && !is_nice {
         let param = libc::sched_param { sched_priority: rank as libc::c_int };
         let policy = if rank == Rank::Ordinary { libc::SCHED_OTHER } else { libc::SCHED_RR };
         // SAFETY: the call only reads `param`.
-        unsafe { libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &param) };
+        return unsafe { libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &param) }
+            == 0;
     }
+    true
 }
 
 /// Has a process wait for its turn when it wakes, instead of interrupting another, and gives it this niceness.

@@ -206,7 +206,9 @@ fn measure(
     let departures = site.departures.iter().filter(|it| span.contains(&it.at_ns));
     let (count, leads) = (departures.clone().count(), departures.map(|it| it.leads).sum::<usize>());
     let deposed = site.depositions_ns.iter().filter(|it| span.contains(it)).count();
-    println!("    {count} times a host gave up leads, {leads} in all; {deposed} leaders were deposed");
+    println!(
+        "    {count} times a host gave up leads, {leads} in all; {deposed} leaders were deposed"
+    );
     Ok((figures, rates.into_iter().map(|it| it.1).collect()))
 }
 

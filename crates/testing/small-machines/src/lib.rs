@@ -188,7 +188,8 @@ impl Site {
             let own = stations.iter().filter(|it| it.host == host);
             let panels = own.map(|it| Panel::open(&it.config)).collect::<Result<_, _>>()?;
             posts.extend(
-                Steward::new(share).map(|steward| (host, stewards::Post { steward, panels, leaders: [].into() })),
+                Steward::new(share)
+                    .map(|steward| (host, stewards::Post { steward, panels, leaders: [].into() })),
             );
         }
         let network = Network {

@@ -30,6 +30,7 @@ mod quota;
 mod reports;
 mod routes;
 pub mod seconder;
+mod shortcomings;
 pub mod spawn;
 mod storage;
 pub mod upgrade;
@@ -124,6 +125,9 @@ impl Launch {
     /// The same, at most once in a process, which an upgrade may just have replaced.
     pub fn first(bundle: HostBundle) -> Self {
         let bequest = Bequest::find(&bundle);
+        if !bundle.is_local() {
+            shortcomings::tell(bundle.share.peers().filter(|it| it.next_hop.is_some()).count());
+        }
         Self {
             origin: bequest.origin(),
             wired: bequest.wired(&bundle),

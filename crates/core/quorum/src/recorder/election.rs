@@ -287,8 +287,7 @@ impl Election {
             Beat::Waiting(_) => Expecting::Answer,
         };
         // On a strained host, a driver or a neighbour that seems to be missing is mostly just late.
-        let doubt =
-            if may_stall || others.is_strained { Expecting::Rest } else { Expecting::Beat };
+        let doubt = if may_stall || others.is_strained { Expecting::Rest } else { Expecting::Beat };
         let by_notes = self.detector.judge(hosts, self.outdone, doubt);
         let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;
