@@ -29,13 +29,13 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// For ports that take `port_bytes` if every cell is filled.
-    pub fn create(port_bytes: u64) -> io::Result<Self> {
-        let dir = draft(port_bytes)?;
+    /// For ports that take `port_bytes` if every cell is filled, on the host with this `data` directory.
+    pub fn create(port_bytes: u64, data: &Path) -> io::Result<Self> {
+        let dir = draft(port_bytes, data)?;
         let lock = File::open(dir.path())?;
         lock.lock()?;
         File::create(dir.path().join(OWNED))?;
-        dir.path().parent().map(sweep);
+        [Path::new(SHARED_MEMORY), data].into_iter().for_each(sweep);
         let cleaner = spawn::cleaner(dir.path())?;
         Ok(Self { cleaner, path: dir.keep(), _lock: lock, inventory: Default::default() })
     }
@@ -82,8 +82,8 @@ pub fn node_file(ports: &Path, node: &str) -> PathBuf {
 }
 
 /// A store to a mapped page for which a tmpfs has no room raises SIGBUS, so one that could not
-/// hold the filled ports is passed over.
-fn draft(port_bytes: u64) -> io::Result<TempDir> {
+/// hold the filled ports is passed over. Every driver can see `data`, but not a service's private temporary directory.
+fn draft(port_bytes: u64, data: &Path) -> io::Result<TempDir> {
     let mut builder = tempfile::Builder::new();
     builder.prefix(PREFIX).permissions(Permissions::from_mode(0o700));
     let free = rustix::fs::statvfs(SHARED_MEMORY).map_or(0, |it| it.f_bavail * it.f_frsize);
@@ -93,7 +93,7 @@ fn draft(port_bytes: u64) -> io::Result<TempDir> {
     {
         return Ok(dir);
     }
-    let dir = builder.tempdir()?;
+    let dir = builder.tempdir_in(data)?;
     tracing::warn!(
         "note: {SHARED_MEMORY} cannot take {} MiB, so the ports are in {}, which may lower the rate",
         wanted >> 20,
@@ -144,8 +144,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ports_that_shared_memory_has_no_room_for_go_to_the_temporary_directory() {
-        let dir = draft(1 << 60).unwrap();
-        assert_eq!(dir.path().parent(), Some(&*std::env::temp_dir()));
+    fn ports_that_shared_memory_has_no_room_for_go_where_drivers_look_already() {
+        let data = tempfile::tempdir().unwrap();
+        assert_eq!(draft(1 << 60, data.path()).unwrap().path().parent(), Some(data.path()));
     }
 }

@@ -57,8 +57,8 @@ impl NodeFiles {
     /// Gives every node its file and its port, in a new directory.
     pub fn new(bundle: &HostBundle) -> Result<Self> {
         crate::linker::ensure(bundle)?;
-        let mut memory =
-            Memory::create(bundle.port_bytes()).context("cannot make a directory for the ports")?;
+        let mut memory = Memory::create(bundle.port_bytes(), &bundle.data)
+            .context("cannot make a directory for the ports")?;
         let written = bundle.nodes(memory.path()).map(|(node, id, config)| {
             write(&memory.node_file(&node.name), &config.bytes()).map(|()| (node, id, config))
         });
