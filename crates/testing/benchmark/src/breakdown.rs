@@ -124,13 +124,15 @@ impl<'a> Breakdown<'a> {
     fn figures(&self, calm: &Range<u64>) -> Vec<(&'static str, Figure<'_>)> {
         let of_cores = |part: fn(&Cpu) -> u64| -> Figure { Box::new(move |_, it| share(it, part)) };
         let worst = |probe| -> Figure { Box::new(move |_, it| worst_ms(it, probe) as f64) };
-        let of_roles = |roles: &'static [&str]| -> Figure {
-            let calm = calm.clone();
+        let used = crate::record::use_per_ms(self.entries, calm, |it| &it.cpu_ms);
+        let of_roles = |roles: &[&str]| -> Figure {
+            let mut cores = HashMap::<_, f64>::new();
+            for (host, _, share) in used.iter().filter(|it| roles.contains(&it.1.as_str())) {
+                *cores.entry(self.machine_of[host]).or_default() += share;
+            }
             Box::new(move |machine, samples| {
-                let cores = samples.iter().map(|it| it.cpu.all_ms()).sum::<u64>() as f64
-                    / 1e3
-                    / samples.len() as f64;
-                100.0 * self.cores_of(machine, roles, &calm) / cores
+                100.0 * 1e3 * cores.get(machine).unwrap_or(&0.0)
+                    / mean(samples, |it| it.cpu.all_ms())
             })
         };
         vec![
@@ -153,19 +155,6 @@ impl<'a> Breakdown<'a> {
             ("bare fsync's worst time, ms", worst(Probe::Fsync)),
             ("bare datagrams' worst delay, ms", worst(Probe::Network)),
         ]
-    }
-
-    /// How many cores the processes of these roles kept busy on a machine.
-    fn cores_of(&self, machine: &str, roles: &[&str], seconds: &Range<u64>) -> f64 {
-        let mut hosts = HashMap::<_, [u64; 2]>::new();
-        for (host, usage) in crate::record::usages(self.entries, seconds)
-            .filter(|it| self.machine_of[it.0] == machine)
-        {
-            let [cpu_ms, span_ms] = hosts.entry(host).or_default();
-            *cpu_ms += roles.iter().filter_map(|it| usage.cpu_ms.get(*it)).sum::<u64>();
-            *span_ms += usage.ms;
-        }
-        hosts.values().map(|&[cpu_ms, span_ms]| cpu_ms as f64 / span_ms as f64).sum()
     }
 
     /// All streams wait for whichever machine is late, so each second's lost ticks are booked to its worst probe.

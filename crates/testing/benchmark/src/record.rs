@@ -287,14 +287,24 @@ macro_rules! select {
 }
 pub(crate) use select;
 
-/// Each host's samples that lie wholly within these seconds.
-pub fn usages<'a>(
+/// How much of each `amount` each host used in a millisecond, by its samples that lie wholly within these seconds.
+pub fn use_per_ms<'a, K: Ord>(
     entries: &'a [Entry],
     seconds: &Range<u64>,
-) -> impl Iterator<Item = (&'a str, &'a Usage)> {
-    let all = select!(entries, Entry::Usage { host, time, usage } => (host.as_str(), *time, usage));
-    all.filter(|&(_, time, usage)| {
-        (time - usage.ms) / 1_000 >= seconds.start && time / 1_000 < seconds.end
-    })
-    .map(|it| (it.0, it.2))
+    amounts: impl Fn(&'a Usage) -> &'a BTreeMap<K, u64>,
+) -> Vec<(&'a str, &'a K, f64)> {
+    let mut hosts = BTreeMap::<&str, (u64, BTreeMap<&K, u64>)>::new();
+    for (host, time, usage) in
+        select!(entries, Entry::Usage { host, time, usage } => (host, *time, usage))
+    {
+        if (time - usage.ms) / 1_000 >= seconds.start && time / 1_000 < seconds.end {
+            let (span_ms, totals) = hosts.entry(host).or_default();
+            *span_ms += usage.ms;
+            amounts(usage).iter().for_each(|(key, it)| *totals.entry(key).or_default() += it);
+        }
+    }
+    let rates = hosts.into_iter().flat_map(|(host, (span_ms, totals))| {
+        totals.into_iter().map(move |(key, total)| (host, key, total as f64 / span_ms as f64))
+    });
+    rates.collect()
 }

@@ -231,16 +231,8 @@ impl Report<'_> {
     }
 
     fn print_costs(&self, calm: &Range<u64>) {
-        let samples = Vec::from_iter(record::usages(self.entries, calm));
-        let spans = totals(samples.iter().map(|(host, it)| (*host, it.ms as f64)));
-        let cores = samples.iter().flat_map(|&(host, usage)| {
-            let span = spans[host];
-            usage.cpu_ms.iter().map(move |(role, &ms)| (host, role, ms as f64 / span))
-        });
-        let bytes_a_ms = samples.iter().flat_map(|&(host, usage)| {
-            let span = spans[host];
-            usage.written_bytes.iter().map(move |(pid, &bytes)| ((host, pid), bytes as f64 / span))
-        });
+        let cores = record::use_per_ms(self.entries, calm, |it| &it.cpu_ms).into_iter();
+        let bytes_a_ms = record::use_per_ms(self.entries, calm, |it| &it.written_bytes);
         if let Some((host, most)) = greatest(totals(cores.clone().map(|it| (it.0, it.2)))) {
             let rates = self.rates(calm);
             let mean_hz = rates.iter().map(|it| it.0).sum::<f64>() / rates.len() as f64;
@@ -251,7 +243,7 @@ impl Report<'_> {
             println!("CPU a controller-tick: {:.1} us ({roles})", us(all));
             println!("cores: {all:.2} in all, {most:.2} at {host}");
         }
-        if let Some(((host, _), most)) = greatest(totals(bytes_a_ms)) {
+        if let Some((host, _, most)) = bytes_a_ms.into_iter().max_by(|a, b| a.2.total_cmp(&b.2)) {
             println!("busiest recorder: {:.0} GB written a day, at {host}", most * 86.4e6 / 1e9);
         }
         for probe in Probe::ALL {
