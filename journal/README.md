@@ -198,6 +198,7 @@ outdated, with the test that keeps its scenario.
 | [replayed-stalls](replayed-stalls.md) | How are the late datagrams of real machines simulated? |
 | [stalls-at-three-sites](stalls-at-three-sites.md) | What did the remedies for stalls gain on real machines, and where does the time go now? |
 | [prices-on-rented-machines](prices-on-rented-machines.md) | What do a datagram, a wake-up and a durable write cost on the rented machines? |
+| [commit-only-changes](commit-only-changes.md) | Why is every tick committed, although few change an input? |
 | [first-savings-on-one-machine](first-savings-on-one-machine.md) | What did the first cuts in CPU and packets gain together? |
 | [unfinished-work](unfinished-work.md) | Which written changes have not landed, and which checks are owed? |
 | [real-machines](real-machines.md) | What broke on 16, 64 and 670 separate machines? |
