@@ -70,6 +70,14 @@ pub fn write_off_holders(
     })
 }
 
+/// Whether both peers of `seat` have written it off together.
+pub fn is_written_off(zone: [Option<Standing>; SEATS], seat: usize) -> bool {
+    let [Some(one), Some(other)] = [1, 2].map(|step| zone[(seat + step) % SEATS]) else {
+        return false;
+    };
+    one.disk.written_off == Some(seat as u8) && one.is_paired_with(&other)
+}
+
 /// The pairs of a zone, given by seat, whose words count together (rule 8).
 pub(crate) fn pairs(zone: [Option<Standing>; SEATS]) -> impl Iterator<Item = [Standing; 2]> {
     let vote = |it: Standing| Vote { starts: it.disk.starts, rank: Rank::default() };

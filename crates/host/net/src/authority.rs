@@ -3,15 +3,11 @@
 use crate::credentials::{Identity, Key, Member, digest, fresh_token, unusable};
 use crate::identity::{ANY_HOST, Holder};
 use crate::operator::Pass;
-use crate::{Badge, Credentials, Error, Grant, Host, Rights};
+use crate::{Badge, Credentials, Error, Grant, Host, Rights, Tenure};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SigningKey};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
-use std::time::SystemTime;
-
-/// The low bits of a serial number are random, and the rest is the time in milliseconds.
-const RANDOM_BITS: u32 = 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Authority {
@@ -87,14 +83,14 @@ impl Authority {
         })
     }
 
-    /// Draws a machine's keys, and fills in the rest of `host` from its name, address and generation.
+    /// Draws a machine's keys, and fills in the rest of `host` from its name, address, generation and any serial number.
     pub fn admit(&self, number: u32, host: &mut Host) -> Result<Credentials, Error> {
         let key = Key::random();
         host.key = key.public();
         if host.generation > 0 {
-            // Any order would be safe. This one lets the later `replace` win.
-            let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            host.serial = now_ms << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
+            if host.serial == 0 {
+                host.serial = Tenure::draw_serial();
+            }
             host.signature = self.sign(&host.statement(number))?;
         }
         let names = vec![Holder::Host(number, host.tenure()).name(), ANY_HOST.into()];

@@ -139,15 +139,18 @@ impl Directory {
             && self.tenure(number).map_or(host.generation > 0, |known| known < host.tenure())
     }
 
-    /// Durably records a replacement, and says whether it was news. A replacement that comes from another
-    /// machine goes through [`crate::Network::learn`].
-    pub fn learn(&self, number: u32, host: &Host) -> io::Result<bool> {
-        let path = self.moves.as_ref().filter(|_| self.is_news(number, host));
-        let Some(path) = path else { return Ok(false) };
+    /// Records replacements in one durable step, and gives the numbers of those that were news. Replacements that come
+    /// from another machine go through [`crate::Network::learn`].
+    pub fn learn(&self, moves: &BTreeMap<u32, Host>) -> io::Result<Vec<u32>> {
+        let mut news = moves.clone();
+        news.retain(|&number, host| self.is_news(number, host));
+        let Some(path) = self.moves.as_ref().filter(|_| !news.is_empty()) else {
+            return Ok(Vec::new());
+        };
         let mut moved = self.moved();
-        moved.insert(number, host.clone());
+        moved.extend(news.clone());
         crate::files::write_private(path, &serde_json::to_vec_pretty(&moved)?)?;
-        Ok(true)
+        Ok(news.into_keys().collect())
     }
 
     fn latest(&self, host: u32, moved: &BTreeMap<u32, Host>) -> Option<Host> {

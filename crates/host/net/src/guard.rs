@@ -45,6 +45,9 @@ pub(crate) const WARRANT: &str = "lockstep-warrant";
 /// The status for a caller whose plan is not the server's.
 pub const OTHER_PLAN: u16 = StatusCode::MISDIRECTED_REQUEST.as_u16();
 
+/// The refusal of a machine whose host `repair` has moved to another machine.
+pub const RELIEVED: &str = "the calling host has been replaced by a spare";
+
 pub(crate) type Refusal = (StatusCode, &'static str);
 
 pub(crate) fn reads<B>(request: &Request<B>) -> bool {
@@ -167,8 +170,9 @@ fn admit_host(
     if directory.retired.contains(&host) {
         return Err((StatusCode::GONE, "the calling host has been retired"));
     }
-    if Some(tenure) < directory.tenure(host) {
-        return Err((StatusCode::GONE, "the calling host has been replaced"));
+    if let Some(later) = directory.tenure(host).filter(|&it| tenure < it) {
+        let replaced = "the calling host has been replaced";
+        return Err((StatusCode::GONE, if later.is_by_repair() { RELIEVED } else { replaced }));
     }
     let is_own = credentials.member.as_ref().is_some_and(|own| own.host == host);
     if path.starts_with(FOR_ANY_HOST) || path == revocations::ROUTE {

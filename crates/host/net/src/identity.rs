@@ -2,6 +2,11 @@
 
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
+use std::time::SystemTime;
+
+/// The low bits of a serial number are random, and the rest is the time in milliseconds.
+const RANDOM_BITS: u32 = 20;
 
 /// The name that every host's certificate has too. It names no address, so that hosts can move.
 pub(crate) const ANY_HOST: &str = "lockstep";
@@ -10,13 +15,46 @@ const OPERATOR: &str = ".operator.lockstep";
 const READER: &str = "reader.lockstep";
 
 /// Which machine is a host. The greater replaces the lesser for good, and no two are equal.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tenure {
     pub generation: u32,
     /// Tells apart two bundles of one generation, which two copies of the authority can make.
     pub serial: u64,
+}
+
+impl Tenure {
+    /// The bit of the serial number that `repair` sets. It has no part in which tenure is later.
+    pub const BY_REPAIR: u64 = 1 << 63;
+
+    /// Whether `repair` has given the host this machine. The machine before it is then only *relieved*: it may come back
+    /// as another host.
+    pub fn is_by_repair(self) -> bool {
+        self.serial & Self::BY_REPAIR != 0
+    }
+
+    /// A serial number that is greater than those of earlier times. Any order would be safe. This one lets the later
+    /// `replace` win.
+    pub fn draw_serial() -> u64 {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        (now_ms << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS)) & !Self::BY_REPAIR
+    }
+
+    /// Orders the tenures of all hosts by when they were made.
+    pub fn issued(self) -> u64 {
+        self.serial.rotate_left(1)
+    }
+}
+
+impl Ord for Tenure {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.generation, self.issued()).cmp(&(other.generation, other.issued()))
+    }
+}
+
+impl PartialOrd for Tenure {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -39,7 +39,7 @@ pub use client::{Client, Reply};
 pub use credentials::{Credentials, Key, Member};
 pub use dialler::RoundTrips;
 pub use directory::{Directory, Endpoint, Host};
-pub use guard::{OTHER_PLAN, Sender};
+pub use guard::{OTHER_PLAN, RELIEVED, Sender};
 pub use identity::Tenure;
 pub use line::{Arrived, Line};
 pub use names::{AddressBook, addresses_of, any_address};
@@ -51,6 +51,7 @@ pub use warden::DENIAL;
 pub use wardens::{Wardens, area_in};
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// What a process needs in order to serve and to call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,11 +77,12 @@ impl Network {
         self.directory.hosts.values_mut().for_each(|host| host.key = key.public());
     }
 
-    /// Records a replacement if it is news and the authority has signed it, and says whether it did.
-    pub fn learn(&self, number: u32, host: &Host) -> std::io::Result<bool> {
+    /// Records the replacements that are news and that the authority has signed, and gives their numbers.
+    pub fn learn(&self, moves: &BTreeMap<u32, Host>) -> std::io::Result<Vec<u32>> {
         let Self { credentials, directory } = self;
-        let is_true = directory.is_news(number, host) && credentials.vouch_for(number, host);
-        Ok(is_true && directory.learn(number, host)?)
+        let mut moves = moves.clone();
+        moves.retain(|&it, host| directory.is_news(it, host) && credentials.vouch_for(it, host));
+        directory.learn(&moves)
     }
 }
 

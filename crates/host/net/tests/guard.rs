@@ -146,11 +146,13 @@ async fn all_but_the_last_of_a_hosts_machines_are_refused_even_within_one_genera
     assert_eq!(status(caller.get(old, "/peer/log", LIMIT).await), 200);
 
     let moved = Host { address: "127.0.0.2".into(), ..first.clone() };
-    assert!(!network.learn(1, &moved).unwrap() && !network.learn(0, &first).unwrap());
+    let learns =
+        |number, host: &Host| network.learn(&[(number, host.clone())].into()).unwrap() == [number];
+    assert!(!learns(1, &moved) && !learns(0, &first));
     assert_eq!(statuses().await, [200, 200, 200]);
-    assert!(network.learn(1, &first).unwrap());
+    assert!(learns(1, &first));
     assert_eq!(statuses().await, [410, 200, 200]);
-    assert!(network.learn(1, &second).unwrap() && !network.learn(1, &first).unwrap());
+    assert!(learns(1, &second) && !learns(1, &first));
     assert_eq!(statuses().await, [410, 410, 200]);
     let outcome = caller.get(old, "/peer/log", LIMIT).await;
     assert!(outcome.unwrap_err().to_string().contains("has been replaced"));

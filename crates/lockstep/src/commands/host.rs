@@ -45,6 +45,14 @@ fn supervise(args: &Args) -> anyhow::Result<()> {
         error => error.into(),
     })?;
     loop {
+        if launch.bundle.is_relieved() {
+            return supervisor::relief::await_post(
+                &args.bundle,
+                launch.bundle,
+                args.listen,
+                notice::flush,
+            );
+        }
         launch = match run_plan(args, launch) {
             Ok(Sequel::Exit) => return Ok(()),
             Ok(Sequel::Next(launch)) => *launch,
@@ -58,7 +66,9 @@ fn supervise(args: &Args) -> anyhow::Result<()> {
                 tracing::warn!("{error:#}; reading the plan again");
                 Launch::new(open(args)?)
             }
-            Err(error) => return Err(error),
+            Err(error) => {
+                Launch::new(open(args).ok().filter(HostBundle::is_relieved).ok_or(error)?)
+            }
         };
     }
 }

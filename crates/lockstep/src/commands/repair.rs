@@ -1,15 +1,9 @@
 use crate::arguments::duration;
-use crate::declarations::planned_ms;
-use crate::launch::plan_as_stored;
-use crate::links::timing;
-use crate::takeover::{blame, tell};
-use anyhow::{Result, bail, ensure};
-use deploy::{Cluster, InputMode};
+use anyhow::Result;
 use monitor::Surveyor;
-use provision::repair::{Repair, Warden};
-use provision::{Arrangement, NextPlan, RunOptions, bundles};
-use service::{Change, Course};
-use std::collections::BTreeSet;
+use provision::bundles;
+use provision::repair::{Outcome, Repair, Staff, Warden, exchange, hand_out};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -17,13 +11,13 @@ use std::time::{Duration, Instant};
 
 /// Between two roll calls.
 const PERIOD: Duration = Duration::from_millis(500);
-/// For the spares' nodes to start, after which they raise an alarm.
+/// For a spare's nodes to start, after which that is an alarm, and the next repair does not wait for them.
 const STARTING: Duration = Duration::from_secs(10);
 
-/// Watch a deployment, and move a dead host's recorders and unwired standbys onto spare hosts.
+/// Watch a deployment, and have a spare host take the place of each host that stays dead.
 ///
-/// It runs until it is ended, and prints each alarm and each repair. A repair is a `change` to the plan that is
-/// running, with nothing else moved and no host retired. Mark the spares with `spare = true` in the deployment file.
+/// It runs until it is ended, and prints each alarm and each repair. A repair is a `replace` onto a spare's machine, and
+/// pauses nothing. Mark the spares with `spare = true` in the deployment file.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  lockstep repair --bundles bundles --after 10m")]
 pub struct Args {
@@ -46,7 +40,7 @@ pub fn run(Args { bundles, after }: Args) -> Result<()> {
         for (label, root) in &all {
             let (warden, began, alarms) = (Warden::new(after), Instant::now(), BTreeSet::new());
             scope.spawn(move || {
-                Service { label, root, warden, began, alarms, unproven: None }.run()
+                Service { label, root, warden, began, alarms, unproven: BTreeMap::new() }.run()
             });
         }
     });
@@ -62,15 +56,8 @@ struct Service<'a> {
     began: Instant,
     /// Those that it has printed, and that still hold.
     alarms: BTreeSet<String>,
-    unproven: Option<Made>,
-}
-
-/// A repair whose spares have not yet been seen to serve.
-struct Made {
-    tick: u64,
-    spares: BTreeSet<u32>,
-    at: Instant,
-    alarm: Option<String>,
+    /// By their numbers, the hosts that have been moved and not yet seen to serve, and since when.
+    unproven: BTreeMap<u32, Instant>,
 }
 
 impl Service<'_> {
@@ -88,31 +75,15 @@ impl Service<'_> {
     /// `watched` is the last line that it has printed about the hosts.
     fn watch(&mut self, watched: &mut String) -> Result<()> {
         let cluster = bundles::cluster(self.root)?;
-        let (running, wired) = (Arrangement::of(&cluster)?, Arrangement::wired(&cluster));
-        let (mut surveyor, runtime) =
-            (Surveyor::new(&cluster)?, net::runtime_for(running.numbers.len())?);
-        while !cluster.has_changed() {
-            if let Some(Made { tick, spares, at, alarm }) = &mut self.unproven {
-                match runtime.block_on(surveyor.look()).why_unready(spares) {
-                    Some(_) if at.elapsed() < STARTING => {
-                        std::thread::sleep(PERIOD);
-                        continue;
-                    }
-                    Some(cause) => {
-                        alarm.get_or_insert(format!(
-                            "the repair at tick {tick} has not taken effect: {cause}"
-                        ));
-                    }
-                    None => {
-                        let line = format!("repaired at tick {tick}");
-                        self.unproven = None;
-                        self.say(&line);
-                    }
-                }
-            }
-            let presences = runtime.block_on(surveyor.call_roll());
-            let roll = Vec::from_iter(running.numbers.iter().map(|it| presences[it]));
-            let decision = self.warden.step((&running, &wired), &roll, self.began.elapsed());
+        let surveyed = (cluster.manifest.run, cluster.network.directory.all());
+        let (staff, mut surveyor) = (Staff::of(self.root, &cluster)?, Surveyor::new(&cluster)?);
+        let (numbers, runtime) = (&staff.plan.numbers, net::runtime_for(surveyed.1.len())?);
+        while !cluster.has_changed() && cluster.network.directory.all() == surveyed.1 {
+            let survey = runtime.block_on(surveyor.look());
+            let presences = survey.presences();
+            let roll = Vec::from_iter(numbers.iter().map(|it| presences[it]));
+            let mut decision = self.warden.step(&staff, &roll, self.began.elapsed());
+            let alarms = &mut decision.alarms;
             if let Some(spares) = &decision.spares {
                 let spares = if spares.is_empty() { "none".into() } else { spares.join(", ") };
                 let hosts = trace::counted(roll.len(), "host");
@@ -121,12 +92,43 @@ impl Service<'_> {
                     self.say(watched);
                 }
             }
-            let unproven = self.unproven.as_ref().and_then(|it| it.alarm.clone());
-            self.show(decision.alarms.into_iter().chain(unproven).collect());
-            if let Some(repair) = &decision.repair {
-                self.repair(&cluster, repair);
+            self.prove(&staff, &survey, alarms);
+
+            let silent = presences.iter().filter(|it| !it.1.answers()).map(|it| *it.0);
+            for (host, outcome) in hand_out(self.root, &cluster, silent, &runtime) {
+                let (name, place) = (&host.name, host.authority(0));
+                match outcome {
+                    Ok(()) => self.say(&format!("the machine at {place} is now host {name}")),
+                    Err(cause) => _ = alarms.insert(format!(
+                        "the machine at {place} does not take the bundle of host {name}: {cause}"
+                    )),
+                }
             }
-            if decision.spares.is_none() || decision.repair.is_some() {
+            // One at a time, so that no two hosts copy their histories at once for long.
+            let is_busy = self.unproven.values().any(|it| it.elapsed() < STARTING);
+            for &repair in decision.repairs.iter().filter(|_| !is_busy) {
+                match exchange(self.root, (&staff, &surveyed), repair, &runtime) {
+                    Ok(Outcome::NotYet(cause)) => {
+                        alarms.insert(format!(
+                            "host {} is not repaired, since {cause}",
+                            staff.name(repair.dead)
+                        ));
+                        continue;
+                    }
+                    Ok(Outcome::Made) => self.note_repair(&staff, repair),
+                    Ok(Outcome::Unfit(cause)) => {
+                        self.warden.blame(numbers[repair.spare]);
+                        self.note_failure(&format!(
+                            "spare {} is unfit: {cause}",
+                            staff.name(repair.spare)
+                        ));
+                    }
+                    Err(cause) => self.note_failure(&cause.to_string()),
+                }
+                break;
+            }
+            self.show(decision.alarms);
+            if decision.spares.is_none() {
                 break;
             }
             std::thread::sleep(PERIOD);
@@ -136,22 +138,40 @@ impl Service<'_> {
         Ok(())
     }
 
-    fn repair(&mut self, cluster: &Cluster, repair: &Repair) {
-        repair.moves.iter().for_each(|it| self.say(&format!("moving {it}")));
-        let outcome = change(self.root, cluster, repair);
-        let rest = self.warden.note_outcome(outcome.is_ok(), self.began.elapsed()).as_secs();
-        match outcome {
-            Ok(tick) => {
-                let (spares, at) = (repair.spares.clone(), Instant::now());
-                self.unproven = Some(Made { tick, spares, at, alarm: None });
-            }
-            Err(error) => {
-                let (hosts, name) = (cluster.network.directory.all(), culprit(&error));
-                let culprits = hosts.iter().filter(|it| Some(&it.1.name) == name);
-                culprits.for_each(|it| self.warden.blame(*it.0));
-                self.say(&format!("ALARM the repair has failed, and waits {rest} s: {error:#}"));
+    /// Tells of each moved host that has come to serve, and raises an alarm for each that is late.
+    fn prove(&mut self, staff: &Staff, survey: &monitor::Survey, alarms: &mut BTreeSet<String>) {
+        for (number, since) in std::mem::take(&mut self.unproven) {
+            let Some(host) = staff.plan.numbers.iter().position(|&it| it == number) else {
+                continue;
+            };
+            let name = staff.name(host);
+            match (survey.why_unready(&[number].into()), staff.wired_on(host)) {
+                (Some(cause), _) => {
+                    let alarm = format!("host {name} does not serve on its new machine yet: {cause}");
+                    alarms.extend((since.elapsed() >= STARTING).then_some(alarm));
+                    self.unproven.insert(number, since);
+                }
+                (None, None) => self.say(&format!("repaired host {name}")),
+                (None, Some(wired)) => self.say(&format!(
+                    "repaired host {name}; controllers such as {wired} need their drivers on its new machine"
+                )),
             }
         }
+    }
+
+    fn note_repair(&mut self, staff: &Staff, Repair { dead, spare }: Repair) {
+        self.say(&format!(
+            "moving host {} to the machine of spare {}",
+            staff.name(dead),
+            staff.name(spare)
+        ));
+        self.warden.note_repair(staff.plan.numbers[dead]);
+        self.unproven.insert(staff.plan.numbers[dead], Instant::now());
+    }
+
+    fn note_failure(&mut self, cause: &str) {
+        let rest = self.warden.note_failure(self.began.elapsed()).as_secs();
+        self.say(&format!("ALARM the repair has failed, and waits {rest} s: {cause}"));
     }
 
     fn show(&mut self, alarms: BTreeSet<String>) {
@@ -164,56 +184,5 @@ impl Service<'_> {
     fn say(&self, line: &str) {
         let time = jiff::Timestamp::now();
         let _ = writeln!(io::stdout(), "{time:.0} {}{line}", self.label);
-    }
-}
-
-/// The host that has made a change fail.
-fn culprit(error: &anyhow::Error) -> Option<&String> {
-    let service::Error::Abandoned(cause) = error.downcast_ref()? else { return None };
-    match &**cause {
-        service::Error::Host { name, .. } | service::Error::NoPort { name, .. } => Some(name),
-        _ => None,
-    }
-}
-
-/// Changes to the running model, placement and settings in another arrangement. Returns the new plan's first tick.
-fn change(
-    root: &Path,
-    cluster: &Cluster,
-    Repair { arrangement, spares, .. }: &Repair,
-) -> Result<u64> {
-    let (text, settings) = (cluster.model()?, &cluster.settings);
-    ensure!(
-        !matches!(settings.inputs, InputMode::File { .. }),
-        "the inputs come from a file, which only `change` can be given"
-    );
-    let model = text.load()?;
-    let mut change =
-        Change::new(cluster, (&text, model.clone()), &Default::default(), &tell).map_err(blame)?;
-    // In these cases a change does more than move nodes.
-    if let Course::Uneven { name, .. } = &change.course {
-        bail!("{name} stands still");
-    } else if let Some(wrong) = &change.wrong_value {
-        bail!("{wrong}, and a change would replace the state");
-    } else if let Some(stream) = change.stopped().next() {
-        bail!("{} has ended, and a change might let it go on", stream.name);
-    }
-
-    let (planned, rows) = plan_as_stored(cluster, (text, &model, &change.begins()), arrangement)?;
-    let mut run_options = RunOptions::of(settings, planned.options.conditions);
-    if !settings.ages_ms.is_empty() {
-        let (graph, conditions) = (&planned.graph, &planned.options.conditions);
-        let (field, plan) = (&mut run_options.field, &planned.plan);
-        // It refuses nothing, since the railway runs with these links and limits already.
-        timing::work_out(&mut [timing::Part { field, graph, plan, conditions }]);
-        run_options.ages_ms = planned_ms(field, graph, plan, conditions);
-    }
-    let mut next = NextPlan::rearranged((root, cluster), (&planned, arrangement), &run_options)?;
-    next.required.clone_from(spares);
-    crate::operator::OperatorArgs::default().announce_change(cluster, next.manifest.run)?;
-    match change.make((&planned, &rows), next, &tell) {
-        // The service goes on looking whether it takes effect.
-        Err(service::Error::NotTakenUp { tick, .. }) => Ok(tick),
-        outcome => outcome.map_err(blame),
     }
 }

@@ -62,10 +62,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let deployment = args.hosts.as_deref().map(Deployment::load).transpose().bad_input()?;
-    let domains = deployment.as_ref().map(Deployment::domains_by_host);
     let areas = deploy::areas::list(&args.run.dir)?;
     if areas.is_empty() {
-        return in_area(&args, &args.run.dir, domains.as_ref(), Task::Both);
+        return in_area(&args, &args.run.dir, deployment.as_ref(), Task::Both);
     }
     areas.iter().enumerate().try_for_each(|(at, (name, dir))| {
         eprintln!("area {name}:");
@@ -77,13 +76,13 @@ pub fn run(args: Args) -> Result<()> {
                 );
             }
         };
-        in_area(&args, dir, domains.as_ref(), Task::Upgrade)
+        in_area(&args, dir, deployment.as_ref(), Task::Upgrade)
             .inspect_err(tell_of_next)
             .with_context(|| format!("in area `{name}`"))
     })?;
     crate::areas::ensure_none_is_missed(&args.run.dir)?;
     for (name, dir) in areas.iter().filter(|_| args.stop && !args.dry_run) {
-        in_area(&args, dir, domains.as_ref(), Task::CheckRest)
+        in_area(&args, dir, deployment.as_ref(), Task::CheckRest)
             .with_context(|| format!("every area has restarted, but in area `{name}`"))?;
     }
     Ok(())
@@ -97,19 +96,17 @@ enum Task {
     Both,
 }
 
-fn in_area(
-    args: &Args,
-    dir: &Path,
-    domains: Option<&BTreeMap<&str, &str>>,
-    task: Task,
-) -> Result<()> {
+fn in_area(args: &Args, dir: &Path, deployment: Option<&Deployment>, task: Task) -> Result<()> {
     let cluster = Cluster::open(dir)?;
     if cluster.manifest.local {
         refuse!(
             "a run on one machine has no spare host: `stop` it, and `run` it with the new binary"
         );
     }
-    let (layout, client) = (layout(&cluster, domains)?, cluster.client()?);
+    let mut deployment = deployment.cloned();
+    deployment.iter_mut().try_for_each(|it| it.follow_repairs(&cluster))?;
+    let domains = deployment.as_ref().map(Deployment::domains_by_host);
+    let (layout, client) = (layout(&cluster, domains.as_ref())?, cluster.client()?);
     let runtime = net::runtime_for(layout.hosts.len())?;
     let area = Area { args, cluster: &cluster, client, layout, task };
     let outcome = match task {

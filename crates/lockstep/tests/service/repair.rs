@@ -1,11 +1,13 @@
 //! Repair with nobody on duty.
 
 use crate::change::{NEW, OLD, assert_sums, site_with_new_model};
+use crate::files::copy;
 use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, Sandbox, eventually, signal};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::process::Signal;
-use std::collections::BTreeMap;
 use std::net::TcpListener;
+use std::process::Command;
 
 const REPAIR: &str = "repair --bundles bundles --after 1s";
 
@@ -34,11 +36,14 @@ fn await_line(service: &Background, words: &str) {
     eventually(words, || service.line().expect("the service runs").contains(words).then_some(()));
 }
 
-/// The number of the host of each recorder and each instance of a controller.
-fn places(it: &Deployment) -> BTreeMap<String, u32> {
-    let nodes = deploy::Cluster::read(&it.path("bundles/client")).unwrap().manifest.nodes;
-    let nodes = nodes.into_iter().filter(|it| it.zone.is_some());
-    nodes.map(|it| (it.name, it.host + 1)).collect()
+/// The machine of each host, by the number of the host that it began as.
+fn machines(it: &Deployment) -> Vec<usize> {
+    let hosts = deploy::Cluster::open(&it.path("bundles/client")).unwrap().network.directory.all();
+    hosts.values().map(|it| it.address.rsplit('.').next().unwrap().parse().unwrap()).collect()
+}
+
+fn plan(it: &Deployment) -> u64 {
+    deploy::Cluster::open(&it.path("bundles/client")).unwrap().manifest.run
 }
 
 fn await_lost_redundancy(it: &Deployment, words: Option<&str>) {
@@ -52,67 +57,10 @@ fn await_lost_redundancy(it: &Deployment, words: Option<&str>) {
     });
 }
 
-fn await_redundancy(it: &Deployment) {
-    eventually("all recorders serve", || {
-        let status = it.status_of("client")?;
-        let serves = |it: &&serde_json::Value| it["disk"].is_object() && it["starting"].is_null();
-        (status["nodes"].as_array()?.iter().filter(serves).count() == 3).then_some(())
-    });
-}
-
-/// Those by which a repair plans.
-fn forge_settings(it: &Deployment, forge: fn(&mut deploy::FieldSettings)) {
-    let dir = it.path("bundles/client");
-    let deploy::Cluster { mut settings, network, .. } = deploy::Cluster::read(&dir).unwrap();
-    forge(&mut settings.field);
-    deploy::inventory::draft(&dir, &settings, &network).unwrap();
-    deploy::inventory::tie(&dir).unwrap();
-}
-
-/// The stored limit stands for any that an earlier release has accepted, and that this one would refuse.
-#[test]
-fn a_repair_refuses_no_age_limit_that_the_railway_runs_with_already() {
-    let mut it = deployment(&format!("{NEW} --safe safe.csv"));
-    forge_settings(&it, |it| it.max_age_ms = 10);
-    it.wipe(1);
-    await_line(&it.spawn(REPAIR), "repaired at tick");
-}
-
-/// The stored time of the network stands for all that makes this release plan a link older than an earlier one did.
-#[test]
-fn a_map_that_was_accepted_for_the_stored_ages_of_links_bars_no_repair() {
-    let site = Sandbox::new();
-    let keys = ["controllers = ['a']", "controllers = ['b']", "controllers = []", "spare = true"];
-    write_hosts(&site, "", keys);
-    let model = "node m(track, beyond: bool) returns (busy, green: bool);
-        let busy = track; green = not beyond; tel";
-    site.write("m.lus", model);
-    site.write("m.csv", "signal,controller\ntrack,a\nbusy,a\nbeyond,b\ngreen,b\n");
-    site.write("safe.csv", "signal,value\nbeyond,true\ngreen,false\n");
-    site.write("links.csv", "output,input\nbusy,beyond\n");
-    let header = "signal,device,table,address,answer_ms,timeout_ms,watchdog_ms,route";
-    site.write(
-        "io.csv",
-        &format!("{header}\ngreen,{}.99:5020,coil,0,10,40,4000,direct\n", site.subnet()),
-    );
-    let files = "m.lus --placement m.csv --safe safe.csv --links links.csv --max-age-ms 5000 --modbus io.csv";
-    let mut it = Deployment::launch(site, 4, files);
-    crate::await_more(&it, "client", "green", 25);
-    let gateway = it.spawn("modbus --dir data-h2");
-    eventually("it runs", || gateway.stderr().contains("cannot connect").then_some(()));
-    forge_settings(&it, |it| it.links.network_ms = 1_000);
-    await_redundancy(&it);
-    it.wipe(3);
-    let service = it.spawn(REPAIR);
-    await_line(&service, "repaired at tick");
-}
-
 #[test]
 fn after_a_repair_a_second_host_of_the_zone_dies_and_no_stream_stalls_or_loses_a_tick() {
     let mut it = deployment(NEW);
-    let before = places(&it);
-    assert!(before.values().all(|&host| host != 4), "{before:?}");
-    let saved = assert_sums(&it, "client", Some(0));
+    let (before, saved) = (plan(&it), assert_sums(&it, "client", Some(0)));
     it.wipe(1);
     await_lost_redundancy(&it, Some("zone 0 lacks rec-0a on h1"));
 
@@ -120,82 +68,148 @@ fn after_a_repair_a_second_host_of_the_zone_dies_and_no_stream_stalls_or_loses_a
     ["new.lus", "new.csv", "hosts.toml"].into_iter().for_each(|name| it.write(name, "edited"));
     let service = it.spawn(REPAIR);
     await_line(&service, "ALARM host h1 is silent, with 1 recorder");
-    await_line(&service, "repaired at tick");
-    await_line(&service, "over: host h1 is silent");
+    await_line(&service, "repaired host h1");
     await_lost_redundancy(&it, None);
-    let mut expected = before.clone();
-    expected.values_mut().filter(|host| **host == 1).for_each(|host| *host = 4);
-    expected.extend([("west".into(), before["west+standby"]), ("west+standby".into(), 4)]);
-    assert_eq!(places(&it), expected);
+    assert_eq!((machines(&it), plan(&it)), (vec![4, 2, 3, 1], before));
 
-    it.wipe(before["west+standby"] as usize);
-    await_line(&service, "ALARM no spare can take a recorder of zone 0");
+    it.wipe(2);
+    await_line(&service, "ALARM no spare can take the place of host h2");
     for stream in ["sum", "done", "ring"] {
         crate::await_more(&it, "client", stream, 25);
     }
     assert!(assert_sums(&it, "client", Some(0)).starts_with(&saved));
-    assert_eq!(it.status_of("client").unwrap()["hosts"].as_array().unwrap().len(), 4);
 }
 
 #[test]
-fn a_repair_waits_for_hosts_that_are_out_of_reach_and_leaves_a_wired_controller_to_its_hosts() {
-    let model = format!("{NEW} --safe safe.csv --max-age-ms 5000");
-    let mut it = deployment(&model);
-    let (before, other) = (places(&it), it.hosts[1].as_ref().unwrap().pid());
-    let dead = before["east+standby"] as usize;
+fn a_repair_waits_for_hosts_that_are_out_of_reach_and_the_dead_machine_returns_as_a_spare() {
+    let mut it = deployment(&format!("{NEW} --safe safe.csv --max-age-ms 5000"));
+    let other = it.hosts[0].as_ref().unwrap().pid();
     signal(other, Signal::STOP);
-    it.kill(dead);
+    it.kill(2);
     let service = it.spawn(REPAIR);
     await_line(&service, "ALARM nothing is repaired while");
-    it.await_more(100);
-    assert_eq!(places(&it), before);
+    it.await_more(300);
+    assert_eq!(machines(&it), [1, 2, 3, 4]);
 
     signal(other, Signal::CONT);
-    await_line(&service, "ALARM controllers such as east are wired");
-    await_line(&service, "repaired at tick");
-    drop(service);
-    let after = places(&it);
-    assert_eq!([after["east"], after["east+standby"]], [before["east"], before["east+standby"]]);
+    await_line(&service, "repaired host h2; controllers such as east need their drivers");
+    it.start(2);
+    await_line(&service, "spares that are ready: h4");
+    assert!(it.path("data-h2/post/former/recorders/rec-0b").exists());
 
-    // The host was not retired, and the operator's next change leaves the history where it is.
-    it.start(dead);
-    it.await_health();
+    // The deployment file still has each host's first machine.
     it.ok(&format!("change --bundles bundles {NEW} --hosts hosts.toml --yes"));
-    assert!(it.seats().contains(&4) && !it.seats().contains(&dead));
-    let after = places(&it);
-    assert_eq!([after["east"], after["east+standby"]], [before["east"], before["east+standby"]]);
+    assert_eq!((machines(&it), it.seats()), (vec![1, 4, 3, 2], [1, 2, 3]));
+    write_hosts(&it, "standby = true\n", ["controllers = ['west']", "controllers = ['east']", ""]);
+    it.expect(2, "`repair` has moved host `h2`", CHANGE);
     assert_sums(&it, "client", Some(0));
 }
 
 #[test]
 fn a_repair_does_not_let_a_stream_go_on_that_has_ended() {
     let mut it = deployment(OLD);
-    let before = places(&it);
-    eventually("`broken` has ended", || {
+    let has_ended = |it: &Deployment| {
         it.status_of("client")?["alarms"].to_string().contains("stream_stopped").then_some(())
-    });
+    };
+    eventually("`broken` has ended", || has_ended(&it));
+    let saved = it.output("export --dir client broken").stdout;
     it.kill(1);
-    await_line(&it.spawn(REPAIR), "broken has ended");
-    assert_eq!(places(&it), before);
+    await_line(&it.spawn(REPAIR), "repaired host h1");
+    eventually("`broken` stays ended", || has_ended(&it));
+    assert_eq!(it.output("export --dir client broken").stdout, saved);
 }
 
 #[test]
-fn a_repair_fails_on_a_spare_whose_disk_or_ports_it_cannot_use_and_takes_another() {
-    let mut it = with_spares(NEW, 3);
-    // No directory can be made for a recorder of h4, and h5 has no room above its own ports.
-    it.write("data-h4/recorders", "");
-    let address = format!("{}.5", it.subnet());
-    let taken = Vec::from_iter((7401..7432).map(|port| TcpListener::bind((&*address, port))));
+fn a_repair_fails_on_a_spare_whose_ports_it_cannot_use_and_takes_another() {
+    let mut it = with_spares(NEW, 2);
+    let address = format!("{}.4", it.subnet());
+    let _taken = Vec::from_iter((7401..7432).map(|port| TcpListener::bind((&*address, port))));
     it.wipe(1);
     let service = it.spawn(REPAIR);
-    let mut said = String::new();
-    while !said.contains("repaired at tick") {
-        said += &service.line().expect("the service runs");
+    await_line(&service, "spare h4 is unfit: it needs port 74");
+    await_line(&service, "repaired host h1");
+    assert_eq!(machines(&it), [5, 2, 3, 4, 1]);
+}
+
+/// The silent host and the disk that is put back may be the only two with the last saved ticks.
+#[test]
+fn no_host_is_given_up_while_its_zone_waits_for_it() {
+    let mut it = deployment(NEW);
+    it.kill(2);
+    copy(&it, "data-h2", "old");
+    it.start(2);
+    it.await_health();
+    it.kill(3);
+    it.await_more(25);
+    let saved = it.ok("export --dir client sum");
+    (1..=2).for_each(|host| it.kill(host));
+    copy(&it, "old", "data-h2");
+    (2..=3).for_each(|host| it.start(host));
+    let service = it.spawn(REPAIR);
+    await_line(&service, "ALARM host h1 is not repaired, since its zone's other recorders");
+    drop(service);
+    it.start(1);
+    it.await_health();
+    assert_eq!(machines(&it), [1, 2, 3, 4]);
+    assert!(it.ok("export --dir client sum").starts_with(&saved));
+}
+
+/// Is killed just before it renames a file for that many times, which is how it takes each durable step.
+fn spawn_until(it: &Deployment, step: usize, threads: &str, arguments: &str) -> Background {
+    let (mut command, usual) = (Command::new("strace"), it.command(arguments));
+    command.args([threads, "-o/dev/null", "-etrace=/^rename"]).current_dir(it.path("."));
+    command.arg(format!("-einject=/^rename:signal=KILL:when={step}"));
+    command.arg(usual.get_program()).args(usual.get_args());
+    Background::spawn(command)
+}
+
+/// `STRIDE=1` leaves out no step, and `SEED` draws others.
+#[test]
+fn a_repair_is_finished_whenever_its_service_or_a_machine_crashes_or_is_put_back() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let (mut dice, stride) = (StdRng::seed_from_u64(setting("SEED", 1)), setting("STRIDE", 8));
+    let mut it = deployment(NEW);
+    copy(&it, "data-h4", "spare");
+    it.kill(1);
+    let mut step = 0;
+    let mut next = |step: &mut usize| {
+        *step += dice.random_range(1..=stride) as usize;
+        *step
+    };
+    while machines(&it)[0] == 1 {
+        let mut service =
+            spawn_until(&it, next(&mut step), "-Df", "repair --bundles bundles --after 1s");
+        eventually("the service has crashed or has moved the host", || {
+            (service.child.try_wait().unwrap().is_some() || machines(&it)[0] == 4).then_some(())
+        });
     }
-    drop(taken);
-    assert!(said.contains("the new plan needs host h4"), "{said}");
-    assert!(said.contains("the new plan gives host h5 port 74"), "{said}");
-    assert!(it.seats().contains(&6), "{said}");
+    assert!(step > stride as usize, "the service has not crashed");
+
+    // The spare's data is put back from before the repair, and the dead machine returns with its own.
+    it.kill(4);
+    copy(&it, "spare", "data-h4");
+    let service = it.spawn(REPAIR);
+    for machine in [4, 1] {
+        let (data, mut step) = (format!("data-h{machine}"), 0);
+        while !it.path(&data).join("post").exists() {
+            let mut host =
+                spawn_until(&it, next(&mut step), "-D", &format!("host h{machine} --data {data}"));
+            eventually("the machine has crashed or has its post", || {
+                (host.child.try_wait().unwrap().is_some() || it.path(&data).join("post").exists())
+                    .then_some(())
+            });
+        }
+        it.start(machine);
+    }
+    await_line(&service, "spares that are ready: h4");
+    it.await_health();
+    it.wipe(4);
+    it.start(4);
+    it.await_health();
+    let saved = assert_sums(&it, "client", Some(0));
+    it.wipe(2);
+    it.await_more(25);
+    assert!(assert_sums(&it, "client", Some(0)).starts_with(&saved));
 }
 
 #[test]
@@ -240,6 +254,5 @@ fn a_host_that_dies_before_its_zones_first_era_is_repaired() {
     drop(first);
     assert_eq!(site.saved("bundles/client"), None, "the zone has started");
     let service = site.spawn(REPAIR);
-    await_line(&service, "moving a recorder");
-    await_line(&service, "repaired at tick");
+    await_line(&service, "repaired host h1");
 }

@@ -100,6 +100,32 @@ impl<'a> Conductor<'a> {
         Ok(())
     }
 
+    /// Has a spare take a dead host's place. `revive` starts the dead machine, which then becomes a spare.
+    pub fn repair(&self, revive: impl FnOnce()) -> Result<()> {
+        let (mut command, path) =
+            (self.trial.command("repair"), self.trial.records.join("+repair.log"));
+        command.arg("--after=1s").arg("--bundles").arg(self.trial.dir.join("bundles"));
+        let await_lines = |words: &str, count| {
+            let began = Instant::now();
+            while fs::read_to_string(&path)?.matches(words).count() < count {
+                ensure!(
+                    began.elapsed() < PATIENCE,
+                    "gave up waiting for the repair: see {}",
+                    path.display()
+                );
+                sleep(Duration::from_millis(50));
+            }
+            sleep(AFTER_A_CHANGE);
+            Ok(())
+        };
+        self.begin_phase("it is repaired".into(), false)?;
+        let _service = Process::spawn(command.stdout(File::create(&path)?))?;
+        await_lines("repaired host", 1)?;
+        self.begin_phase("it returns as a spare".into(), false)?;
+        revive();
+        await_lines("is now host", 2)
+    }
+
     fn repeat(&self, verb: &str, alive: &Weak<()>) -> Result<()> {
         while alive.strong_count() > 0 {
             let (mut command, began) = (self.trial.client(verb), Instant::now());

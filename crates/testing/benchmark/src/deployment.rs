@@ -33,6 +33,19 @@ pub fn plain(hosts: usize) -> Table {
     Table::from_iter([("standby".into(), true.into()), ("host".into(), hosts.into())])
 }
 
+/// They come last, and each is a domain of its own.
+pub fn add_spares(file: &mut Table, spares: usize) {
+    let spare = |number| {
+        Table::from_iter([
+            ("name".into(), format!("spare{number}").into()),
+            ("spare".into(), true.into()),
+        ])
+    };
+    if let Some(hosts) = file.get_mut("host").and_then(Value::as_array_mut) {
+        hosts.extend((0..spares).map(spare).map(Value::Table));
+    }
+}
+
 /// Reads a file so that loopback addresses leave its plan as it is on separate machines.
 pub fn parse(text: &str) -> Result<Table> {
     let mut file: Table = text.parse()?;

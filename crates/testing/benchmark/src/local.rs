@@ -27,6 +27,9 @@ pub struct Args {
     /// Do the same to this host, or to this whole domain.
     #[arg(long, value_name = "NAME", conflicts_with = "no_standby")]
     kill: Vec<String>,
+    /// At the end, kill one more host, have `repair` move it to a spare, and bring its machine back.
+    #[arg(long, requires = "spares", conflicts_with = "no_standby")]
+    repair: bool,
     /// Keep each host on as many cores as its `cores` says, or on one, and clients on the rest.
     #[arg(long)]
     pin: bool,
@@ -60,17 +63,19 @@ fn deploy(args: &Args, trial: &Trial) -> Result<()> {
     let names = Vec::from_iter(hosts.iter().map(|it| it.name.as_str()));
     let (wirings, (cores, spare)) = (&host::wire(trial, &names)?, &share_cores(hosts, args.pin)?);
     let mut dice = StdRng::seed_from_u64(trial.setup.seed);
-    let mut victims = names.clone();
+    let mut victims = names[..names.len() - args.recipe.spares].to_vec();
     victims.shuffle(&mut dice);
+    let (lost, unwired) = (args.repair.then_some(victims[0]), &host::Wiring::default());
     let victims = victims.into_iter().cycle().take(args.deaths);
     std::thread::scope(|scope| {
-        let start = |place: usize| {
+        let start_with = |place: usize, wiring| {
             scope.spawn(move || {
                 sched_setaffinity(None, &cores[place])?;
-                host::run(trial, &hosts[place].name, &wirings[place])
+                host::run(trial, &hosts[place].name, wiring)
                     .inspect_err(|error| eprintln!("{error:#}"))
             })
         };
+        let start = |place: usize| start_with(place, &wirings[place]);
         let mut threads = Vec::from_iter((0..hosts.len()).map(start));
         let faults = |conductor: &Conductor| {
             for victim in victims.chain(args.kill.iter().map(String::as_str)) {
@@ -82,6 +87,12 @@ fn deploy(args: &Args, trial: &Trial) -> Result<()> {
                 threads.extend(named(hosts, victim).into_iter().map(start));
                 conductor.restore()?;
                 sleep(PAUSE);
+            }
+            if let Some(victim) = lost {
+                conductor.begin_phase(format!("{victim} dies"), true)?;
+                kill(trial, victim)?;
+                sleep(2 * PAUSE);
+                conductor.repair(|| threads.push(start_with(named(hosts, victim)[0], unwired)))?;
             }
             Ok(())
         };

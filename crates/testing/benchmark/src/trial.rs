@@ -23,6 +23,9 @@ pub struct Recipe {
     /// writes for this kind, or else 16].
     #[arg(long, value_name = "TOML|N")]
     hosts: Option<String>,
+    /// Add so many spare hosts.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub spares: usize,
     /// Give no controller a standby.
     #[arg(long)]
     no_standby: bool,
@@ -99,6 +102,7 @@ impl Recipe {
         if self.no_standby {
             file.insert("standby".into(), false.into());
         }
+        deployment::add_spares(&mut file, self.spares);
         let hosts = deployment::place(&mut file, addresses)?;
         fs::write(dir.join("hosts.toml"), file.to_string())?;
 

@@ -27,9 +27,6 @@ const REMINDER: Duration = Duration::from_secs(3);
 /// While the streams stand still, a third recorder gets this much longer than the other two.
 const STRAGGLERS: Duration = Duration::from_millis(20);
 
-/// What [needs](Outcome::Needs) a host that is [required](Proposal::required).
-const THE_PLAN: &str = "the new plan";
-
 /// The hosts' parts in the plan that runs and in the plan that is to take over.
 #[derive(Clone)]
 pub struct Proposal {
@@ -43,8 +40,6 @@ pub struct Proposal {
     pub hosts: BTreeMap<u32, net::Host>,
     /// The hosts that only the next plan has.
     pub newcomers: BTreeSet<u32>,
-    /// The hosts that the change is made for, and so does not go on without.
-    pub required: BTreeSet<u32>,
     pub old_zones: Vec<[Service; SEATS]>,
     pub zones: Vec<[Service; SEATS]>,
     /// Each controller of the next plan, with the hosts of its home and of any standby.
@@ -66,9 +61,7 @@ impl Proposal {
         let controllers = controllers.iter().filter_map(|(name, hosts)| {
             lacks(hosts, 1).map(|it| (format!("controller {name}"), it))
         });
-        let required = down.iter().filter(|it| self.required.contains(it.0));
-        let required = required.map(|it| (THE_PLAN.into(), it));
-        let (what, (&host, cause)) = required.chain(zones).chain(controllers).next()?;
+        let (what, (&host, cause)) = zones.chain(controllers).next()?;
         (!without!(EnoughHosts)).then(|| Outcome::Needs { what, host, cause: cause.clone() })
     }
 }

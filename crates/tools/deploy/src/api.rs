@@ -52,6 +52,13 @@ pub const ENDING_LINES: [&str; 2] = ["ended\n", "parted\n"];
 
 /// `GET`: the [`Moves`] that the host knows of. `POST` some to a deployment's host: it stores them.
 pub const MOVES: &str = "/v1/moves";
+/// `POST` the [`Moves`] of a repair. The host stores them unless one of its zones still counts on a machine that they
+/// replace. It answers whether it waits for a [post](crate::post).
+pub const RELIEVE: &str = "/v1/plan/relieve";
+/// `POST` a number of ports to a spare: fails unless it can bind those, and write to its disk.
+pub const FIT: &str = "/v1/plan/fit";
+/// `POST` a bundle's files as postcard to a machine that waits for a post. As for [`FIT`], the path ends in a warrant.
+pub const POST: &str = "/v1/plan/post";
 /// `POST` an [`Invitation`] to a deployment's host: answers with a [`DiskStatus`].
 pub const BEGIN: &str = "/v1/begin";
 /// `POST` a [`Hello`], between neighbouring hosts: answers with a [`Welcome`].

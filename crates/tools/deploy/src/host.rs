@@ -69,7 +69,7 @@ pub struct HostBundle {
     pub(crate) fingerprints: Fingerprints,
 }
 
-fn address_to_bind(host: &net::Host) -> IpAddr {
+pub fn address_to_bind(host: &net::Host) -> IpAddr {
     match host.address.parse::<IpAddr>() {
         Ok(address) if address.is_loopback() => address,
         Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
@@ -79,9 +79,10 @@ fn address_to_bind(host: &net::Host) -> IpAddr {
 }
 
 impl HostBundle {
-    /// `data` holds what the host writes, and any plan that a change has brought since the bundle was
-    /// made. Nothing is written yet, unless a switch of plans was cut short.
+    /// `data` holds what the host writes, and any plan or [post](crate::post) that has come since the bundle
+    /// was made. Nothing is written yet, unless a switch of plans was cut short.
     pub fn open(dir: &Path, data: &Path) -> Result<Self, Error> {
+        let dir: &Path = &crate::post::in_force(dir, data)?;
         [dir, data].into_iter().try_for_each(crate::handover::complete)?;
         if dir.join(names::SHARE).try_exists().is_ok_and(|exists| !exists) || dir.is_file() {
             let dir = dir.display();

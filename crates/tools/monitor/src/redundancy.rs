@@ -108,7 +108,14 @@ impl Survey {
         Look { hosts, away: self.away.clone(), marks: self.marks(), troubles, unlinked }
     }
 
-    /// What keeps a node of these hosts, or a live host's recorder in one of their zones, from doing its part.
+    /// By the hosts' numbers.
+    pub fn presences(&self) -> BTreeMap<u32, deploy::api::Presence> {
+        let hosts = self.hosts.iter().zip(0..);
+        hosts.map(|(host, at)| (host.number, crate::diagnosis::presence(self, at))).collect()
+    }
+
+    /// What keeps a node of these hosts, or a live host's recorder in one of their zones, from doing its part. Drivers
+    /// are left aside.
     pub fn why_unready(&self, hosts: &BTreeSet<u32>) -> Option<String> {
         let is_chosen =
             |node: &deploy::Node| hosts.contains(&self.hosts[node.host as usize].number);
@@ -122,7 +129,12 @@ impl Survey {
         let seats = seats.flat_map(|it| [it, self.medium_of(nodes[it].segment)]);
         let own = (0..nodes.len()).filter(|&it| is_chosen(&nodes[it]));
         let mut causes = own.chain(seats).filter_map(|it| faults.of_node(it));
-        Some(causes.find(|it| !matches!(it, Cause::HostSilent(_)))?.describe(self).text)
+        Some(
+            causes
+                .find(|it| !matches!(it, Cause::HostSilent(_) | Cause::Undriven { .. }))?
+                .describe(self)
+                .text,
+        )
     }
 
     /// Each recorder that is a [`laggard`], with the time of its commits.

@@ -1,4 +1,4 @@
-//! Where a deployment's plan has put everything, and what it was planned with. A repair starts from that, and not from
+//! Where a deployment's plan has put everything, and what it was planned with. A repair goes by that, and not by
 //! the operator's files, which may have been edited or outdated since.
 
 use crate::Planned;

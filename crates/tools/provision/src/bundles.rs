@@ -4,20 +4,18 @@
 //! a blank machine any number of times. `control::Host` decides what such a start counts as.
 
 use crate::blueprint::Blueprint;
-use crate::deployment::{check_address, with_plain_address};
-use crate::revocation::Revocation;
+pub use crate::replacement::replace;
 pub use crate::revocation::{OldMachine, Parting};
 use crate::{Deployment, Planned, RunOptions, feed};
 use deploy::change::Files;
 use deploy::moves::{self, Whom};
 use deploy::share::Share;
 use deploy::{At, Error};
-use deploy::{Cluster, DirLock, Handover, HostBundle, InputMode, Manifest, Settings};
+use deploy::{Cluster, DirLock, Handover, InputMode, Manifest, Settings};
 use deploy::{inventory, names, stored};
 use net::{Authority, Credentials, Directory, Host, Network};
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-use std::collections::BTreeMap;
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -189,123 +187,6 @@ pub fn authority(out: &Path, cluster: &Cluster) -> Result<Authority, Error> {
     }
 }
 
-/// Writes the bundle of a host's next generation beside the others.
-pub fn replace(
-    out: &Path,
-    name: &str,
-    address: Option<String>,
-    base_port: Option<u16>,
-    old_machine: OldMachine,
-) -> Result<(Written, Revocation), Error> {
-    let _lock = lock_hosts(out)?;
-    // Opening it asks the running hosts, who may know of a generation made from another copy.
-    let cluster = cluster(out)?;
-    let authority = authority(out, &cluster)?;
-    let mut hosts = cluster.network.directory.all();
-    let Some((&number, old)) = hosts.iter().find(|(_, host)| host.name == name) else {
-        let hint = trace::Hint::new(name, hosts.values().map(|host| host.name.as_str()));
-        return Err(Error::Refused(format!("there is no host `{name}`{hint}")));
-    };
-    let parting = net::runtime().at(out)?.block_on(old_machine.judge(&cluster, number))?;
-    let scratch = tempfile::tempdir_in(out).at(out)?;
-    let first = match deploy::gathered::host_dirs(out, &cluster).remove(name) {
-        Some(dir) => dir,
-        None if cluster.past.chapters.is_empty() => host_dir(out, old),
-        // It was added from another copy, and the hosts have its part of the plan.
-        None => {
-            let (dir, keys) =
-                (scratch.path().join(name), authority.admit(number, &mut old.clone())?);
-            write_idle(&dir, &cluster, Share::idle(0, number), keys, hosts.clone()).map(|()| dir)?
-        }
-    };
-    let first = bring_up_to_date(&first, &cluster)?;
-    let mut host = with_plain_address(Host {
-        name: name.into(),
-        address: address.unwrap_or_else(|| old.address.clone()),
-        base_port: base_port.unwrap_or(old.base_port),
-        generation: old.generation + 1,
-        ..Host::default()
-    });
-    // The client's bundle does not know of one that has yet to start.
-    while host_dir(out, &host).exists() {
-        host.generation += 1;
-    }
-    check_address(&host).map_err(Error::Refused)?;
-    let others = hosts.iter().filter(|(other, _)| **other != number).map(|(_, other)| (other, 1));
-    check_ports(others.chain([(&host, first.share.ports)]))?;
-    let keys = authority.admit(number, &mut host)?;
-    hosts.insert(number, host.clone());
-    // Other machines that have yet to start may be its only neighbours by then, or may never start.
-    let is_later = |(number, other, _): &(u32, Host, _)| {
-        hosts.get(number).is_some_and(|it| it.name == other.name && it.tenure() < other.tenure())
-    };
-    let (issued, mut hints) = (crate::roster::issued(&cluster), BTreeMap::new());
-    moves::merge(&mut hints, issued.into_iter().filter(is_later).map(|it| (it.0, it.1)));
-    let retired = cluster.network.directory.retired.clone();
-    let directory = Directory { retired, ..Directory::of(hosts) };
-
-    let dir = host_dir(out, &host);
-    write_whole(&dir, |draft| {
-        write_host(draft, &first.share, &first.settings, keys, &directory)?;
-        first.opening.write(draft)?;
-        if old_machine.is_wiped {
-            stored::write_json(&draft.join(names::SOLE), &host.tenure())?;
-        }
-        if !hints.is_empty() {
-            moves::leave_hints(draft, &hints)?;
-        }
-        if first.dir.join(names::CLIENT).exists() {
-            link_all(&first.dir.join(names::CLIENT), &draft.join(names::CLIENT))?;
-        }
-        if let InputMode::File { checksum, .. } = first.settings.inputs {
-            let copy = names::spool(draft, checksum);
-            net::files::create_private_dir(&draft.join(names::FEED)).at(draft)?;
-            fs::copy(names::spool(&first.dir, checksum), &copy)
-                .and_then(|_| net::files::sync(&copy))
-                .and_then(|()| net::files::sync(&draft.join(names::FEED)))
-                .at(&copy)?;
-        }
-        inventory::tie(draft)
-    })?;
-    for client in [names::client_dir(out), names::reader_dir(out)] {
-        moves::leave_hints(&client, &directory.hosts)?;
-    }
-    let revocation = Revocation { cluster, number, successor: host.clone(), parting };
-    Ok((Written { dir, host, ports: first.share.ports }, revocation))
-}
-
-/// Opens a host's bundle, and gives it the client's plan if a `change` was cut short before it could.
-fn bring_up_to_date(dir: &Path, cluster: &Cluster) -> Result<HostBundle, Error> {
-    let old = HostBundle::open(dir, dir)?;
-    if old.plan() == cluster.manifest.run {
-        return Ok(old);
-    }
-    let (client, runtime) = (cluster.client()?, net::runtime().at(dir)?);
-    let ask = |host| runtime.block_on(moves::succession(&client, host));
-    let mut known = cluster.keepers(0).into_iter().filter_map(ask);
-    let Some(succession) = known.find(|it| it.plan == cluster.manifest.run) else {
-        return Err(Error::Refused(format!(
-            "the bundle of host `{}` lacks the last change, and no host with the first zone's recorders gives that; start them first",
-            old.host().name
-        )));
-    };
-    // The machine's own key may be void by now.
-    let mut fetcher = HostBundle::open(dir, dir)?;
-    fetcher.network = cluster.network.clone();
-    let (files, arrival) = fetcher.fetch(succession, false, Vec::new())?;
-    old.stage(files.unwrap_or_default())?.switch(arrival)?;
-    HostBundle::open(dir, dir)
-}
-
-/// Gives `to` every file of `from`, at no cost in space.
-fn link_all(from: &Path, to: &Path) -> Result<(), Error> {
-    net::files::create_private_dir(to).at(to)?;
-    for entry in fs::read_dir(from).into_iter().flatten() {
-        entry.and_then(|it| fs::hard_link(it.path(), to.join(it.file_name()))).at(to)?;
-    }
-    net::files::sync(to).at(to)
-}
-
 /// Writes a bundle with no node, for a later plan to be put into.
 pub(crate) fn write_idle(
     dir: &Path,
@@ -324,7 +205,7 @@ pub(crate) fn write_idle(
     })
 }
 
-fn write_host(
+pub(crate) fn write_host(
     dir: &Path,
     share: &Share,
     settings: &Settings,

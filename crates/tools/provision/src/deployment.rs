@@ -186,7 +186,40 @@ impl Deployment {
         Ok(())
     }
 
-    /// A spare that has been given a recorder is a host like any other, so that its history stays there.
+    /// Gives each host that `repair` has moved all that the file says of the machine on which that host now runs.
+    pub fn follow_repairs(&mut self, cluster: &deploy::Cluster) -> Result<(), Error> {
+        let listed = Vec::from_iter(self.hosts().into_values().zip(self.hosts.clone()));
+        let running = cluster.network.directory.all();
+        for host in running.values().filter(|it| it.tenure().is_by_repair()) {
+            let Some(entry) = self.hosts.iter_mut().find(|it| it.name == host.name) else {
+                continue;
+            };
+            let Some((_, machine)) =
+                listed.iter().find(|it| it.0.authority(0) == host.authority(0))
+            else {
+                let (name, place) = (&host.name, host.authority(0));
+                let cause = format!(
+                    "`repair` has moved host `{name}` to {place}; give it that machine's `address` and `domain`"
+                );
+                return Err(refusal(&self.path, cause));
+            };
+            let Entry { name, controllers, spare, area, standby, .. } = entry.clone();
+            let (address, domain) = (Some(host.address.clone()), Some(machine.domain().into()));
+            *entry = Entry {
+                name,
+                controllers,
+                spare,
+                area,
+                standby,
+                address,
+                domain,
+                ..machine.clone()
+            };
+        }
+        Ok(())
+    }
+
+    /// A spare that an earlier release has given a recorder is a host like any other, so that its history stays there.
     pub(crate) fn keep_seats(&mut self, seats: Vec<[Option<u32>; 3]>) {
         seats.as_flattened().iter().flatten().for_each(|&it| self.hosts[it as usize].spare = false);
         self.seats = seats;

@@ -22,6 +22,7 @@ mod plan_info;
 mod ports;
 mod recipe;
 pub mod repair;
+mod replacement;
 mod revocation;
 mod roster;
 mod run_options;

@@ -3,7 +3,7 @@
 use crate::blueprint::Blueprint;
 use crate::bundles::{self, check_ports, host_dir};
 use crate::recipe::Layout;
-use crate::{Arrangement, Deployment, Planned, Roster, RunOptions, feed};
+use crate::{Deployment, Planned, Roster, RunOptions, feed};
 use deploy::change::{Arrival, Files, Succession, write_client};
 use deploy::share::Share;
 use deploy::{At, Cluster, Error, HostBundle, Manifest, names, stored};
@@ -26,8 +26,6 @@ pub struct NextPlan {
     /// By host, for those of the new plan.
     pub hosts: BTreeMap<u32, Files>,
     pub client: Files,
-    /// The hosts that the change is made for, and so does not go on without.
-    pub required: BTreeSet<u32>,
     pub(crate) layout: Layout,
     /// The directory of a deployment's bundles, and its authority.
     bundles: Option<(PathBuf, Authority)>,
@@ -41,10 +39,10 @@ pub struct Site {
     pub is_new: bool,
 }
 
-/// Those in a directory and in its `feed/`.
-fn files_in(dir: &Path) -> Result<Files, Error> {
-    let entries =
-        ["", names::FEED].map(|it| fs::read_dir(dir.join(it)).into_iter().flatten().flatten());
+/// Those in a directory, and in its `feed/` and `client/`.
+pub(crate) fn files_in(dir: &Path) -> Result<Files, Error> {
+    let entries = ["", names::FEED, names::CLIENT]
+        .map(|it| fs::read_dir(dir.join(it)).into_iter().flatten().flatten());
     let paths =
         entries.into_iter().flatten().map(|entry| entry.path()).filter(|path| path.is_file());
     let file = |path: PathBuf| {
@@ -83,7 +81,6 @@ impl NextPlan {
             sites: [(0, site)].into(),
             hosts: [(0, files)].into(),
             client: Files::new(),
-            required: BTreeSet::new(),
             layout: Layout::OneMachine { has_standbys: run_options.standby },
             bundles: None,
         })
@@ -98,32 +95,6 @@ impl NextPlan {
     ) -> Result<Self, Error> {
         let planned_for = deployment.hosts_for(&planned.graph, &planned.placement)?;
         let roster = Roster::new(deployment, cluster)?;
-        Self::on_roster((root, cluster), (planned, planned_for), roster, run_options)
-    }
-
-    /// The same for a plan that this arrangement of the present hosts has made.
-    pub fn rearranged(
-        (root, cluster): (&Path, &Cluster),
-        (planned, arrangement): (&Planned, &Arrangement),
-        run_options: &RunOptions,
-    ) -> Result<Self, Error> {
-        let directory = &cluster.network.directory;
-        let roster = Roster {
-            numbers: arrangement.numbers.clone(),
-            hosts: directory.all(),
-            leaving: BTreeMap::new(),
-            retired: directory.retired.clone(),
-        };
-        let planned_for = arrangement.hosts_for(&planned.placement);
-        Self::on_roster((root, cluster), (planned, planned_for), roster, run_options)
-    }
-
-    fn on_roster(
-        (root, cluster): (&Path, &Cluster),
-        (planned, planned_for): (&Planned, planner::Hosts),
-        roster: Roster,
-        run_options: &RunOptions,
-    ) -> Result<Self, Error> {
         let authority = bundles::authority(root, cluster)?;
         let Blueprint { manifest, shares } =
             Blueprint::numbered(planned, &|place| roster.numbers[place as usize]);
@@ -197,7 +168,6 @@ impl NextPlan {
             sites,
             hosts: files,
             client,
-            required: BTreeSet::new(),
             layout,
             bundles,
         })

@@ -75,6 +75,7 @@ impl Deployment {
     /// For a plan after the running one. Recorders stay where they can, since their history is there, and so do
     /// standbys that are wired.
     pub fn after(mut self, cluster: &Cluster) -> Result<Self, Error> {
+        self.follow_repairs(cluster)?;
         let places: HashMap<_, _> =
             Roster::new(&self, cluster)?.numbers.into_iter().zip(0..).collect();
         let seats = |zone| cluster.keepers(zone).map(|host| places.get(&host).copied());

@@ -193,8 +193,8 @@ pub async fn run(host: Arc<Host>, job: Job) -> Event {
 
 /// Those above the running plan's may be another area's, or another program's. A node would find out only once the
 /// old plan had ended.
-fn check_ports(next: &HostBundle, in_use: u16) -> Result<(), Refusal> {
-    (in_use..next.share.ports).map(|port| next.socket(port)).try_for_each(|address| {
+pub fn check_ports(bundle: &HostBundle, ports: std::ops::Range<u16>) -> Result<(), Refusal> {
+    ports.map(|port| bundle.socket(port)).try_for_each(|address| {
         let bound = TcpListener::bind(address).and_then(|_| UdpSocket::bind(address));
         bound.map(drop).map_err(|it| {
             Refusal::NoPort(format!("port {}, which it cannot bind: {it}", address.port()))
@@ -208,7 +208,7 @@ impl Host {
         *lock(&staging.room) = None;
         let bundle = self.bundle.stage(files)?;
         if is_ahead && !bundle.is_local() {
-            check_ports(&bundle, self.bundle.share.ports)?;
+            check_ports(&bundle, self.bundle.share.ports..bundle.share.ports)?;
         }
         match stores {
             Stores::Without { absent, away } => {

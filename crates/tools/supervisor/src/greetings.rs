@@ -55,15 +55,13 @@ fn welcome(host: &Arc<Host>, sender: u32, mut hello: Hello) -> anyhow::Result<We
 }
 
 /// A host that hears of a new replacement greets its neighbours again, so the old key is soon refused everywhere.
-fn learn(host: &Arc<Host>, moves: &Moves) -> anyhow::Result<()> {
-    for (&number, news) in moves {
-        if host.bundle.network.learn(number, news)? {
-            let net::Host { name, generation, address, .. } = news;
-            tracing::info!(
-                "host {name} has been replaced by generation {generation}, at {address}"
-            );
-            host.step(Event::PeerReplaced);
-        }
+pub fn learn(host: &Arc<Host>, moves: &Moves) -> anyhow::Result<()> {
+    let news = host.bundle.network.learn(moves)?;
+    for net::Host { name, generation, address, .. } in news.iter().map(|it| &moves[it]) {
+        tracing::info!("host {name} has been replaced by generation {generation}, at {address}");
+    }
+    if !news.is_empty() {
+        host.step(Event::PeerReplaced);
     }
     Ok(())
 }
@@ -88,7 +86,12 @@ pub async fn greet(host: Arc<Host>, neighbour: u32, mut hello: Box<Hello>) -> Ev
         }
         Err(_) if !is_gone(&answer) => Answer::Silence,
         Err(error) if error.to_string().contains("retired") => Answer::Retired,
-        Err(_) => Answer::Replaced,
+        Err(error) => {
+            if error.to_string().contains(net::RELIEVED) {
+                super::relief::note(&host.bundle);
+            }
+            Answer::Replaced
+        }
     };
     Event::Answer(neighbour, answer)
 }
@@ -118,7 +121,11 @@ fn is_gone(answer: &Result<Welcome, net::Error>) -> bool {
 /// A host with nothing to run hears no neighbour.
 pub fn check_links(host: &Host) -> Event {
     let bundle = &host.bundle;
-    if bundle.network.directory.find(bundle.number()).as_ref() != Some(bundle.host()) {
+    let latest = bundle.network.directory.find(bundle.number());
+    if latest.as_ref() != Some(bundle.host()) {
+        if latest.is_some_and(|it| it.tenure().is_by_repair()) {
+            super::relief::note(bundle);
+        }
         return Event::Replaced;
     }
     let (hosts, media) = (bundle.hosts_by_segment(), host.instruments().media());

@@ -27,6 +27,7 @@ mod prestart;
 mod processes;
 mod prospect;
 mod quota;
+pub mod relief;
 mod reports;
 mod routes;
 pub mod seconder;
@@ -349,6 +350,7 @@ impl Supervisor {
             .merge(seconder::routes(host.clone()))
             .merge(events::routes(host.clone()))
             .merge(faults::routes(host.clone()))
+            .merge(relief::routes(host.clone()))
             .merge(upgrade::routes(host.clone()))
             .merge(greetings::routes(host.clone()));
         let data = host.bundle.data.clone();

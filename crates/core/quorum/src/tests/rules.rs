@@ -35,6 +35,8 @@ pub enum Rule {
     AskForStartNumber,
     FreshNonce,
     TwoWholeDisks,
+    RepairAfterWriteOff,
+    RepairOnceLevel,
     Recovery,
     BothPeersOpen,
     OwnDiskIsJudged,
@@ -308,4 +310,14 @@ fn rule_16_the_branch_that_two_disks_hold_beats_a_longer_one() {
 #[test]
 fn rule_23_a_machine_that_may_hold_a_write_off_keeps_its_seat() {
     shows(Harm::Lost, HolderKeepsSeat, Scenario::of(&[1]).with(&[WriteOff, WriteOff, Replace]));
+}
+
+#[test]
+fn a_repair_waits_for_the_write_off() {
+    shows(Harm::Lost, RepairAfterWriteOff, Scenario::of(&[1]).with(&[Old, Repair]));
+}
+
+#[test]
+fn a_repair_waits_until_both_survivors_have_every_entry() {
+    shows(Harm::Lost, RepairOnceLevel, Scenario::of(&[1]).with(&[WriteOff, WriteOff, Repair, Old]));
 }

@@ -40,7 +40,8 @@ fn media_carry_cells_over_udp_until_the_directory_replaces_their_hosts() {
         }
     }
     for number in 0..2 {
-        assert!(world.sites[0].config.directory.learn(number, &host(1)).unwrap());
+        let news = world.sites[0].config.directory.learn(&[(number, host(1))].into());
+        assert_eq!(news.unwrap(), [number]);
     }
     for medium in media {
         assert!(

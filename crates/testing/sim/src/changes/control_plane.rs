@@ -118,7 +118,6 @@ impl Cluster {
             attempt: 0,
             hosts: (0..self.newest.len() as u32).map(|it| (it, net::Host::default())).collect(),
             newcomers: BTreeSet::new(),
-            required: BTreeSet::new(),
             old_zones: zones.clone(),
             zones,
             controllers: (0..self.wiring.controllers.len() as u32).map(instances).collect(),

@@ -79,7 +79,6 @@ impl World {
             newcomers: BTreeSet::from_iter(
                 (may_move && self.chance(0.1) && !has_two).then_some(spare),
             ),
-            required: BTreeSet::new(),
             old_zones: services(&old),
             zones: services(&new),
             controllers: new

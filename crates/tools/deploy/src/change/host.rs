@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// For the small files of a switch, and their drafts.
 const SPARE_BYTES: u64 = 64 << 10;
 
-/// By their paths in a host's data or a client bundle. None holds a secret.
+/// By their paths in a host's data or a bundle. Those of a plan hold no secret.
 pub type Files = BTreeMap<String, Vec<u8>>;
 
 /// Fills `next/`. The network's file keeps the credentials of `network`.
@@ -48,16 +48,21 @@ fn write_next(dir: &Path, mut files: Files, network: &Network) -> Result<Network
             }
         }
     }
+    write_files(&next, files)?;
+    inventory::write_network_ahead(&next, &network).map(|()| network)
+}
+
+pub(crate) fn write_files(dir: &Path, files: Files) -> Result<(), Error> {
     for (name, bytes) in files {
         if !Path::new(&name).components().all(|part| matches!(part, Component::Normal(_))) {
             return Err(Error::Refused(format!("{name} is no file of a plan")));
         }
-        let path = next.join(name);
-        net::files::create_private_dir(path.parent().expect("it is in `next`"))
+        let path = dir.join(name);
+        net::files::create_private_dir(path.parent().expect("it is in `dir`"))
             .and_then(|()| net::files::write_private(&path, &bytes))
             .at(&path)?;
     }
-    inventory::write_network_ahead(&next, &network).map(|()| network)
+    Ok(())
 }
 
 impl HostBundle {

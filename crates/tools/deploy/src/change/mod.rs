@@ -12,6 +12,7 @@
 pub mod crosscheck;
 mod host;
 
+pub(crate) use host::write_files;
 pub use host::{Files, install_client, write_client};
 pub use node::hold::{Limit, Ramp};
 pub use protocol::MAX_GROUPS;

@@ -6,3 +6,4 @@ pub mod imprint;
 pub mod leaders;
 pub mod moves;
 pub mod stopped;
+pub mod survivors;

@@ -238,9 +238,7 @@ async fn ask(
     if let Some(note) = foreign.filter(|_| answers == 0) {
         shared.other_protocol.get_or_init(|| node::stderr::say(note, Duration::from_secs(1)));
     }
-    for (number, host) in &moves {
-        let _ = directory.learn(*number, host);
-    }
+    let _ = directory.learn(&moves);
     (moves, answers)
 }
 

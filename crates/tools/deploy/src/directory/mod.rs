@@ -6,4 +6,5 @@ pub mod inventory;
 pub mod litter;
 pub mod lock;
 pub mod names;
+pub mod post;
 pub mod stored;

@@ -68,6 +68,13 @@ pub const OF_CLIENT: [&str; 5] = [MANIFEST, MODEL, PLAN_INFO, PAST, EARLIER];
 pub const NEXT: &str = "next";
 pub const TAKEN: &str = "taken";
 pub const RETIRED: &str = "retired";
+/// In a host's data: the [bundle](crate::post) that `repair` has given it, and one that it is taking up.
+pub const POST: &str = "post";
+pub const NEXT_POST: &str = "post-next";
+/// There once `repair` has moved the host to another machine.
+pub const RELIEVED: &str = "relieved.json";
+/// In a bundle that `repair` has written: the domain and the disk of the machine that it is for.
+pub const MACHINE: &str = "machine.json";
 /// In a backup, which has a past and no share.
 pub const BACKUP: &str = "backup";
 /// A client bundle, or on a host with a recorder of the first zone, a client's files without its keys.

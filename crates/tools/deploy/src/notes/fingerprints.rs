@@ -24,7 +24,12 @@ impl HostBundle {
         Fingerprints::of(&self.share, &self.settings, &self.opening) == self.fingerprints
     }
 
-    /// The same for the opening alone, which is quick enough for the gap at a change.
+    /// Whether its files have the same share, settings and opening as another's.
+    pub fn has_plan_of(&self, other: &Self) -> bool {
+        self.fingerprints == other.fingerprints
+    }
+
+    /// As [`Self::is_intact`] for the opening alone, which is quick enough for the gap at a change.
     pub fn is_opening_intact(&self) -> bool {
         digest(&self.opening) == self.fingerprints.opening
     }

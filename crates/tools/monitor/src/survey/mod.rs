@@ -177,14 +177,6 @@ impl Surveyor {
         Ok(survey)
     }
 
-    /// By the hosts' numbers.
-    pub async fn call_roll(&mut self) -> BTreeMap<u32, api::Presence> {
-        let survey = self.look().await;
-        let presences =
-            (0..survey.manifest.hosts).map(|it| crate::diagnosis::presence(&survey, it));
-        self.cluster.network.directory.hosts.keys().copied().zip(presences).collect()
-    }
-
     pub async fn look(&mut self) -> Survey {
         self.cluster.reread_settings();
         let (cluster, began) = (&self.cluster, Instant::now());

@@ -1,14 +1,16 @@
-//! Decides when a dead host's recorders and standbys go to spare hosts, and to which. docs/internals/repair.md has the rules.
+//! Decides when a spare takes a dead host's place, and has it do so. docs/internals/repair.md has the rules.
 //!
-//! A [`Warden`] is a state machine with no clock, socket or file. Its caller calls the roll, and makes the change.
+//! A [`Warden`] is a state machine with no clock, socket or file. Its caller calls the roll, and makes the [`exchange`].
 
-mod moves;
+mod exchange;
+mod spares;
 #[cfg(test)]
 mod tests;
 
-use crate::Arrangement;
+pub use exchange::{Outcome, exchange, hand_out};
+pub use spares::{Machine, Staff};
+
 use deploy::api::Presence;
-use moves::Moves;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use std::time::Duration;
 const LONGEST_GAP: Duration = Duration::from_secs(15);
 /// A host's neighbours still hear it for a moment after its death. So no shorter doubt is an alarm.
 const BRIEF_DOUBT: Duration = Duration::from_secs(2);
-/// A failed change may have paused the streams. So the wait before the next doubles, at most this often.
+/// A failed repair may leave bundles behind. So the wait before the next doubles, at most this often.
 const DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Debug)]
@@ -43,17 +45,15 @@ pub struct Decision {
     /// The spares that could serve now. None if the roll call did not count, since the caller may be cut off or may know an
     /// old plan.
     pub spares: Option<Vec<String>>,
-    pub repair: Option<Repair>,
+    /// Those that may be made now. Once one is made, the others are void.
+    pub repairs: Vec<Repair>,
 }
 
-/// A change to make now.
-#[derive(Clone, Debug)]
+/// Two hosts that are to exchange their machines now, by their places in the arrangement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Repair {
-    pub arrangement: Arrangement,
-    /// A sentence for each thing that moves.
-    pub moves: Vec<String>,
-    /// The numbers of the hosts that they move to.
-    pub spares: BTreeSet<u32>,
+    pub dead: usize,
+    pub spare: usize,
 }
 
 impl Warden {
@@ -71,49 +71,47 @@ impl Warden {
         }
     }
 
-    /// `roll` has each host of `running`, by its place there. The `wired` controllers stay where they are.
-    pub fn step(
-        &mut self,
-        (running, wired): (&Arrangement, &BTreeSet<u32>),
-        roll: &[Presence],
-        now: Duration,
-    ) -> Decision {
+    /// `roll` has each host, by its place in the arrangement.
+    pub fn step(&mut self, staff: &Staff, roll: &[Presence], now: Duration) -> Decision {
+        let running = &staff.plan;
         let silent = running.numbers.iter().zip(roll).filter(|it| *it.1 == Presence::Silent);
         let silent = BTreeSet::from_iter(silent.map(|it| *it.0));
         self.silent_since.retain(|it, _| silent.contains(it) && now <= self.called + LONGEST_GAP);
-        if let Some(cause) = why_blind(running, roll) {
+        if let Some(cause) = why_blind(staff, roll) {
             let mut alarms = self.alarms.clone();
             if now >= *self.blind_since.get_or_insert(now) + BRIEF_DOUBT {
                 alarms.insert(format!("nothing is repaired while {cause}"));
             }
-            return Decision { alarms, spares: None, repair: None };
+            return Decision { alarms, spares: None, repairs: Vec::new() };
         }
         (self.called, self.blind_since) = (now, None);
         silent.into_iter().for_each(|it| _ = self.silent_since.entry(it).or_insert(now));
 
-        let (mut moves, mut alarms) =
-            (Moves::new(running, wired, roll, &self.blame), BTreeSet::new());
-        let spares = Some(moves.spares());
-        for (host, number) in (0..).zip(&running.numbers) {
+        let (free, mut alarms, mut repairs) = (staff.free(roll), BTreeSet::new(), Vec::new());
+        let spares = Some(free.iter().map(|&it| staff.name(it).into()).collect());
+        for (dead, number) in running.numbers.iter().enumerate() {
             let Some(&since) = self.silent_since.get(number) else { continue };
-            alarms.extend(moves::loss(running, host));
-            if now >= since + self.patience {
-                moves.relieve(host, &mut alarms);
+            let Some(loss) = staff.loss(dead) else { continue };
+            alarms.insert(loss);
+            match (now >= since + self.patience).then(|| staff.choose(dead, &free, &self.blame)) {
+                Some(Ok(spare)) => repairs.push(Repair { dead, spare }),
+                Some(Err(alarm)) => _ = alarms.insert(alarm),
+                None => {}
             }
         }
-        let stalled = moves::stalled(running, roll);
+        let stalled = staff.stalled(roll);
         alarms.extend(
             stalled.map(|name| {
                 format!("nothing is repaired while no host of controller {name} answers")
             }),
         );
-        let repair = moves.finish().filter(|_| stalled.is_none() && now >= self.resting_until);
+        repairs.retain(|_| stalled.is_none() && now >= self.resting_until);
         if alarms.is_empty() {
             self.failures = 0;
             self.blame.clear();
         }
         self.alarms.clone_from(&alarms);
-        Decision { alarms, spares, repair }
+        Decision { alarms, spares, repairs }
     }
 
     /// This host has made a repair fail, so any other spare comes before it.
@@ -121,26 +119,28 @@ impl Warden {
         *self.blame.entry(host).or_default() += 1;
     }
 
-    /// The change of its last decision has ended. Returns how long it will rest after a failure.
-    pub fn note_outcome(&mut self, is_made: bool, now: Duration) -> Duration {
-        self.failures = if is_made { 0 } else { self.failures + 1 };
-        let rest = self.failures.checked_sub(1).map(|it| self.patience * (1 << it.min(DOUBLINGS)));
-        self.resting_until = now + rest.unwrap_or_default();
-        rest.unwrap_or_default()
+    /// This host has another machine now, which gets the whole time to answer.
+    pub fn note_repair(&mut self, host: u32) {
+        self.silent_since.remove(&host);
+        self.failures = 0;
+    }
+
+    /// Returns how long it will rest.
+    pub fn note_failure(&mut self, now: Duration) -> Duration {
+        let rest = self.patience * (1 << self.failures.min(DOUBLINGS));
+        (self.failures, self.resting_until) = (self.failures + 1, now + rest);
+        rest
     }
 }
 
 /// A silence tells of the silent host only if the caller reaches all that the deciding recorders reach.
-fn why_blind(
-    Arrangement { hosts, topology, .. }: &Arrangement,
-    roll: &[Presence],
-) -> Option<String> {
-    let answers = |&&seat: &&u32| roll[topology.segments[seat as usize].host as usize].answers();
-    if let Some(zone) = topology.seats.iter().position(|it| it.iter().filter(answers).count() < 2) {
+fn why_blind(staff: &Staff, roll: &[Presence]) -> Option<String> {
+    let answers = |&&host: &&usize| roll[host].answers();
+    if let Some(zone) = staff.zones().position(|it| it.iter().filter(answers).count() < 2) {
         return Some(format!(
             "two recorders of zone {zone} do not answer: they are down, or this machine is cut off"
         ));
     }
-    let name = &hosts.hosts[roll.iter().position(|it| *it == Presence::OutOfReach)?].name;
+    let name = staff.name(roll.iter().position(|it| *it == Presence::OutOfReach)?);
     Some(format!("host {name} runs and does not answer this machine, which may be cut off"))
 }

@@ -1,4 +1,5 @@
 use super::*;
+use crate::Arrangement;
 use Presence::{Faulty, OutOfReach, Silent, Sound};
 use planner::hosts::{Host, Standby};
 use planner::topology::{Adjacency, Topology};
@@ -31,29 +32,17 @@ fn arrangement(working: &[u32], spares: &[u32]) -> Arrangement {
     }
 }
 
-fn seats(Arrangement { topology, .. }: &Arrangement) -> Vec<[u32; 3]> {
-    topology.seats.iter().map(|it| it.map(|it| topology.segments[it as usize].host)).collect()
-}
-
-/// The hosts of each controller's home and standby.
-fn pairs(Arrangement { topology, .. }: &Arrangement) -> Vec<[u32; 2]> {
-    let pair = |&home: &u32| [home, topology.standbys[home as usize].unwrap()];
-    let hosts = |pair: [u32; 2]| pair.map(|it| topology.segments[it as usize].host);
-    topology.segment_of.iter().map(pair).map(hosts).collect()
-}
-
 /// Calls the roll once a second.
 struct Rig {
     warden: Warden,
-    running: Arrangement,
-    wired: BTreeSet<u32>,
+    staff: Staff,
     second: u64,
 }
 
 impl Rig {
     fn new(working: &[u32], spares: &[u32]) -> Self {
-        let warden = Warden::new(Duration::from_secs(PATIENCE));
-        Self { warden, running: arrangement(working, spares), wired: BTreeSet::new(), second: 0 }
+        let staff = Staff::new(arrangement(working, spares), BTreeSet::new());
+        Self { warden: Warden::new(Duration::from_secs(PATIENCE)), staff, second: 0 }
     }
 
     /// The last decision of so many seconds, or the first with a repair.
@@ -62,22 +51,29 @@ impl Rig {
         for _ in 0..seconds {
             self.second += 1;
             let now = Duration::from_secs(self.second);
-            decision = self.warden.step((&self.running, &self.wired), roll, now);
-            if decision.repair.is_some() {
+            decision = self.warden.step(&self.staff, roll, now);
+            if !decision.repairs.is_empty() {
                 break;
             }
         }
         decision
     }
 
-    fn repair(&mut self, roll: &[Presence]) {
-        self.running = self.run(PATIENCE + 1, roll).repair.expect("a repair").arrangement;
+    fn make(&mut self, Repair { dead, spare }: Repair) {
+        self.staff.machines.swap(dead, spare);
+        self.warden.note_repair(self.staff.plan.numbers[dead]);
+    }
+
+    fn repair(&mut self, roll: &[Presence]) -> Repair {
+        let repair = self.run(PATIENCE + 1, roll).repairs[0];
+        self.make(repair);
+        repair
     }
 
     #[track_caller]
     fn assert_only_alarm(&mut self, roll: &[Presence], words: &str) {
-        let Decision { alarms, repair, .. } = self.run(3 * PATIENCE, roll);
-        assert!(repair.is_none() && alarms.iter().any(|it| it.contains(words)), "{alarms:?}");
+        let Decision { alarms, repairs, .. } = self.run(3 * PATIENCE, roll);
+        assert!(repairs.is_empty() && alarms.iter().any(|it| it.contains(words)), "{alarms:?}");
     }
 }
 
@@ -91,12 +87,12 @@ fn a_silent_host_is_an_alarm_at_once_and_is_relieved_only_after_the_set_time() {
         Vec::from_iter(rig.run(1, &FIRST_SILENT).alarms),
         ["host h0 is silent, with 1 recorder and 4 instances of controllers"]
     );
-    assert!(rig.run(PATIENCE - 1, &FIRST_SILENT).repair.is_none());
-    rig.running = rig.run(1, &FIRST_SILENT).repair.unwrap().arrangement;
-    assert_eq!(seats(&rig.running), [[3, 1, 2]]);
-    assert_eq!(pairs(&rig.running), [[1, 3], [1, 3], [1, 2], [1, 2], [2, 3], [2, 3]]);
-    let after = rig.run(3 * PATIENCE, &FIRST_SILENT);
-    assert!(after.alarms.is_empty() && after.repair.is_none(), "{after:?}");
+    assert!(rig.run(PATIENCE - 1, &FIRST_SILENT).repairs.is_empty());
+    let repairs = rig.run(1, &FIRST_SILENT).repairs;
+    assert_eq!(repairs, [Repair { dead: 0, spare: 3 }]);
+    rig.make(repairs[0]);
+    let after = rig.run(3 * PATIENCE, &[Sound, Sound, Sound, Silent]);
+    assert!(after.alarms.is_empty() && after.repairs.is_empty(), "{after:?}");
 }
 
 #[test]
@@ -108,8 +104,8 @@ fn a_silence_begins_again_after_a_sign_of_life_or_a_pause_of_the_warden() {
             Some(sign) => _ = rig.run(1, &[sign, Sound, Sound, Sound]),
             None => rig.second += LONGEST_GAP.as_secs(),
         }
-        assert!(rig.run(PATIENCE, &FIRST_SILENT).repair.is_none(), "{sign:?}");
-        assert!(rig.run(1, &FIRST_SILENT).repair.is_some(), "{sign:?}");
+        assert!(rig.run(PATIENCE, &FIRST_SILENT).repairs.is_empty(), "{sign:?}");
+        assert!(!rig.run(1, &FIRST_SILENT).repairs.is_empty(), "{sign:?}");
     }
 }
 
@@ -117,8 +113,8 @@ fn a_silence_begins_again_after_a_sign_of_life_or_a_pause_of_the_warden() {
 fn one_late_answer_of_another_host_does_not_put_a_repair_off() {
     let mut rig = Rig::new(&[0, 1, 2], &[0]);
     rig.run(PATIENCE, &FIRST_SILENT);
-    assert!(rig.run(1, &[Silent, OutOfReach, Sound, Sound]).repair.is_none());
-    assert!(rig.run(1, &FIRST_SILENT).repair.is_some());
+    assert!(rig.run(1, &[Silent, OutOfReach, Sound, Sound]).repairs.is_empty());
+    assert!(!rig.run(1, &FIRST_SILENT).repairs.is_empty());
 }
 
 #[test]
@@ -130,7 +126,7 @@ fn a_warden_that_may_be_cut_off_only_raises_the_alarm_and_counts_afresh_afterwar
         &[Silent, Sound, Sound, Sound, OutOfReach],
         "h4 runs and does not answer",
     );
-    assert!(rig.run(PATIENCE, &[Silent, Sound, Sound, Sound, Sound]).repair.is_none());
+    assert!(rig.run(PATIENCE, &[Silent, Sound, Sound, Sound, Sound]).repairs.is_empty());
 }
 
 #[test]
@@ -143,57 +139,47 @@ fn a_doubt_ends_no_alarm_and_is_an_alarm_itself_only_once_it_has_lasted() {
 }
 
 #[test]
-fn a_relieved_host_is_listed_as_a_spare_only_once_it_is_back() {
-    let mut rig = Rig::new(&[0, 1, 2], &[0]);
-    rig.repair(&FIRST_SILENT);
-    assert_eq!(rig.run(1, &FIRST_SILENT).spares, Some(vec![]));
-    assert_eq!(rig.run(1, &[Sound; 4]).spares, Some(vec!["h0".into()]));
+fn a_moved_host_gets_the_whole_time_to_answer_on_its_new_machine() {
+    let (mut rig, roll) = (Rig::new(&[0, 1, 2], &[0, 0]), [Silent, Sound, Sound, Silent, Sound]);
+    rig.repair(&[Silent, Sound, Sound, Sound, Sound]);
+    assert_eq!(rig.run(PATIENCE, &roll).spares, Some(vec!["h4".into()]));
+    assert_eq!(rig.run(1, &roll).repairs, [Repair { dead: 0, spare: 4 }]);
 }
 
 #[test]
 fn a_spare_that_is_silent_faulty_or_beside_a_partner_takes_no_recorder() {
-    let no_spare = "no spare can take a recorder of zone 0 from host h0";
+    let no_spare = "no spare can take the place of host h0";
     for (domain, spare) in [(0, Silent), (0, Faulty), (1, Sound)] {
-        let mut rig = Rig { wired: (0..6).collect(), ..Rig::new(&[0, 1, 2], &[domain]) };
-        rig.assert_only_alarm(&[Silent, Sound, Sound, spare], no_spare);
+        Rig::new(&[0, 1, 2], &[domain]).assert_only_alarm(&[Silent, Sound, Sound, spare], no_spare);
     }
-    let mut rig = Rig { wired: (0..6).collect(), ..Rig::new(&[0, 1, 2], &[0]) };
-    rig.running.hosts.hosts[3].disk_mb_s = 0.0;
+    let mut rig = Rig::new(&[0, 1, 2], &[0]);
+    rig.staff.machines[3].has_disk = false;
     rig.assert_only_alarm(&FIRST_SILENT, no_spare);
-}
-
-#[test]
-fn a_wired_controller_stays_with_its_hosts_and_keeps_the_alarm_up() {
-    let mut rig = Rig { wired: [0, 5].into(), ..Rig::new(&[0, 1, 2], &[0]) };
-    rig.repair(&FIRST_SILENT);
-    assert_eq!(pairs(&rig.running), [[1, 0], [1, 3], [1, 2], [1, 2], [2, 3], [2, 0]]);
-    rig.assert_only_alarm(&FIRST_SILENT, "such as c5 are wired to host h0");
 }
 
 #[test]
 fn nothing_is_repaired_while_a_controller_runs_nowhere() {
     let mut rig = Rig::new(&[0, 1, 2], &[0]);
-    rig.running.topology.standbys.fill(None);
+    rig.staff.plan.topology.standbys.fill(None);
     rig.assert_only_alarm(&FIRST_SILENT, "no host of controller c0 answers");
 }
 
 #[test]
-fn a_spare_serves_one_dead_host_and_a_host_that_returns_empty_is_a_spare() {
-    let mut rig = Rig::new(&[0, 1, 2], &[3]);
-    rig.repair(&FIRST_SILENT);
-    rig.assert_only_alarm(&[Silent, Silent, Sound, Sound], "no spare can take");
-    rig.repair(&[Sound, Silent, Sound, Sound]);
-    assert_eq!(seats(&rig.running), [[3, 0, 2]]);
+fn a_machine_that_returns_is_a_spare_in_its_own_domain_and_comes_first_for_its_own_host() {
+    let mut rig = Rig::new(&[0, 1, 2], &[3, 4]);
+    assert_eq!(rig.repair(&[Silent, Sound, Sound, Silent, Sound]).spare, 4);
+    assert_eq!(rig.repair(&[Silent, Sound, Sound, Sound, Sound]).spare, 4);
+    assert_eq!(rig.staff.machines[0].domain, 0);
 }
 
 #[test]
-fn the_rest_after_a_failed_change_doubles() {
+fn the_rest_after_a_failed_repair_doubles() {
     let mut rig = Rig::new(&[0, 1, 2], &[0]);
-    rig.run(PATIENCE + 1, &FIRST_SILENT).repair.unwrap();
+    assert!(!rig.run(PATIENCE + 1, &FIRST_SILENT).repairs.is_empty());
     for times in [1, 2, 4] {
-        rig.warden.note_outcome(false, Duration::from_secs(rig.second));
-        assert!(rig.run(times * PATIENCE - 1, &FIRST_SILENT).repair.is_none());
-        assert!(rig.run(1, &FIRST_SILENT).repair.is_some());
+        rig.warden.note_failure(Duration::from_secs(rig.second));
+        assert!(rig.run(times * PATIENCE - 1, &FIRST_SILENT).repairs.is_empty());
+        assert!(!rig.run(1, &FIRST_SILENT).repairs.is_empty());
     }
 }
 
@@ -201,8 +187,8 @@ fn the_rest_after_a_failed_change_doubles() {
 fn a_spare_that_has_made_a_repair_fail_waits_for_the_others() {
     let mut rig = Rig::new(&[0, 1, 2], &[0, 3]);
     for spare in [13, 14, 13] {
-        let repair = rig.run(PATIENCE + 1, &[Silent, Sound, Sound, Sound, Sound]).repair.unwrap();
-        assert_eq!(repair.spares, [spare].into());
+        let repair = rig.run(PATIENCE + 1, &[Silent, Sound, Sound, Sound, Sound]).repairs[0];
+        assert_eq!(rig.staff.plan.numbers[repair.spare], spare);
         rig.warden.blame(spare);
     }
 }
@@ -211,40 +197,28 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
-    fn only_a_silent_hosts_recorders_and_unwired_instances_move_and_they_stay_apart(
+    fn only_a_silent_host_moves_and_only_to_a_sound_spare_that_keeps_its_partners_apart(
         more in prop::collection::vec(0..4u32, 0..12),
         spares in prop::collection::vec(0..5u32, 0..6),
-        wired in prop::collection::btree_set(0..30u32, 0..10),
-        deaths in prop::collection::vec(prop::collection::vec(any::<prop::sample::Index>(), 1..3), 1..5),
+        days in prop::collection::vec(prop::collection::vec(any::<prop::sample::Index>(), 1..3), 1..8),
     ) {
-        let mut rig = Rig { wired, ..Rig::new(&[&[0, 1, 2], &more[..]].concat(), &spares) };
-        let mut roll = vec![Sound; rig.running.numbers.len()];
-        for together in deaths {
-            together.iter().for_each(|it| *it.get_mut(&mut roll) = Silent);
-            let Some(Repair { arrangement: next, .. }) = rig.run(PATIENCE + 1, &roll).repair else { continue };
-            let hosts = &rig.running.hosts.hosts;
-            let domains = |all: &[u32]| BTreeSet::from_iter(all.iter().map(|&it| hosts[it as usize].domain)).len();
-            let is_move = |from: u32, to: u32| {
-                roll[from as usize] == Silent && roll[to as usize] == Sound && hosts[to as usize].is_spare
-            };
-            prop_assert_eq!(&next.numbers, &rig.running.numbers);
-            for (old, new) in seats(&rig.running).into_iter().zip(seats(&next)) {
-                prop_assert!(old.into_iter().zip(new).all(|(from, to)| from == to || is_move(from, to)));
-                prop_assert_eq!(domains(&new), 3);
+        let mut rig = Rig::new(&[&[0, 1, 2], &more[..]].concat(), &spares);
+        let mut roll = vec![Sound; rig.staff.machines.len()];
+        for flips in days {
+            for it in flips.iter().map(|it| it.index(rig.staff.machines.len())) {
+                roll[it] = if roll[it] == Sound { Silent } else { Sound };
             }
-            for (controller, (old, new)) in (0..).zip(pairs(&rig.running).into_iter().zip(pairs(&next))) {
-                prop_assert_eq!(next.topology.zone_of(controller), rig.running.topology.zone_of(controller));
-                let segment = &next.topology.segments[next.topology.segment_of[controller as usize] as usize];
-                prop_assert!(segment.controllers.contains(&controller));
-                prop_assert_eq!(roll[new[0] as usize], Sound);
-                if old != new && (roll[old[0] as usize], new) != (Silent, [old[1], old[0]]) {
-                    let dead = old[usize::from(old[0] == new[0])];
-                    prop_assert!(old.contains(&new[0]) && roll[new[0] as usize] == Sound && is_move(dead, new[1]));
-                    prop_assert!(domains(&new) == 2 && !rig.wired.contains(&controller));
+            while let Some(&repair @ Repair { dead, spare }) = rig.run(PATIENCE + 1, &roll).repairs.last() {
+                prop_assert_eq!([roll[dead], roll[spare]], [Silent, Sound]);
+                prop_assert!(rig.staff.plan.hosts.hosts[spare].is_spare);
+                rig.make(repair);
+                roll.swap(dead, spare);
+                let staff = &rig.staff;
+                for group in staff.zones().map(Vec::from).chain(staff.pairs().map(|it| it.1)) {
+                    let domains = BTreeSet::from_iter(group.iter().map(|&it| staff.machines[it].domain));
+                    prop_assert_eq!(domains.len(), group.len());
                 }
             }
-            rig.running = next;
-            prop_assert!(rig.run(PATIENCE + 1, &roll).repair.is_none());
         }
     }
 }

@@ -165,7 +165,7 @@ impl Attempts<'_, '_> {
             Task::Prepare => self.prepare(hosts).map(Event::Prepared),
             Task::Count => Ok(Event::Counted(
                 self.next.hosts.clone(),
-                hosts.faulty(self.change.timeline.cluster)?,
+                hosts.unfit(self.change.timeline.cluster)?,
             )),
             Task::CatchUp => self.catch_up(hosts).map(Event::CaughtUp),
             Task::Close => self.close(hosts),

@@ -131,7 +131,6 @@ impl<'a> Hosts<'a> {
                 .map(|host| (*host, network.directory.hosts[host].clone()))
                 .collect(),
             newcomers: sites.iter().filter(|it| it.1.is_new).map(|it| *it.0).collect(),
-            required: self.next.required.clone(),
             old_zones: cluster.manifest.zones.clone(),
             zones: manifest.zones.clone(),
             controllers: controllers.collect(),
@@ -249,13 +248,20 @@ impl<'a> Hosts<'a> {
         }
     }
 
-    /// Those of the running plan that are up, and say that they count as faulty.
-    pub fn faulty(&self, cluster: &Cluster) -> Result<BTreeSet<u32>, Error> {
+    /// Those of the running plan that are up, and whose homes had better not lead first: they count as faulty, or
+    /// `repair` has moved them to a machine that lacks their drivers.
+    pub fn unfit(&self, cluster: &Cluster) -> Result<BTreeSet<u32>, Error> {
         let client = net::Client::new(&cluster.network).map_err(deploy::Error::from)?;
         let ask = async |&host: &u32| {
-            let status =
-                client.get_json::<api::HostStatus>(api::supervisor(host), api::NODES, PROMPTLY);
-            status.await.ok()?.faults.why_faulty().map(|_| host)
+            let to = api::supervisor(host);
+            let status = client.get_json::<api::HostStatus>(to, api::NODES, PROMPTLY).await.ok()?;
+            if status.faults.why_faulty().is_some() {
+                return Some(host);
+            }
+            status.host.tenure().is_by_repair().then_some(())?;
+            let all = client.get_json::<Vec<api::ControllerHealth>>(to, api::HEALTH, PROMPTLY);
+            let mut healths = all.await.ok()?.into_iter().filter_map(|it| it.health);
+            healths.any(|it| it.summary.lacks != Default::default()).then_some(host)
         };
         let up = cluster.network.directory.hosts.keys().filter(|it| !self.down.contains_key(it));
         Ok(self.runtime.block_on(join_all(up.map(&ask))).into_iter().flatten().collect())

@@ -49,6 +49,8 @@ pub enum Fault {
     Empty,
     /// The same for seat 1, on a new machine. The old one may then start beside any disk that seat 0 has had.
     Replace,
+    /// A spare takes seat 2 once the others have written that off, and have the same entries. It is a guess, so another disk may be old meanwhile.
+    Repair,
     /// On any disk that it has ever had, once every earlier loss has been merged.
     Old,
     /// On an empty disk, with no regard for earlier losses.

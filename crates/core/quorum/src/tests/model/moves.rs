@@ -209,7 +209,8 @@ impl Rules {
 
     /// Its `nonce` is the number of faults so far.
     fn recorder(&self, seat: usize, nonce: u64, store: &MemoryStore) -> Recorder {
-        let is_new = seat == 1 && self.scenario.faults[..nonce as usize].contains(&Fault::Replace);
+        let has_had = |fault| self.scenario.faults[..nonce as usize].contains(&fault);
+        let is_new = seat == 1 && has_had(Fault::Replace) || seat == 2 && has_had(Fault::Repair);
         let recorder =
             Recorder::new(&self.wires.recorders[seat], TUNING, nonce, &mut store.clone());
         recorder.unwrap().on(Machine { id: is_new.into(), is_sole: false })

@@ -117,6 +117,19 @@ fn a_machine_that_is_replaced_while_a_recorder_starts_loses_nothing() {
 }
 
 #[test]
+#[ignore = "deep"]
+fn a_repair_loses_nothing_beside_an_old_disk() {
+    holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Repair, Old]));
+}
+
+#[test]
+#[ignore = "deep"]
+fn a_repair_loses_nothing_after_an_old_disk() {
+    holds(Scenario::of(&[1]).with(&[Old, WriteOff, WriteOff, Repair]));
+    holds(Scenario::of(&[1]).with(&[WriteOff, WriteOff, Old, Repair]));
+}
+
+#[test]
 fn two_empty_disks_in_turn_lose_nothing() {
     holds(Scenario::of(&[1]).with(&[Empty, Empty]));
 }

@@ -89,7 +89,7 @@ fn another_area_stops_hearing_a_host_that_has_been_replaced_or_retired() {
     let mut successor = Host { generation: 1, ..Host::default() };
     west.admit(1, &mut successor).unwrap();
     let directory = Directory { moves: all[1].network.moves.clone(), ..Directory::of([].into()) };
-    assert!(directory.learn(1, &successor).unwrap());
+    assert_eq!(directory.learn(&[(1, successor.clone())].into()).unwrap(), [1]);
     assert_settles(all, &[(1, "west"), (3, "west")]);
 
     // The second change follows a putting back of the first.

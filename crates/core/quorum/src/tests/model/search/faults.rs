@@ -4,7 +4,11 @@ use super::super::moves::{Message, claims_of};
 use super::super::restore::Evidence;
 use super::super::{Fault, Witness};
 use super::{Core, Search, State, Violation, falls_short};
-use crate::{Claim, MemoryStore, SEATS, recover};
+use crate::tests::rules::{
+    Rule::{RepairAfterWriteOff, RepairOnceLevel},
+    is_removed,
+};
+use crate::{Claim, MemoryStore, SEATS, Standing, Store, is_written_off, recover};
 
 /// All that outlasts a restore: what is known, the disks, any node that runs on, and the cells.
 pub(super) type Restored = (Core, [MemoryStore; SEATS], Option<u32>, Vec<Message>);
@@ -27,6 +31,22 @@ impl Search {
             zone[0].claims = claims;
             return self.make_moves(state, zone.into_iter().enumerate().collect(), number);
         }
+        if fault == Fault::Repair {
+            let standing = |it: &MemoryStore| {
+                let disk = it.clone().disk().unwrap();
+                Some(Standing { disk, is_current: false, served: 0, machine: None })
+            };
+            let is_left = is_written_off(stores.each_ref().map(standing), 2);
+            let are_level = claims_of(stores[0].entries(0)) == claims_of(stores[1].entries(0));
+            if !(is_left || is_removed(RepairAfterWriteOff))
+                || !(are_level || is_removed(RepairOnceLevel))
+            {
+                return Ok(());
+            }
+            let boot = self.rules.boot_recorder(2, nonce, MemoryStore::default());
+            state.core.lost[2] = true;
+            return self.make_moves(state, vec![(2, boot)], number);
+        }
         for (seat, store) in stores.iter().enumerate().take(if nonce == 1 { 1 } else { SEATS }) {
             if matches!(fault, Fault::WriteOff | Fault::Continue) {
                 let node = |seat: usize| &self.nodes[state.core.nodes[seat] as usize];
@@ -40,7 +60,9 @@ impl Search {
                 next.map_or(Ok(()), |it| self.make_moves(state, vec![(seat, it)], number))?;
                 continue;
             }
-            let others_lost = (0..SEATS).any(|other| other != seat && state.core.lost[other]);
+            let is_guess = |seat| seat == 2 && self.rules.scenario.faults.contains(&Fault::Repair);
+            let others_lost =
+                (0..SEATS).any(|it| it != seat && state.core.lost[it] && !is_guess(it));
             let disks = match fault {
                 Fault::Restart => vec![store.clone()],
                 Fault::Empty | Fault::Old | Fault::Replace if others_lost => continue,
