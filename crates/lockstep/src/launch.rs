@@ -133,9 +133,19 @@ impl LaunchArgs {
 
     pub fn plan(
         &self,
-        (model, mut graph): (ModelText, Graph),
+        model: (ModelText, Graph),
         deployment: Option<&Deployment>,
         earlier: Option<&Cluster>,
+    ) -> Result<Planned> {
+        self.plan_after(model, (deployment, earlier), |_, _| Ok(()))
+    }
+
+    /// The same, once `announce` has been shown all that the planner will get.
+    pub fn plan_after(
+        &self,
+        (model, mut graph): (ModelText, Graph),
+        (deployment, earlier): (Option<&Deployment>, Option<&Cluster>),
+        announce: impl FnOnce((&ModelText, &Graph, &Placement), planner::Options) -> Result<()>,
     ) -> Result<Planned> {
         let placement = self.place(&graph)?;
         let links = earlier.map(|it| it.settings.field.links.clone()).unwrap_or_default();
@@ -147,6 +157,7 @@ impl LaunchArgs {
             self.field.check_echoes((&links.by_input, &graph), &running, is_edited)?;
         }
         crate::links::mark(&mut graph, &links);
+        announce((&model, &graph, &placement), plan::options_on(&self.timing, deployment))?;
         let (options, plan) = plan::plan(&graph, &placement, &self.timing, deployment)?;
         Ok(Planned { model, graph, placement, options, plan })
     }

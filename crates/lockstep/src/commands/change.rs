@@ -112,6 +112,13 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     let Args { launch, yes, .. } = args;
     let migration = args.migration.open()?;
     let cluster = open(args)?;
+    let begin = || {
+        anyhow::Ok(service::HeadStart::new(
+            &cluster,
+            NextPlan::tokens(args.bundles.as_deref(), &cluster)?,
+        )?)
+    };
+    let mut head_start = (*yes && args.rehearse.is_none()).then(begin).transpose()?;
     let stored = cluster.model()?;
     let (mut text, mut model) = launch.model.load_after(&stored)?;
     let graph = flatten::flatten(&model).bad_input()?;
@@ -139,13 +146,25 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
     let mut change = match Change::new(&cluster, (&text, model.clone()), &migration, &tell) {
         Err(Carry(Unconfirmed(draft))) => match args.migration.refuse(&draft, [&stored, &text])? {},
         Err(Stalled { .. }) if may_begin_again && computes_as_stored() => {
+            drop(head_start);
             return self::change(args, hosts, false);
         }
         outcome => outcome.map_err(blame)?,
     };
     let keeps_state = change.keeps_state;
     let graph = launch.placement.flatten(&model, &change.begins())?;
-    let planned = launch.plan((text, graph), deployment.as_ref(), Some(&cluster))?;
+    let planned = launch.plan_after(
+        (text, graph),
+        (deployment.as_ref(), Some(&cluster)),
+        |parts, options| {
+            if let Some(head_start) = &mut head_start {
+                let (rows, hosts) = (launch.placement.rows()?, (&cluster, deployment.as_ref()));
+                head_start.plan(&change, provision::Recipe::ahead(parts, (rows, options), hosts)?);
+            }
+            Ok(())
+        },
+    )?;
+    change.head_start = head_start;
     let mut run_options = run_options(launch, &cluster, &planned)?;
     change.join_parts(&planned, &mut run_options.field);
     change.tie(&planned, &run_options.field).map_err(blame)?;

@@ -53,13 +53,19 @@ pub fn plan(
     timing: &TimingArgs,
     deployment: Option<&Deployment>,
 ) -> Result<(Options, Plan)> {
-    let mut options = options(timing);
-    let Some(deployment) = deployment else {
-        return Ok((options, planner::plan(graph, placement, &options)?));
+    let options = options_on(timing, deployment);
+    let plan = match deployment {
+        Some(it) => planner::plan_for(graph, placement, it.hosts_for(graph, placement)?, &options),
+        None => planner::plan(graph, placement, &options),
     };
-    options.conditions.network_ms = options.conditions.network_ms.max(deployment.network_ms());
-    let hosts = deployment.hosts_for(graph, placement)?;
-    Ok((options, planner::plan_for(graph, placement, hosts, &options)?))
+    Ok((options, plan?))
+}
+
+pub fn options_on(timing: &TimingArgs, deployment: Option<&Deployment>) -> Options {
+    let mut options = options(timing);
+    let network_ms = &mut options.conditions.network_ms;
+    *network_ms = deployment.map_or(*network_ms, |it| network_ms.max(it.network_ms()));
+    options
 }
 
 pub fn place(graph: &Graph, args: &PlacementArgs) -> Result<Placement> {

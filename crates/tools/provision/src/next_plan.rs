@@ -53,6 +53,17 @@ pub(crate) fn files_in(dir: &Path) -> Result<Files, Error> {
 }
 
 impl NextPlan {
+    /// What lets a change give orders to the hosts of the first zone's recorders. A deployment has its bundles in `root`.
+    pub fn tokens(root: Option<&Path>, cluster: &Cluster) -> Result<BTreeMap<u32, String>, Error> {
+        let Some(root) = root else {
+            let own: Network = stored::read_json(&cluster.dir.join(names::NETWORK))?;
+            return Ok([(0, own.credentials.member.map(|it| it.token).unwrap_or_default())].into());
+        };
+        let (authority, hosts) =
+            (bundles::authority(root, cluster)?, cluster.network.directory.all());
+        cluster.keepers(0).into_iter().map(|it| Ok((it, authority.warrant(&hosts[&it])?))).collect()
+    }
+
     /// For the run on one machine that `cluster` is.
     pub fn local(
         cluster: &Cluster,
@@ -65,10 +76,9 @@ impl NextPlan {
         let mut files = files_in(scratch.path())?;
         files.insert(names::MANIFEST.into(), stored::encode(&manifest));
         files.insert(names::SETTINGS.into(), stored::json(&settings));
-        let own: Network = stored::read_json(&cluster.dir.join(names::NETWORK))?;
         let site = Site {
-            name: own.directory.find(0).unwrap_or_default().name,
-            token: own.credentials.member.map(|it| it.token).unwrap_or_default(),
+            name: cluster.network.directory.find(0).unwrap_or_default().name,
+            token: Self::tokens(None, cluster)?.remove(&0).unwrap_or_default(),
             bundle: cluster.dir.clone(),
             is_new: false,
         };

@@ -1,8 +1,8 @@
 //! All that a plan is made from, so that a second machine can make it again.
 
-use crate::{Blueprint, NextPlan, Planned};
+use crate::{Blueprint, Deployment, NextPlan, Planned, Roster};
 use deploy::change::crosscheck::digest;
-use deploy::{ModelText, names, stored};
+use deploy::{Cluster, ModelText, names, stored};
 use flatten::{Begins, Graph};
 use planner::{Hosts, Options, Placement};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,6 @@ pub struct Recipe {
     link_depths: Vec<(usize, u32)>,
     options: Options,
     layout: Layout,
-    run: u64,
 }
 
 /// What a plan runs on.
@@ -32,15 +31,35 @@ pub(crate) enum Layout {
 
 impl Recipe {
     pub fn new(planned: &Planned, rows: &[PlacementRow], next: &NextPlan) -> Self {
-        Self {
-            model: planned.model.clone(),
-            rows: rows.into(),
-            controllers: planned.placement.controllers.len() as u32,
-            link_depths: planned.graph.link_depths.clone(),
-            options: planned.options,
-            layout: next.layout.clone(),
-            run: next.manifest.run,
-        }
+        let Planned { model, graph, placement, options, .. } = planned;
+        Self::on((model, graph, placement), rows, *options, next.layout.clone())
+    }
+
+    /// The same before there is a plan, for one that is to follow that of `cluster`.
+    pub fn ahead(
+        parts @ (_, graph, placement): (&ModelText, &Graph, &Placement),
+        (rows, options): (&[PlacementRow], Options),
+        (cluster, deployment): (&Cluster, Option<&Deployment>),
+    ) -> Result<Self, deploy::Error> {
+        let layout = match deployment {
+            Some(it) => Layout::Deployment(
+                it.hosts_for(graph, placement)?.into(),
+                Roster::new(it, cluster)?.numbers,
+            ),
+            None => Layout::OneMachine { has_standbys: !cluster.manifest.standbys.is_empty() },
+        };
+        Ok(Self::on(parts, rows, options, layout))
+    }
+
+    fn on(
+        (model, graph, placement): (&ModelText, &Graph, &Placement),
+        rows: &[PlacementRow],
+        options: Options,
+        layout: Layout,
+    ) -> Self {
+        let (controllers, link_depths) =
+            (placement.controllers.len() as u32, graph.link_depths.clone());
+        Self { model: model.clone(), rows: rows.into(), controllers, link_depths, options, layout }
     }
 
     /// The planner gives the same plan on any machine.
@@ -48,7 +67,7 @@ impl Recipe {
         &self,
         begins: &[Begins],
     ) -> Result<(Planned, Blueprint), Box<dyn std::error::Error + Send + Sync>> {
-        let Self { model, rows, controllers, link_depths, options, layout, run } = self.clone();
+        let Self { model, rows, controllers, link_depths, options, layout } = self.clone();
         let graph = Graph { link_depths, ..flatten::flatten_for(&model.load()?, begins, &rows)? };
         let placement = match rows.is_empty() {
             true => Placement::automatic(&graph, controllers)?,
@@ -61,14 +80,12 @@ impl Recipe {
             }
         }?;
         let planned = Planned { model, graph, placement, options, plan };
-        let mut blueprint = match layout {
+        let blueprint = match layout {
             Layout::OneMachine { has_standbys } => Blueprint::local(&planned, has_standbys),
             Layout::Deployment(_, numbers) => {
                 Blueprint::numbered(&planned, &|it| numbers[it as usize])
             }
         };
-        blueprint.manifest.run = run;
-        blueprint.shares.iter_mut().for_each(|it| it.run = run);
         Ok((planned, blueprint))
     }
 }
@@ -83,6 +100,12 @@ fn hash_of_files<'a>(
 }
 
 impl Blueprint {
+    /// Gives it the identity that another machine has drawn for the same plan.
+    pub fn set_run(&mut self, run: u64) {
+        self.manifest.run = run;
+        self.shares.iter_mut().for_each(|it| it.run = run);
+    }
+
     /// As [`NextPlan::hash`].
     pub fn hash(&self, model: &ModelText) -> u128 {
         let shares = Vec::from_iter(self.shares.iter().map(stored::encode));

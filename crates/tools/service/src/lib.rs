@@ -23,7 +23,7 @@ mod sweep;
 mod ties;
 
 pub use backup::backup;
-pub use change::{Change, Course, Crosschecker, Outlook};
+pub use change::{Change, Course, Crosschecker, HeadStart, Outlook};
 pub use checker::{Checker, Seconder};
 pub use ends::WrongValue;
 pub use rehearsal::{Tried, rehearse};

@@ -86,11 +86,12 @@ pub fn make(
 ) -> Result<u64, Error> {
     let cluster = change.timeline.cluster;
     let ledgers = change.ledgers(planned, &next.field, |it| hosts_of(&next.manifest, it).collect());
+    let crosscheck = Crosscheck::new(cluster, next, order, change.head_start.take());
     let mut attempts = Attempts {
         change,
         planned,
         next,
-        crosscheck: Crosscheck::new(cluster, next, order),
+        crosscheck,
         ledgers,
         parcels: [pack(&next.hosts, Vec::new()), pack(&next.client, Vec::new())],
         tick: 0,

@@ -2,6 +2,7 @@
 //! hand over either. `change` goes on only if both machines have the same digests.
 
 use super::groups::Division;
+use super::head_start::HeadStart;
 use super::hosts::Hosts;
 use crate::{Error, Tell};
 use carry::Migration;
@@ -32,8 +33,10 @@ pub(super) struct Order {
 /// The answer is a `Result<Finding, String>`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
-    /// Make the plan unless that has been done, and replay to the present. It names the machine of `change`.
-    Prepare(Box<Order>, Option<String>),
+    /// Replay to the present, ahead of any order. It names the machine of `change`.
+    Replay(Option<String>),
+    /// Make the plan unless that has been done, and replay to the present. A head start does not know the plan's identity.
+    Prepare { order: Box<Order>, run: Option<u64>, asker: Option<String> },
     /// Replay to the present again, and as far as any regions have run on, just before the hold.
     KeepUp(Option<Division>),
     /// Work out the state at each group's tick, or else wherever the columns come to rest.
@@ -42,6 +45,7 @@ pub(super) enum Question {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Finding {
+    Ready,
     Plan(u128),
     Ended(Ended),
 }
@@ -77,6 +81,8 @@ impl Digests {
 
 pub(super) struct Crosscheck<'a> {
     next: &'a NextPlan,
+    session: u64,
+    head_start: Option<HeadStart>,
     prepare: Vec<u8>,
     /// The hosts that have the files for reading the logs. The first is in use.
     candidates: Vec<u32>,
@@ -84,20 +90,29 @@ pub(super) struct Crosscheck<'a> {
 }
 
 impl<'a> Crosscheck<'a> {
-    pub fn new(cluster: &deploy::Cluster, next: &'a NextPlan, order: Order) -> Self {
-        let mut candidates =
-            Vec::from_iter(cluster.manifest.zones[0].iter().map(|it| it.endpoint.host));
-        candidates.dedup();
+    pub fn new(
+        cluster: &deploy::Cluster,
+        next: &'a NextPlan,
+        order: Order,
+        head_start: Option<HeadStart>,
+    ) -> Self {
+        let question = Question::Prepare {
+            order: order.into(),
+            run: Some(next.manifest.run),
+            asker: machine(),
+        };
         Self {
             next,
-            prepare: encode(&Question::Prepare(order.into(), machine())),
-            candidates,
+            session: head_start.as_ref().map_or(next.manifest.run, |it| it.session),
+            head_start,
+            prepare: encode(&question),
+            candidates: candidates(cluster),
             is_prepared: false,
         }
     }
 
     fn request(&self, question: Option<Vec<u8>>) -> Request {
-        Request { next: self.next.manifest.run, unless_on: None, question }
+        Request { next: self.session, unless_on: None, question }
     }
 
     fn name(&self) -> String {
@@ -106,6 +121,13 @@ impl<'a> Crosscheck<'a> {
 
     /// Finds a host that makes the same plan. It is on `change`'s own machine only if no other host can do that.
     pub fn prepare(&mut self, hosts: &Hosts, tell: Tell) -> Result<(), Error> {
+        if let Some(mut head_start) = self.head_start.take() {
+            let remind =
+                || tell("waiting for the host that works out the plan a second time", 0, 0);
+            // Any failure shows again below.
+            let _ = head_start.hand_over().map(|work| hosts.await_reply(work, None, remind));
+            self.candidates.sort_by_key(|&it| Some(it) != head_start.host());
+        }
         let mut outcome = Ok(());
         for unless_on in [machine(), None] {
             for _ in 0..self.candidates.len() {
@@ -113,7 +135,7 @@ impl<'a> Crosscheck<'a> {
                     unless_on: unless_on.clone(),
                     ..self.request(Some(self.prepare.clone()))
                 };
-                let (name, reply) = (self.name(), hosts.crosscheck(self.candidates[0], &request));
+                let (name, reply) = (self.name(), hosts.crosscheck(self.candidates[0], request));
                 let remind = || {
                     tell(
                         &format!("waiting for host {name}, which works out the plan a second time"),
@@ -139,7 +161,7 @@ impl<'a> Crosscheck<'a> {
         work: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
         let reply = hosts
-            .crosscheck(self.candidates[0], &self.request(Some(encode(&Question::KeepUp(groups)))));
+            .crosscheck(self.candidates[0], self.request(Some(encode(&Question::KeepUp(groups)))));
         let result = work()?;
         self.compare_plans(hosts.await_reply(reply, None, || ())).map(|()| result)
     }
@@ -158,12 +180,12 @@ impl<'a> Crosscheck<'a> {
         ticks: Option<Vec<u64>>,
         work: impl FnOnce() -> Result<T, Error>,
     ) -> Result<(T, Ended), Error> {
-        let reply = hosts
-            .crosscheck(self.candidates[0], &self.request(Some(encode(&Question::End(ticks)))));
+        let reply =
+            hosts.crosscheck(self.candidates[0], self.request(Some(encode(&Question::End(ticks)))));
         let result = work()?;
         match self.read(hosts.await_reply(reply, Some(LATER), || ()))? {
             Finding::Ended(ended) => Ok((result, ended)),
-            Finding::Plan(_) => Err(Error::Disagreement { what: "state", name: self.name() }),
+            _ => Err(Error::Disagreement { what: "state", name: self.name() }),
         }
     }
 
@@ -187,7 +209,7 @@ impl<'a> Crosscheck<'a> {
     pub fn dismiss(&self, hosts: &Hosts) {
         if self.is_prepared {
             let _ = hosts.await_reply(
-                hosts.crosscheck(self.candidates[0], &self.request(None)),
+                hosts.crosscheck(self.candidates[0], self.request(None)),
                 Some(LATER),
                 || (),
             );
@@ -195,6 +217,13 @@ impl<'a> Crosscheck<'a> {
     }
 }
 
-fn encode(question: &Question) -> Vec<u8> {
+pub(super) fn encode(question: &Question) -> Vec<u8> {
     postcard::to_stdvec(question).expect("a vector has room")
+}
+
+/// The hosts that have the files for reading the logs.
+pub(super) fn candidates(cluster: &deploy::Cluster) -> Vec<u32> {
+    let mut hosts = Vec::from(cluster.keepers(0));
+    hosts.dedup();
+    hosts
 }

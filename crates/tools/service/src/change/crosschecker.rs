@@ -5,23 +5,31 @@ use super::closing::Remains;
 use super::crosscheck::{Digests, Ended, Finding, Order, Question, digest_of_past};
 use super::present::Present;
 use super::properties::Judge;
-use super::{Change, Course, keeps_state, outrun_floor, read};
+use super::{Change, Course, ask_eras, catch_up, keeps_state, outrun_floor, read};
+use crate::ends::Ends;
 use crate::sweep::Sweep;
 use client::replay::Replay;
 use client::timeline::Timeline;
 use deploy::Cluster;
-use deploy::change::crosscheck::machine;
+use deploy::change::crosscheck::{digest, machine};
 use flatten::Begins;
 use provision::{Blueprint, Planned};
+use quorum::Epoch;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 pub struct Crosschecker<'a> {
     cluster: &'a Cluster,
+    /// What it has replayed before it had an order.
+    replayed: Option<Replayed>,
     work: Option<Work<'a>>,
 }
 
+type Replayed = (Vec<Epoch>, Ends, Replay);
+
 struct Work<'a> {
+    /// The digest of the order that it has followed.
+    order: u128,
     change: Change<'a>,
     planned: Planned,
     blueprint: Blueprint,
@@ -45,7 +53,7 @@ fn at_planning_priority<T: Send>(
 
 impl<'a> Crosschecker<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        Self { cluster, work: None }
+        Self { cluster, replayed: None, work: None }
     }
 
     pub fn answer(&mut self, question: &[u8]) -> Vec<u8> {
@@ -55,16 +63,33 @@ impl<'a> Crosschecker<'a> {
 
     fn find(&mut self, question: &[u8]) -> Result<Finding, Failure> {
         let question = postcard::from_bytes(question)?;
-        if let (Question::Prepare(order, asker), None) = (&question, &self.work) {
-            let cluster = self.cluster;
-            let mut work = at_planning_priority(asker, || Work::new(cluster, order))?;
-            work.change.timeline = Timeline::new(cluster);
-            self.work = Some(work);
+        let cluster = self.cluster;
+        match &question {
+            Question::Replay(asker) => {
+                let replay =
+                    |timeline: &mut Timeline| read(timeline, true, &Default::default(), &silent);
+                let replay = || Ok(outrun_floor(&mut Timeline::new(cluster), replay)?);
+                self.replayed = Some(at_planning_priority(asker, replay)?);
+                return Ok(Finding::Ready);
+            }
+            Question::Prepare { order, run, asker } => {
+                let replayed = self.replayed.take();
+                let mut work = match self.work.take().filter(|it| it.order == digest(order)) {
+                    Some(work) => work,
+                    None => at_planning_priority(asker, || Work::new(cluster, order, replayed))?,
+                };
+                work.change.timeline = Timeline::new(cluster);
+                let work = self.work.insert(work);
+                let Some(run) = *run else { return Ok(Finding::Ready) };
+                work.blueprint.set_run(run);
+                work.hash = work.blueprint.hash(&work.planned.model);
+            }
+            _ => {}
         }
-        let Work { change, planned, blueprint, hash, ahead } =
+        let Work { change, planned, blueprint, hash, ahead, .. } =
             self.work.as_mut().ok_or("it has been restarted")?;
         let handover = match question {
-            Question::Prepare(..) | Question::KeepUp(_) => {
+            Question::Replay(_) | Question::Prepare { .. } | Question::KeepUp(_) => {
                 change.keep_up(&silent)?;
                 if let Question::KeepUp(groups) = question {
                     change.form_groups(planned, groups.as_ref())?;
@@ -88,11 +113,23 @@ impl<'a> Crosschecker<'a> {
 }
 
 impl<'a> Work<'a> {
-    fn new(cluster: &'a Cluster, order: &Order) -> Result<Self, Failure> {
+    fn new(
+        cluster: &'a Cluster,
+        order: &Order,
+        mut replayed: Option<Replayed>,
+    ) -> Result<Self, Failure> {
         let (mut timeline, idle) = (Timeline::new(cluster), order.idle.clone());
         let new = Replay::new(order.recipe.model.load()?, None, 0, None)?;
         let (eras, ends, old, course) = outrun_floor(&mut timeline, |timeline| {
-            let (eras, ends, mut old) = read(timeline, true, &idle, &silent)?;
+            let (eras, ends, mut old) = match replayed.take().filter(|_| idle.is_empty()) {
+                // It must not look at an earlier state than `change` has.
+                Some((eras, mut ends, mut old))
+                    if ask_eras(timeline)? == eras && timeline.floor() <= old.tick() =>
+                {
+                    catch_up(timeline, &mut ends, &mut old).map(|()| (eras, ends, old))?
+                }
+                _ => read(timeline, true, &idle, &silent)?,
+            };
             let course = match order.standstill.clone() {
                 Some((name, tick)) => Course::Uneven { name, tick },
                 None => {
@@ -122,6 +159,7 @@ impl<'a> Work<'a> {
             course,
             undefined: Vec::new(),
             keeps_state: is_same,
+            head_start: None,
         };
         // `change` may have looked before the old model's first tick, when no `->` was known to have started.
         let mut begins = change.begins();
@@ -132,7 +170,7 @@ impl<'a> Work<'a> {
         }
         let (planned, blueprint) = order.recipe.follow(&begins)?;
         change.keep_up(&silent)?;
-        Ok(Self { hash: blueprint.hash(&planned.model), change, planned, blueprint, ahead: None })
+        Ok(Self { order: digest(order), hash: 0, change, planned, blueprint, ahead: None })
     }
 }
 

@@ -35,15 +35,41 @@ pub struct Hosts<'a> {
 }
 
 #[derive(Clone)]
-struct Network {
+pub struct Network {
     client: net::Client,
     /// By host.
     tokens: Arc<BTreeMap<u32, String>>,
 }
 
-type Reply = tokio::task::JoinHandle<Result<net::Bytes, String>>;
+pub type Reply = tokio::task::JoinHandle<Result<net::Bytes, String>>;
 
 impl Network {
+    pub fn new(network: &net::Network, tokens: BTreeMap<u32, String>) -> Result<Self, Error> {
+        Ok(Self {
+            client: net::Client::new(network).map_err(deploy::Error::from)?,
+            tokens: tokens.into(),
+        })
+    }
+
+    /// Planning may take minutes, so the host must show meanwhile that it lives.
+    pub async fn crosscheck(
+        &self,
+        host: u32,
+        request: &crosscheck::Request,
+    ) -> Result<net::Bytes, String> {
+        let watch = async {
+            loop {
+                self.post(host, api::CHANGE, encode(Step::Ask), PROMPTLY).await?;
+                sleep(LEASE / 5).await;
+            }
+        };
+        let reply = tokio::select! {
+            reply = self.post(host, crosscheck::ROUTE, encode(request), EVENTUALLY) => reply,
+            failure = watch => failure,
+        };
+        reply.map_err(|it| it.to_string())
+    }
+
     async fn post(
         &self,
         host: u32,
@@ -108,11 +134,9 @@ impl<'a> Hosts<'a> {
     pub fn new(next: &'a NextPlan) -> Result<Self, Error> {
         net::open_files();
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
-        let client = net::Client::new(&next.network).map_err(deploy::Error::from)?;
-        let tokens =
-            Arc::new(next.sites.iter().map(|(&host, it)| (host, it.token.clone())).collect());
+        let tokens = next.sites.iter().map(|(&host, it)| (host, it.token.clone())).collect();
         let (network, runtime) =
-            (Network { client, tokens }, runtime.map_err(client::Error::from)?);
+            (Network::new(&next.network, tokens)?, runtime.map_err(client::Error::from)?);
         Ok(Self { next, network, down: Down::new(), hindered: Down::new(), events: None, runtime })
     }
 
@@ -267,24 +291,11 @@ impl<'a> Hosts<'a> {
         Ok(self.runtime.block_on(join_all(up.map(&ask))).into_iter().flatten().collect())
     }
 
-    /// For the hosts that are up now.
-    /// Sends a request for a cross-check. Planning may take minutes, so the host must show meanwhile that it lives.
-    pub fn crosscheck(&self, host: u32, request: &crosscheck::Request) -> Reply {
-        let (network, body, cause) =
-            (self.network.clone(), encode(request), self.down.get(&host).cloned());
+    pub fn crosscheck(&self, host: u32, request: crosscheck::Request) -> Reply {
+        let (network, cause) = (self.network.clone(), self.down.get(&host).cloned());
         self.runtime.spawn(async move {
             cause.map_or(Ok(()), Err)?;
-            let watch = async {
-                loop {
-                    network.post(host, api::CHANGE, encode(Step::Ask), PROMPTLY).await?;
-                    sleep(LEASE / 5).await;
-                }
-            };
-            let reply = tokio::select! {
-                reply = network.post(host, crosscheck::ROUTE, body, EVENTUALLY) => reply,
-                failure = watch => failure,
-            };
-            reply.map_err(|it| it.to_string())
+            network.crosscheck(host, &request).await
         })
     }
 

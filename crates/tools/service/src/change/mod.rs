@@ -9,6 +9,7 @@ mod crosscheck;
 mod crosschecker;
 mod endings;
 mod groups;
+mod head_start;
 mod hosts;
 mod ledgers;
 mod pacing;
@@ -19,6 +20,7 @@ mod standstill;
 mod used_ticks;
 
 pub use crosschecker::Crosschecker;
+pub use head_start::HeadStart;
 pub use pacing::Outlook;
 
 use crate::ends::{Ends, next_checkpoint};
@@ -73,6 +75,7 @@ pub struct Change<'a> {
     pub keeps_state: bool,
     /// The first since the last checkpoint. The new plan goes on from the reference's state.
     pub wrong_value: Option<WrongValue>,
+    pub head_start: Option<HeadStart>,
 }
 
 pub enum Course {
@@ -237,6 +240,7 @@ impl<'a> Change<'a> {
             undefined,
             keeps_state,
             wrong_value,
+            head_start: None,
         })
     }
 
@@ -295,19 +299,22 @@ impl<'a> Change<'a> {
         tell: Tell,
     ) -> Result<u64, Error> {
         self.tie(planned, &next.field)?;
-        let standstill = match &self.course {
-            Course::Even(_) => None,
-            Course::Uneven { name, tick } => Some((name.clone(), *tick)),
-        };
-        let (recipe, migration) = (Recipe::new(planned, rows, &next), self.migration.clone());
-        let order =
-            Order { recipe, migration, begins: self.begins(), idle: self.idle.clone(), standstill };
+        let order = self.order(Recipe::new(planned, rows, &next));
         if let Course::Even(_) = self.course {
             let mut earlier = self.timeline.pruned_past()?;
             earlier.take_base(self.timeline.archive.base());
             next.add_client_file(names::EARLIER, &earlier.encode_as_earlier());
         }
         attempt::make(self, (planned, &next), order, tell)
+    }
+
+    fn order(&self, recipe: Recipe) -> Order {
+        let standstill = match &self.course {
+            Course::Even(_) => None,
+            Course::Uneven { name, tick } => Some((name.clone(), *tick)),
+        };
+        let (migration, idle) = (self.migration.clone(), self.idle.clone());
+        Order { recipe, migration, begins: self.begins(), idle, standstill }
     }
 
     /// Replays to the present, and afresh if a new era may have another history, or the floor has overtaken it.
