@@ -175,6 +175,7 @@ outdated, with the test that keeps its scenario.
 | [rolling-upgrades](rolling-upgrades.md) | How does a running railway move to another binary? |
 | [repair](repair.md) | How is lost redundancy rebuilt with nobody on duty? |
 | [repair-by-exchange](repair-by-exchange.md) | How does a repair avoid a change of plan, and when may it give up a disk? |
+| [change-side-by-side](change-side-by-side.md) | Why did preparing a change take so long, and how could a host hold two plans? |
 | [changing-a-running-plan](changing-a-running-plan.md) | How is a model changed while it runs? |
 | [gap-at-a-change](gap-at-a-change.md) | Where does the pause at a change go? |
 | [own-ticks](own-ticks.md) | How do unlinked regions change at different ticks? |

@@ -38,3 +38,18 @@ The price is that a host whose processes are frozen, while its kernel still acce
 
 The spare gets the homes of wired controllers too. Such a home does not ask for the lead while it lacks a driver. A change would have given it the lead, so `change` now treats its host as it does a faulty host.
 A new era still lets it lead until its standby's better note deposes it. That case has not been measured.
+
+## Measured
+
+One run of `lockstep-bench run junctions --controllers 32 --hosts 6 --spares 1 --repair`, on four cores. Every value equalled the reference.
+
+| Phase | Longest saved gap, ms | Falls |
+|---|---|---|
+| Calm | 50 | 0 |
+| The host dies | 90 | 0 |
+| It is repaired | 50 | 0 |
+| Its machine returns as a spare | 50 | 0 |
+
+An earlier run never printed "repaired", since the service counted a missing driver as a node that does not serve. The tests had lamps and no sensors.
+
+A host in a network namespace of its own was cut off, repaired, and joined again. It was the spare 2 s later, `status` was healthy, and `verify` agreed.
