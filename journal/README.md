@@ -14,6 +14,7 @@ outdated, with the test that keeps its scenario.
 | [model-language](model-language.md) | How are two dialects of Lustre read without misreading either? |
 | [provers-readings](provers-readings.md) | Where do Kind 2 and JKind read a model otherwise than we did, and how was that found? |
 | [provers-with-inputs](provers-with-inputs.md) | What did a search with inputs, run until it found nothing, add to that? |
+| [kind2-v4](kind2-v4.md) | How do lazy branches, restarts and datatypes run with no change to the runtime? |
 | [reference-evaluation](reference-evaluation.md) | Does the reference evaluate on demand, or in a fixed order? |
 | [flattening](flattening.md) | Why are signals simplified only after they are ordered? |
 | [constant-tables](constant-tables.md) | How is a large table read without unrolling it? |

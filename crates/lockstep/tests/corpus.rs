@@ -25,12 +25,12 @@ fn every_corpus_case_gives_the_provers_trace_in_the_reference_and_on_a_cluster()
 
 #[test]
 fn random_models_export_what_the_reference_prints_even_where_streams_stop() {
-    assert_eq!(failures((0..RANDOM_MODELS).collect(), check_seed), [0u64; 0]);
+    assert_eq!(failures(random_models::seeds(RANDOM_MODELS), check_seed), [0u64; 0]);
 }
 
 #[test]
 fn an_unknown_prover_is_refused_with_no_other_in_its_place() {
-    let said = Sandbox::new().stderr(2, "check model.lus --verified-with kind2-4");
+    let said = Sandbox::new().stderr(2, "check model.lus --verified-with kind2-5");
     assert!(said.contains("Leave the option out") && !said.contains("similar"), "{said}");
 }
 
@@ -99,7 +99,7 @@ fn check_seed(&seed: &u64) {
         writer.write_row(row.into_iter().map(Some)).unwrap();
     }
     writer.finish().unwrap();
-    let prover = random_models::PROVER.name();
+    let prover = case.prover().name();
     run_both_ways(
         &sandbox,
         &format!("model.lus --inputs inputs.csv --verified-with {prover}"),

@@ -96,11 +96,20 @@ impl Dialect {
         let checked = syntax::files::read(path, origin, &mut sources, self)
             .and_then(|tokens| syntax::parse(tokens, &sources, self, extent))
             .map_err(|failure| vec![failure.into_diagnostic()])
-            .and_then(|program| check::check(&program, &sources, main, self));
+            .and_then(|program| {
+                let reading = if program.is_for_v4 { Reading::KIND2_V4 } else { self.reading };
+                let parts = check::check(&program, &sources, main, Dialect { reading, ..self })?;
+                Ok((parts, reading.is_kind2()))
+            });
         match checked {
-            Ok((nodes, properties, warnings)) => {
-                area::cut(Model { nodes, sources, warnings, properties, dialect: self })
-            }
+            Ok(((nodes, properties, warnings), is_for_kind2)) => area::cut(Model {
+                nodes,
+                sources,
+                warnings,
+                properties,
+                dialect: self,
+                is_for_kind2,
+            }),
             Err(errors) => Err(Error::new(&errors, &sources)),
         }
     }

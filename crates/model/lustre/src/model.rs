@@ -45,6 +45,8 @@ pub struct Model {
     pub warnings: Vec<Diagnostic>,
     pub properties: Properties,
     pub(crate) dialect: Dialect,
+    /// Whether the user has named Kind 2, or no other prover parses the text.
+    pub(crate) is_for_kind2: bool,
 }
 
 impl Model {

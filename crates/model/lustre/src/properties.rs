@@ -90,9 +90,9 @@ impl Model {
         self.dialect.load_from(path, &mut Saved::new(&files), main, extent)
     }
 
-    /// Whether the user has said that Kind 2 verified it.
+    /// Whether Kind 2 is known to have verified it.
     pub fn is_for_kind2(&self) -> bool {
-        self.dialect.reading.is_kind2()
+        self.is_for_kind2
     }
 
     /// What to call the assertion or property at `span`: "assert", or such as "guarantee `safe`".

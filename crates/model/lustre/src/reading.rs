@@ -1,5 +1,7 @@
 //! Whose reading counts where the provers differ, or where releases of lockstep do.
 
+use crate::Span;
+use crate::diagnostic::{self, Failure};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -9,16 +11,18 @@ pub enum Prover {
     Kind2V2,
     Kind2V3,
     JKind,
+    Kind2V4,
 }
 
 impl Prover {
-    pub const ALL: [Prover; 3] = [Prover::Kind2V2, Prover::Kind2V3, Prover::JKind];
+    pub const ALL: [Prover; 4] = [Prover::Kind2V2, Prover::Kind2V3, Prover::Kind2V4, Prover::JKind];
 
     /// As `--verified-with` takes it.
     pub fn name(self) -> &'static str {
         match self {
             Prover::Kind2V2 => "kind2-2",
             Prover::Kind2V3 => "kind2-3",
+            Prover::Kind2V4 => "kind2-4",
             Prover::JKind => "jkind",
         }
     }
@@ -49,6 +53,8 @@ pub enum Rules {
     /// An update or a `pre` is never constant, Kind 2's marks count for JKind too, and what is skipped
     /// runs to the next `;`, whatever is in between.
     V04,
+    /// Generics, bit slices and all that Kind 2 v4 added are unsupported, so what needs them has no state.
+    V06,
     #[default]
     Current,
 }
@@ -59,6 +65,7 @@ impl fmt::Display for Rules {
             Rules::V02 => "lockstep 0.2",
             Rules::V03 => "lockstep 0.3",
             Rules::V04 => "lockstep 0.4.0",
+            Rules::V06 => "lockstep 0.6",
             Rules::Current => "this version",
         })
     }
@@ -88,7 +95,24 @@ pub enum Reading {
 
 impl Reading {
     pub(crate) fn is_kind2(self) -> bool {
-        matches!(self, Reading::Of(Prover::Kind2V2 | Prover::Kind2V3))
+        matches!(self, Reading::Of(Prover::Kind2V2 | Prover::Kind2V3 | Prover::Kind2V4))
+    }
+
+    pub(crate) const KIND2_V4: Reading = Reading::Of(Prover::Kind2V4);
+
+    /// Fails unless the prover may be the only one that has this construct.
+    pub(crate) fn admit_v4(
+        self,
+        rules: Rules,
+        span: Span,
+        construct: &str,
+    ) -> diagnostic::Result<()> {
+        match (rules, self) {
+            (Rules::Current, Reading::Agreed | Reading::KIND2_V4) => Ok(()),
+            (Rules::Current, _) => Err(Failure::unsupported(span, construct)
+                .help(format!("only Kind 2 v4 has this, and the model is read {self}"))),
+            _ => Err(Failure::unsupported(span, construct)),
+        }
     }
 }
 

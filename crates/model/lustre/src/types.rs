@@ -53,6 +53,53 @@ impl Type {
         Type::Record { name, fields, layout: layout.into() }
     }
 
+    /// The name of a datatype's first field, an enum of its constructors. No model can write that name.
+    pub(crate) const TAG: &str = "type";
+
+    /// That enum, and then a record of each constructor's fields, if this is a datatype.
+    pub(crate) fn cases(&self) -> Option<(&Type, &[(String, Type)])> {
+        let Type::Record { fields, .. } = self else { return None };
+        let ((name, tag), cases) = fields.split_first()?;
+        (name == Type::TAG).then_some((tag, cases))
+    }
+
+    pub(crate) fn has_cases(&self) -> bool {
+        match self {
+            Type::Array { element, .. } => element.has_cases(),
+            _ => self.cases().is_some() || self.members().any(Type::has_cases),
+        }
+    }
+
+    /// The same with `int` for each subrange, except in a declared record.
+    pub(crate) fn widened(&self) -> Type {
+        match self {
+            Type::Int { .. } => Type::INT,
+            Type::Array { element, length } => {
+                Type::Array { element: element.widened().into(), length: *length }
+            }
+            Type::Tuple(members) => Type::Tuple(members.iter().map(Type::widened).collect()),
+            _ => self.clone(),
+        }
+    }
+
+    /// The element, field or member that has the leaf at `position`: its selector, first leaf and type.
+    pub(crate) fn part_at(&self, position: u32) -> Option<(String, u32, &Type)> {
+        if let Type::Array { element, .. } = self {
+            let index = position.checked_div(element.width())?;
+            return Some((format!("[{index}]"), index * element.width(), element));
+        }
+        let mut end = 0;
+        let (index, ty) = self.members().enumerate().find(|(_, ty)| {
+            end += ty.width();
+            end > position
+        })?;
+        let selector = match self {
+            Type::Record { fields, .. } => format!(".{}", fields[index].0),
+            _ => format!("[{index}]"),
+        };
+        Some((selector, end - ty.width(), ty))
+    }
+
     /// How many leaves a value has.
     pub fn width(&self) -> u32 {
         match self {
@@ -119,7 +166,7 @@ impl Type {
     }
 
     /// The types of a record's fields or a tuple's members.
-    fn members(&self) -> impl Iterator<Item = &Type> {
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Type> {
         let (fields, members): (&[(String, Type)], &[Type]) = match self {
             Type::Record { fields, .. } => (fields, &[]),
             Type::Tuple(members) => (&[], members),

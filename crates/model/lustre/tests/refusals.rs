@@ -21,14 +21,15 @@ fn with(declarations: &str, expression: &str) -> String {
 }
 
 /// Declarations, an expression that needs them, and the name that the refusal gives.
-const UNSUPPORTED: [(&str, &str, &str); 16] = [
+const UNSUPPORTED: [(&str, &str, &str); 17] = [
     ("node imported f(x: int) returns (y: int);", "f(x)", "imported node `f`"),
     ("function f(x: int) returns (y: int); const K = 1;", "f(K)", "uninterpreted function `f`"),
     ("const K: int;", "K", "free constant `K`"),
     ("param J, K: int;", "K", "free constant `K`"),
-    ("node f<T>(x: T) returns (y: T); let y = x; tel", "f(x)", "generic node `f`"),
+    ("function rec f(x: int) returns (y: int); let y = f(x); tel", "f(x)", "recursive functions"),
+    ("lemma f(x: int); con guarantee x = x; noc", "f(x)", "lemmas"),
     ("type t; node f() returns (y: t); let tel", "f()", "abstract type `t`"),
-    ("datatype t = None | Some(int);", "Some(x)", "algebraic datatype `t`"),
+    ("datatype t = Nil | Cons(x: int, rest: t);", "Cons(x, Nil).x", "recursive datatype `t`"),
     ("node f() returns (y: int); let tel", "f()", "`y` has no equation"),
     ("node f(c: bool) returns (y: int); let if c then y = 1; fi tel", "f(c)", "not every branch"),
     ("", "any { v: int | v > 0 }", "`any`"),
@@ -37,7 +38,7 @@ const UNSUPPORTED: [(&str, &str, &str); 16] = [
     ("", "current (x when c)", "`current`"),
     ("", "x when c", "`when` outside"),
     ("", "floor(sqrt(r))", "non-linear function `sqrt`"),
-    ("", "when c then pre x else 0", "under a lazy operator"),
+    ("", "map[]@<int; bool>[x]", "maps and sets"),
 ];
 
 #[test]
@@ -58,6 +59,32 @@ fn an_unsupported_construct_that_no_output_needs_is_no_refusal() {
             lustre::load_text("m.lus", &text, None).unwrap_or_else(|error| panic!("{error}"));
         let warning = model.warnings[0].render(&model.sources);
         assert!(warning.contains(name) && warning.contains("will not be checked"), "{warning}");
+    }
+}
+
+#[test]
+fn an_unsupported_guard_or_input_is_refused_only_where_an_output_needs_it() {
+    for (block, name) in [
+        ("if any@<bool> then spare = 1; else spare = 2; fi", "`any`"),
+        (
+            "when x > 0 and then (if x in s then true else false) then spare = 1; else spare = 2; end",
+            "maps and sets",
+        ),
+        ("cond | match any@<e> with | A: true end: spare = 1; otherwise: spare = 2; end", "`any`"),
+        ("restart spare = pre x; every s = s end", "maps and sets"),
+    ] {
+        let text = |needed| {
+            format!(
+                "type e = enum {{ A }}; node f<T; U>(a: T; b: U) returns (ok: bool); let ok = true; tel
+                node m(x: int; s: set<int>) returns (y: int); var spare: int;
+                let y = {needed}; {block} --%PROPERTY f@<int; bool>(x, true);\n tel"
+            )
+        };
+        let model =
+            lustre::load_text("m.lus", &text("x"), None).unwrap_or_else(|error| panic!("{error}"));
+        assert!(model.warnings[0].render(&model.sources).contains("the input `s` is left out"));
+        assert!(model.with_properties().properties.skipped.is_empty());
+        assert_refused(&text("spare"), name);
     }
 }
 

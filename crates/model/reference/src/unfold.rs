@@ -201,7 +201,9 @@ impl Unfolded {
             }
             let is_assumed = match model.properties.written.get(&span) {
                 // A called node's assumption is for its caller to prove.
-                Some(it) => it.kind == PropertyKind::Assumption && is_main_contract,
+                Some(it) => {
+                    it.kind == PropertyKind::Assumption && (is_main_contract || instance == 0)
+                }
                 // JKind ignores the `assert`s of a called node.
                 None => instance == 0 || model.is_for_kind2(),
             };

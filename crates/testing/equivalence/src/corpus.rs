@@ -1,5 +1,5 @@
 //! The models in `../shared/lustre-corpus` and `../shared/lustre-findings`, with traces made by Kind 2
-//! and JKind.
+//! and JKind, and those in `../shared/kind2-v4`, with traces computed from that release's manual.
 
 use anyhow::{Context, Result, ensure};
 use lustre::{Model, Prover, Reading};
@@ -25,6 +25,7 @@ pub fn cases() -> Result<Vec<Case>> {
     let shared = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../../shared");
     let mut cases = cases_in(&shared.join("lustre-corpus"))?;
     cases.extend(cases_in(&shared.join("lustre-findings"))?);
+    cases.extend(cases_in(&shared.join("kind2-v4"))?);
     cases.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(cases)
 }
@@ -43,13 +44,19 @@ fn cases_in(root: &Path) -> Result<Vec<Case>> {
             let about: serde_json::Value = serde_json::from_slice(&fs::read(file("case.json"))?)?;
             let has_frame =
                 about["features"].as_array().is_some_and(|all| all.contains(&"frame".into()));
-            let is_disputed = about["refusal_is_right"] == true || has_frame;
+            let prover = match root.ends_with("kind2-v4") {
+                // The other cases have syntax that rules out the other provers, or are read alike by all.
+                true => (entry.file_name() == "v4-reading").then_some(Prover::Kind2V4),
+                false => (about["refusal_is_right"] == true || has_frame)
+                    .then(|| prover(&about))
+                    .transpose()?,
+            };
             cases.push(Case {
                 name: entry.file_name().to_string_lossy().into(),
                 main: about["main"].as_str().context("case.json names no main node")?.into(),
                 model: file("model.lus"),
                 inputs: file("inputs.csv"),
-                prover: is_disputed.then(|| prover(&about)).transpose()?,
+                prover,
                 expected: file("expected.csv"),
             });
         }
@@ -83,7 +90,7 @@ impl Case {
 
     pub fn verdict(&self) -> Verdict {
         match self.name.as_str() {
-            "kind2-array-eq" => Verdict::Refused,
+            "kind2-array-eq" | "map" | "set" | "rec" => Verdict::Refused,
             // Its inputs index outside an array, for which JKind makes up a value.
             "jkind-tower-of-hanoi" => Verdict::StopsAfter(2),
             _ => Verdict::Matches,

@@ -5,8 +5,8 @@ use equivalence::{Spread, Subject, Tally, check_seed, corpus};
 use rayon::prelude::*;
 
 fn check_seeds(count: u64, distributed: bool) -> Result<Tally> {
-    let tally: Tally =
-        (0..count).into_par_iter().map(|seed| check_seed(seed, distributed)).sum::<Result<_>>()?;
+    let seeds = random_models::seeds(count).into_par_iter();
+    let tally: Tally = seeds.map(|seed| check_seed(seed, distributed)).sum::<Result<_>>()?;
     assert!(tally.varying > tally.streams / 2 && tally.stopped > tally.streams / 50, "{tally:?}");
     Ok(tally)
 }
@@ -30,7 +30,7 @@ fn random_models_that_are_split_inside_calls_and_composites_equal_the_reference(
         subject.check_distributed(Spread::Random, seed).with_context(|| format!("seed {seed}"))?;
         Ok(subject.has_parts().into())
     };
-    assert!((0..100u64).into_par_iter().map(check).sum::<Result<usize>>()? >= 50);
+    assert!(random_models::seeds(100).into_par_iter().map(check).sum::<Result<usize>>()? >= 62);
     Ok(())
 }
 

@@ -17,7 +17,7 @@ fn subjects() -> Vec<(String, Model, Vec<Row>)> {
         let rows = std::iter::from_fn(|| reader.next_row().unwrap().map(known)).collect();
         Some((case.name, model, rows))
     });
-    let random = (0..200).map(|seed| {
+    let random = random_models::seeds(200).into_iter().map(|seed| {
         let case = random_models::Case::new(seed);
         let model = case.model();
         let rows = case.inputs(&model.inputs(), 30).iter().map(|row| known(row)).collect();

@@ -13,7 +13,7 @@ const AFTER: usize = 30;
 
 #[test]
 fn a_plan_that_is_given_the_state_goes_on_as_the_reference_does() {
-    let carried = (0..150).into_par_iter().map(|seed| {
+    let carried = random_models::seeds(150).into_par_iter().map(|seed| {
         let case = random_models::Case::new(seed);
         let model = case.model();
         let inputs = case.inputs(&model.inputs(), BEFORE + AFTER);

@@ -29,6 +29,7 @@ pub struct Scope<'a> {
     pub vars: &'a [Var],
     pub ready: usize,
     pub in_function: bool,
+    pub is_v4: bool,
     /// The chance that an operation which can be undefined is left unguarded.
     pub hazard: f64,
     pub depth: u32,
@@ -39,7 +40,8 @@ impl Scope<'_> {
         let Some(depth) = self.depth.checked_sub(1) else { return self.atom(ty) };
         let inner = Scope { depth, ..self };
         let temporal = !self.in_function;
-        let chosen = match self.dice.within(0..20) {
+        let chosen = match self.dice.within(0..if self.is_v4 { 30 } else { 20 }) {
+            20.. => inner.of_v4(ty),
             0..=1 => Some(self.atom(ty)),
             2..=3 => {
                 let (then, otherwise) = (inner.expression(ty), inner.expression(ty));
@@ -69,7 +71,7 @@ impl Scope<'_> {
         self.callees.iter().filter(|callee| callee.is_function || !self.in_function)
     }
 
-    fn delayed(self) -> Self {
+    pub fn delayed(self) -> Self {
         Scope { ready: self.vars.len(), ..self }
     }
 
@@ -83,7 +85,7 @@ impl Scope<'_> {
         self.variable(ty).expect("every node has a boolean and an integer input")
     }
 
-    fn atom(self, ty: Ty) -> String {
+    pub fn atom(self, ty: Ty) -> String {
         let named = if self.dice.chance(0.85) {
             self.variable(ty)
         } else {
@@ -118,6 +120,11 @@ impl Scope<'_> {
                 let field = |(k, &of): (usize, &Ty)| format!("f{k} = {}", member(of));
                 format!("(T{ty} {{ {} }})", join(fields.iter().enumerate(), "; ", field))
             }
+            &Shape::Maybe(of) if dice.chance(0.3) => format!("Nothing@<{}>", self.types.name(of)),
+            &Shape::Maybe(of) => format!("Just({})", member(of)),
+            Shape::Tuple(members) if self.is_v4 => {
+                format!("'({})", join(members, ", ", |&of| member(of)))
+            }
             Shape::Tuple(members) => format!("{{{}}}", join(members, ", ", |&of| member(of))),
         }
     }
@@ -130,6 +137,7 @@ impl Scope<'_> {
                 &Shape::Array { element, length } if element == ty => Err(length),
                 Shape::Record(fields) => Ok(format!(".f{}", position(fields)?)),
                 Shape::Tuple(members) => Ok(format!(".%{}", position(members)?)),
+                &Shape::Maybe(of) if of == ty => Ok(".it".into()),
                 _ => return None,
             };
             Some((holder, selector))

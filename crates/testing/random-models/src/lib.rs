@@ -10,6 +10,7 @@ mod expression;
 mod network;
 mod node;
 mod types;
+mod v4;
 
 pub use network::Network;
 
@@ -17,8 +18,13 @@ use dice::Dice;
 use lustre::{Model, Prover, Reading};
 use trace::{Column, Kind};
 
-/// The prover to name. The models are full of arrays that Kind 2 gets wrong, and JKind reads as written.
-pub const PROVER: Prover = Prover::JKind;
+/// The models from this seed on also have what Kind 2 v4 added.
+pub const FIRST_V4_SEED: u64 = 1 << 40;
+
+/// So many seeds from 0, and a quarter as many from [`FIRST_V4_SEED`].
+pub fn seeds(count: u64) -> Vec<u64> {
+    (0..count).chain(FIRST_V4_SEED..FIRST_V4_SEED + count / 4).collect()
+}
 
 /// One model. All that it gives depends only on the seed and the arguments.
 #[derive(Clone, Debug)]
@@ -30,12 +36,19 @@ pub struct Case {
 
 impl Case {
     pub fn new(seed: u64) -> Self {
-        Self { seed, text: node::model(&Dice::new(seed, 0)) }
+        Self { seed, text: node::model(&Dice::new(seed, 0), seed >= FIRST_V4_SEED) }
+    }
+
+    /// The prover to name. The models are full of arrays that earlier versions of Kind 2 get wrong.
+    pub fn prover(&self) -> Prover {
+        if self.seed >= FIRST_V4_SEED { Prover::Kind2V4 } else { Prover::JKind }
     }
 
     pub fn model(&self) -> Model {
         let files = [("random.lus".to_owned(), self.text.clone())];
-        Reading::Of(PROVER).load_files(&files, None).unwrap_or_else(|error| panic!("{error}"))
+        Reading::Of(self.prover())
+            .load_files(&files, None)
+            .unwrap_or_else(|error| panic!("{error}"))
     }
 
     /// One row for each tick. Values hold for a while, and now and then reach the ends of their range.

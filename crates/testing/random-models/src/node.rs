@@ -3,11 +3,13 @@
 use crate::dice::Dice;
 use crate::expression::{Scope, Signature, Var};
 use crate::types::{BOOL, INT, Shape, Ty, Types, join};
+use crate::v4;
 use std::ops::Range;
 
-pub fn model(dice: &Dice) -> String {
-    let types = Types::random(dice);
+pub fn model(dice: &Dice, is_v4: bool) -> String {
+    let types = Types::random(dice, is_v4);
     let mut text = types.declarations(dice);
+    text += if is_v4 { v4::DECLARATIONS } else { "" };
     let base = Scope {
         dice,
         types: &types,
@@ -16,6 +18,7 @@ pub fn model(dice: &Dice) -> String {
         vars: &[],
         ready: 0,
         in_function: false,
+        is_v4,
         hazard: dice.pick(&[0.0, 0.0, 0.02, 0.3]),
         depth: 0,
     };
@@ -131,6 +134,11 @@ fn body(scope: Scope, mut definitions: Vec<Definition>) -> String {
             (0..=1, _) if let Some(other) = definitions.pop() => {
                 let right = format!("({}, {})", value(&definition), value(&other));
                 format!("{left}, {} = {right};", targets(&other))
+            }
+            (7..=8, _) if scope.is_v4 && !scope.in_function => {
+                let is_single = definition.targets.len() == 1;
+                at(&definition)
+                    .block_of_v4(&left, is_single.then_some(first.ty), &|| value(&definition))
             }
             (2, _) => {
                 let branch = || format!("{left} = {};", value(&definition));

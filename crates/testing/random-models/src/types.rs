@@ -14,29 +14,40 @@ pub enum Shape {
     Bool,
     Int,
     Real,
-    Word { signed: bool, bits: u32 },
-    Enum { constructors: usize },
-    Array { element: Ty, length: usize },
+    Word {
+        signed: bool,
+        bits: u32,
+    },
+    Enum {
+        constructors: usize,
+    },
+    Array {
+        element: Ty,
+        length: usize,
+    },
     Record(Vec<Ty>),
     Tuple(Vec<Ty>),
+    /// The generic datatype `Maybe`, of this type.
+    Maybe(Ty),
 }
 
 pub struct Types(pub Vec<Shape>);
 
 impl Types {
-    pub fn random(dice: &Dice) -> Self {
+    pub fn random(dice: &Dice, is_v4: bool) -> Self {
         let mut shapes = vec![Shape::Bool, Shape::Int, Shape::Real];
         for _ in 0..dice.within(0..=5) {
             let earlier = || dice.within(0..shapes.len());
             let members = |least| (0..dice.within(least..=3)).map(|_| earlier()).collect();
-            shapes.push(match dice.within(0..9) {
+            shapes.push(match dice.within(0..if is_v4 { 11 } else { 9 }) {
                 0..=2 => {
                     Shape::Word { signed: dice.chance(0.5), bits: dice.pick(&[8, 16, 32, 64]) }
                 }
                 3 => Shape::Enum { constructors: dice.within(2..=4) },
                 4..=6 => Shape::Array { element: earlier(), length: dice.within(1..=4) },
                 7 => Shape::Record(members(1)),
-                _ => Shape::Tuple(members(2)),
+                8 => Shape::Tuple(members(2)),
+                _ => Shape::Maybe(earlier()),
             });
         }
         Self(shapes)
@@ -73,6 +84,7 @@ impl Types {
                     format!("struct {{ {} }}", join(fields.iter().enumerate(), "; ", field))
                 }
                 Shape::Tuple(members) => format!("[{}]", join(members, ", ", |&of| self.name(of))),
+                &Shape::Maybe(of) => format!("Maybe<{}>", self.name(of)),
             };
             Some(format!("type T{ty} = {definition};\n"))
         };

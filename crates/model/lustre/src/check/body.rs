@@ -30,6 +30,14 @@ impl Value {
         Value { ty, leaves: Leaves::Known([leaf].into()) }
     }
 
+    pub fn truth(holds: bool) -> Value {
+        Value::scalar(Type::Bool, holds.into())
+    }
+
+    pub fn zero(ty: Type) -> Value {
+        Value { leaves: Leaves::Known(ty.zero().into_iter().map(Leaf::from).collect()), ty }
+    }
+
     pub fn known(&self) -> Option<&Rc<[Leaf]>> {
         match &self.leaves {
             Leaves::Known(leaves) => Some(leaves),
@@ -179,6 +187,34 @@ impl Body {
         }
         let form = Form::Binary(op, self.id(a, span), self.id(b, span));
         self.add(form, ty, span)
+    }
+
+    /// `a and b`, which is just one of them if the other is constant.
+    pub fn both(&mut self, a: &Value, b: &Value, span: Span) -> Value {
+        match (a.bits(), b.bits()) {
+            (Some(1), _) | (_, Some(0)) => b.clone(),
+            (Some(0), _) | (_, Some(1)) => a.clone(),
+            _ => self.binary(Binary::And, a, b, Type::Bool, span),
+        }
+    }
+
+    pub fn not(&mut self, a: &Value, span: Span) -> Value {
+        self.unary(Unary::Not, a, Type::Bool, span)
+    }
+
+    /// The values of these types that lie one after another in `of`.
+    pub fn parts<'t>(
+        &mut self,
+        of: &Value,
+        types: impl IntoIterator<Item = &'t Type>,
+        span: Span,
+    ) -> Vec<Value> {
+        let mut end = 0;
+        let part = |ty: &Type| {
+            end += ty.width();
+            self.part(of, end - ty.width(), ty.clone(), span)
+        };
+        types.into_iter().map(part).collect()
     }
 
     pub fn choose(

@@ -35,6 +35,9 @@ impl<'a> Checker<'a> {
                 let real = self.value_of(*real, &Type::Real)?;
                 return Ok(vec![self.cast(&real, Num::Int, span)?]);
             }
+            if let Some(constructor) = self.globals.constructor(name) {
+                return Ok(vec![self.construct(constructor, &call.types, &call.args, span)?]);
+            }
             if NON_LINEAR.contains(&name) {
                 return Err(Failure::unsupported(
                     call.node.span,
@@ -106,10 +109,14 @@ impl<'a> Checker<'a> {
             .collect();
         self.spend(known.iter().flatten().map(|(_, leaves)| leaves.len() as u64).sum(), span)?;
 
+        let inputs =
+            declaration.inputs.iter().flat_map(|group| group.names.iter().map(|_| &group.ty));
+        let examples = inputs.zip(args.iter().map(|(arg, _)| &arg.ty));
+        let types = self.type_arguments(call.node, &declaration.types, &call.types, examples)?;
         let callee = self.variant(
             call.node,
             declaration,
-            Variant { node: call.node.text, known: known.clone() },
+            Variant { node: call.node.text, types, known: known.clone() },
         )?;
         for ((arg, span), ty) in args.iter().zip(callee.inputs.iter()) {
             agree(ty, &arg.ty, *span)?;

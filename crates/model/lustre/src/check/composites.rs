@@ -2,11 +2,11 @@
 
 use super::Checker;
 use super::body::Value;
-use super::names::unknown;
+use super::names::{Bound, Role, unknown};
 use super::types::{agree, bounded, distinct};
 use crate::diagnostic::{Failure, Result};
 use crate::exact::Leaf;
-use crate::syntax::tree::{Id, Kind, Name, Selector};
+use crate::syntax::tree::{Id, Kind, Name, Record, Selector};
 use crate::{Cause, Form, Num, Span, Table, Type};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
@@ -72,13 +72,47 @@ impl<'a> Checker<'a> {
         self.compose(&vec![element; copies as usize], ty, span)
     }
 
-    pub(super) fn record(
+    /// `(element foreach index)^length`. What does not read the index is built once.
+    pub(super) fn foreach(
         &mut self,
-        name: Name<'a>,
-        given: &'a [(Name<'a>, Id)],
+        element: Id,
+        index: Name<'a>,
+        length: Option<Id>,
         span: Span,
     ) -> Result<Value> {
-        let ty = self.named_type(name)?;
+        let length = length.ok_or_else(|| {
+            Failure::invalid(index.span, format!("the index `{}` has no length", index.text))
+                .help("write `(e foreach i)^n` or `(e foreach i < n)`")
+        })?;
+        let outer = std::mem::take(&mut self.scope.bound);
+        let row = self.array_of(Type::Bool, length);
+        self.scope.bound = outer;
+        let (count, start) = (row?.width(), self.body.next_id());
+        let (mut elements, mut common) = (Vec::new(), None::<Type>);
+        // An empty array needs an element's type too.
+        for position in 0..count.max(1) {
+            let (before, value) = (self.used(), Value::scalar(Type::INT, position.into()));
+            let bound = vec![Bound { name: index.text, role: Role::Index, value }];
+            let value = self.with_bound(bound, |checker| checker.value(element))?;
+            common = Some(agree(common.as_ref().unwrap_or(&value.ty), &value.ty, span)?);
+            elements.push(value);
+            // The rest cost what the second did, so too much is refused before it is built.
+            if position == 1 {
+                self.afford((self.used() - before) * u64::from(count - 2), span)?;
+            }
+        }
+        if count == 0 {
+            self.body.truncate(start);
+            self.scope.invariant.clear();
+        }
+        let ty =
+            Type::Array { element: common.expect("there is an element").into(), length: count };
+        self.compose(&elements[..count as usize], ty, span)
+    }
+
+    pub(super) fn record(&mut self, record: &'a Record<'a>, span: Span) -> Result<Value> {
+        let (name, given) = (record.name, &record.fields);
+        let (ty, mut built) = self.type_of_record(record)?;
         let Type::Record { fields, .. } = &ty else {
             return Err(Failure::invalid(
                 name.span,
@@ -93,10 +127,10 @@ impl<'a> Checker<'a> {
             return Err(unknown("field", *stray, fields.iter().map(|(field, _)| field.as_str())));
         }
         let members = fields.iter().zip(ids).map(|((field, ty), id)| {
-            self.value_of(
-                id.ok_or_else(|| Failure::invalid(span, format!("field `{field}` has no value")))?,
-                ty,
-            )
+            let id =
+                id.ok_or_else(|| Failure::invalid(span, format!("field `{field}` has no value")))?;
+            let value = built.remove(&id).map_or_else(|| self.value(id), Ok)?;
+            agree(ty, &value.ty, self.tree(id).span).map(|_| value)
         });
         let members = members.collect::<Result<Vec<_>>>()?;
         self.compose(&members, ty, span)
@@ -120,7 +154,7 @@ impl<'a> Checker<'a> {
             },
         };
         let (offset, ty) = match (&of.ty, field, selector) {
-            (Type::Record { fields, layout, .. }, Some(name), _) => {
+            (Type::Record { fields, layout, .. }, Some(name), _) if of.ty.cases().is_none() => {
                 let known = || fields.iter().map(|(field, _)| field.as_str());
                 let &(position, offset) =
                     layout.places.get(name.text).ok_or_else(|| unknown("field", name, known()))?;

@@ -81,7 +81,7 @@ impl<'a> Checker<'a> {
             match item {
                 Item::Equation(equation) => definitions.push(Definition::Equation(equation)),
                 Item::Assert(holds, span) => draft.written_asserts.push((*holds, *span)),
-                Item::If { .. } | Item::Frame { .. } => {
+                Item::Block { .. } | Item::Frame { .. } => {
                     definitions.extend(self.split(item)?.into_iter().map(Definition::Block))
                 }
             }
@@ -115,6 +115,7 @@ impl<'a> Checker<'a> {
                 (self.blockwise(block).map(|value| vec![value]), block.name.span)
             }
         };
+        self.scope.bound.clear();
         self.scope.hidden.clear();
         self.scope.unrolled.clear();
         let values: Vec<_> = match values {
@@ -204,7 +205,13 @@ impl<'a> Checker<'a> {
     ) -> Result<Vec<Value>> {
         let tree::Equation { targets, value, span } = equation;
         if targets.iter().all(|target| target.indices.len() == dimension) {
-            let (values, span) = (self.values(*value)?, self.tree(*value).span);
+            let (values, is_statement) =
+                (self.values(*value)?, span.start == self.tree(*value).span.start);
+            // A call that stands alone may have outputs.
+            if is_statement && targets.is_empty() {
+                return Ok(Vec::new());
+            }
+            let span = self.tree(*value).span;
             count(targets.len(), values.len(), "value", span)?;
             // Kind 2 v2.3.0 gives every target the same output, so its proof is of another model.
             let is_one_each = matches!(&self.tree(*value).kind, Kind::List(members) if members.len() == targets.len());

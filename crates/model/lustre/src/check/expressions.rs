@@ -6,8 +6,8 @@ use super::body::Value;
 use super::types::agree;
 use crate::diagnostic::{Failure, Result};
 use crate::exact::Leaf;
-use crate::syntax::tree::{Id, Infix, Kind, Name, Prefix};
-use crate::{Diagnostic, Form, Span, Type};
+use crate::syntax::tree::{Id, Infix, Kind, Name, Prefix, Selector};
+use crate::{Diagnostic, Reading, Span, Type};
 
 /// Fails unless the expression at `span` gave as many values as are wanted.
 pub fn count(wanted: usize, found: usize, noun: &str, span: Span) -> Result<()> {
@@ -33,7 +33,7 @@ impl<'a> Checker<'a> {
         self.scope.context = context;
         let values = values?;
         self.spend(values.len().max(1) as u64, span)?;
-        if !self.scope.indices.is_empty() && self.scope.index_reads == index_reads {
+        if self.scope.has_index() && self.scope.index_reads == index_reads {
             self.scope.invariant.insert(id, values.clone());
         }
         Ok(values)
@@ -83,12 +83,40 @@ impl<'a> Checker<'a> {
                     Leaf::parse(self.sources.text(span)).ok_or_else(too_long)?.under(self.rules),
                 )
             }
+            Kind::Tuple(_)
+                if self.reading == Reading::KIND2_V4
+                    && self.sources.text(span).starts_with('{') =>
+            {
+                return Err(Failure::unsupported(span, "maps and sets"));
+            }
             Kind::Tuple(members) => self.tuple(members, span)?,
             Kind::Array(elements) => self.array(elements, span)?,
             Kind::Repeat { element, length } => self.repeat(*element, *length, span)?,
-            Kind::Record(record) => self.record(record.0, &record.1, span)?,
+            Kind::Record(record) => self.record(record, span)?,
+            Kind::Foreach { element, index, length } => {
+                let array = self.foreach(*element, **index, *length, span);
+                if !self.scope.has_index() {
+                    self.scope.invariant = Default::default();
+                }
+                array?
+            }
+            &Kind::Bits { of, high, low } => self.bits(of, high, low, span)?,
+            Kind::Last(name) => self.last(*name, span)?,
+            Kind::Is(constructor, of) => self.test(**constructor, *of, span)?,
+            &Kind::Restart { value, every } => {
+                return self.restarted(every, span, |it| it.values(value));
+            }
+            Kind::Match(of, arms) => {
+                let guards = Vec::from_iter(arms.iter().map(|arm| &arm.0));
+                return self.first_that_fits(Some(*of), &guards, span, &mut |it, arm| {
+                    it.values(arms[arm].1)
+                });
+            }
             &Kind::Select(of, selector) => {
                 let whole = self.value(of)?;
+                if let (Selector::Field(field), Some(_)) = (selector, whole.ty.cases()) {
+                    return Ok(vec![self.field_of_case(&whole, field, span)?]);
+                }
                 let place = self.place(&whole, selector, false, span)?;
                 if let Type::Array { element, .. } = &whole.ty {
                     self.refuse_indexed_repeat(of, element, span)?;
@@ -111,9 +139,18 @@ impl<'a> Checker<'a> {
             Kind::Infix(..) => self.chain(id)?,
             Kind::If { condition, then, otherwise, is_lazy } => {
                 let condition = self.value_of(*condition, &Type::Bool)?;
-                let choice =
-                    |checker: &mut Self| checker.choice(&condition, *then, *otherwise, span);
-                return if *is_lazy { self.stateless(span, choice) } else { choice(self) };
+                let mut branch = |id, side| match is_lazy {
+                    true => self.lazily(&condition, side, span, |checker| checker.values(id)),
+                    false => self.values(id),
+                };
+                let (first, second) = (branch(*then, true)?, branch(*otherwise, false)?);
+                return self.choose_each(
+                    &condition,
+                    &first,
+                    &second,
+                    self.tree(*otherwise).span,
+                    span,
+                );
             }
             Kind::List(members) => return self.all_values(members),
             Kind::Ascribed(of) => {
@@ -152,17 +189,6 @@ impl<'a> Checker<'a> {
         Ok(values)
     }
 
-    fn choice(
-        &mut self,
-        condition: &Value,
-        then: Id,
-        otherwise: Id,
-        span: Span,
-    ) -> Result<Vec<Value>> {
-        let (first, second) = (self.values(then)?, self.values(otherwise)?);
-        self.choose_each(condition, &first, &second, self.tree(otherwise).span, span)
-    }
-
     /// `if` over two lists. A mismatch is shown at `blamed`.
     pub(super) fn choose_each(
         &mut self,
@@ -177,28 +203,6 @@ impl<'a> Checker<'a> {
         pairs
             .map(|(a, b)| Ok(self.body.choose(condition, a, b, agree(&a.ty, &b.ty, blamed)?, span)))
             .collect()
-    }
-
-    /// Builds the operands of a lazy operator, which is the plain one as long as they hold no state.
-    pub(super) fn stateless<V>(
-        &mut self,
-        span: Span,
-        build: impl FnOnce(&mut Self) -> Result<V>,
-    ) -> Result<V> {
-        let (before, start) = (self.body.stateful, self.body.exprs.len());
-        let invariant = std::mem::take(&mut self.scope.invariant);
-        let built = build(self);
-        self.scope.invariant = invariant;
-        let calls =
-            self.body.exprs[start..].iter().filter(|it| matches!(it.form, Form::Call { .. }));
-        self.properties.lazy_calls.extend(calls.map(|call| call.span));
-        if self.body.stateful != before {
-            return Err(Failure::unsupported(
-                span,
-                "`pre`, `->` or a node with state under a lazy operator",
-            ));
-        }
-        built
     }
 }
 

@@ -6,18 +6,23 @@
 
 mod blocks;
 mod body;
+mod branches;
 mod calls;
 mod composites;
+mod datatypes;
 mod disputes;
 mod equations;
 mod expressions;
+mod generics;
 mod names;
 mod nature;
 mod needs;
 mod nodes;
 mod omitted;
 mod operators;
+mod outlying;
 mod properties;
+mod refinements;
 mod types;
 
 use crate::diagnostic::{Failure, Result};
@@ -101,7 +106,8 @@ fn main_name<'a>(
         }),
         (None, [only])
             if program.is_marked_for_kind2
-                && dialect == Reading::Agreed.into()
+                && dialect.reading == Reading::Agreed
+                && dialect.rules > Rules::V04
                 && program.last.is_some_and(|last| last.text != only.text) =>
         {
             Err(Diagnostic::at(

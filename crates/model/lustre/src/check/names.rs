@@ -3,6 +3,7 @@
 use super::Checker;
 use super::body::{Leaves, Value};
 use super::disputes::Context;
+use super::expressions::count;
 use super::nature::{Nature, Outline};
 use crate::diagnostic::{Failure, Result};
 use crate::syntax::tree::{self, Constant, Declared, Id, Name, Program};
@@ -61,17 +62,27 @@ fn defined_by_itself(name: Name) -> Failure {
 #[derive(Clone, Copy)]
 enum Global<'a> {
     Constant(&'a Constant<'a>),
-    Constructor { of: Name<'a>, position: usize },
+    Constructor(Constructor<'a>),
+}
+
+/// That of an enum or a datatype.
+#[derive(Clone, Copy)]
+pub struct Constructor<'a> {
+    pub of: Name<'a>,
+    pub position: usize,
 }
 
 pub struct Globals<'a> {
     pub nodes: Table<'a, &'a tree::Node<'a>>,
-    types: Table<'a, &'a tree::Type<'a>>,
+    pub types: Table<'a, &'a tree::Type<'a>>,
     values: Table<'a, Global<'a>>,
     /// By name, each constant that is a node's own, with that node.
     pub local_constants: FxHashMap<&'a str, Vec<(&'a str, Span)>>,
+    /// By name and arguments.
+    checked_types: FxHashMap<(&'a str, Vec<Type>), Result<Type>>,
+    /// The types that are being checked, and whether each is a datatype.
+    open_types: Vec<(&'a str, bool)>,
     /// `None` while the definition is being checked.
-    checked_types: FxHashMap<&'a str, Option<Result<Type>>>,
     checked_values: FxHashMap<&'a str, Option<Result<Value>>>,
 }
 
@@ -96,10 +107,16 @@ impl<'a> Globals<'a> {
         }
         for Declared { name, definition } in &program.types {
             types.declare(*name, definition.as_ref().map_err(Failure::clone));
-            if let Ok(tree::Type::Enum(of, constructors)) = definition {
-                for (position, constructor) in constructors.iter().enumerate() {
-                    values.declare(*constructor, Ok(Global::Constructor { of: *of, position }));
-                }
+            let constructors = match definition.as_ref().map(|it| it.opened().1) {
+                Ok(tree::Type::Enum(_, names)) => names.clone(),
+                Ok(tree::Type::Data(_, all)) => all.iter().map(|it| it.0).collect(),
+                _ => continue,
+            };
+            for (position, constructor) in constructors.into_iter().enumerate() {
+                values.declare(
+                    constructor,
+                    Ok(Global::Constructor(Constructor { of: *name, position })),
+                );
             }
         }
         Globals {
@@ -108,7 +125,15 @@ impl<'a> Globals<'a> {
             values,
             local_constants,
             checked_types: FxHashMap::default(),
+            open_types: Vec::new(),
             checked_values: FxHashMap::default(),
+        }
+    }
+
+    pub fn constructor(&self, name: &str) -> Option<Constructor<'a>> {
+        match self.values.entries.get(name)? {
+            (_, Ok(Global::Constructor(constructor))) => Some(*constructor),
+            _ => None,
         }
     }
 }
@@ -124,9 +149,31 @@ pub enum Local<'a> {
     Unusable(Failure),
 }
 
+#[derive(Clone)]
+pub struct Bound<'a> {
+    pub name: &'a str,
+    pub role: Role,
+    pub value: Value,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// That of a `foreach`.
+    Index,
+    Pattern,
+    /// The value of `last name`. It hides nothing.
+    Last,
+}
+
 #[derive(Default)]
 pub struct Scope<'a> {
     pub locals: FxHashMap<&'a str, Local<'a>>,
+    /// The name of each variable, by its number.
+    pub declared: Vec<&'a str>,
+    /// What the type parameters stand for.
+    pub types: Vec<(&'a str, Type)>,
+    /// The names that `foreach`, patterns and `last` have given values, the innermost last.
+    pub bound: Vec<Bound<'a>>,
     /// The `const` inputs, known or not.
     pub parameters: FxHashSet<&'a str>,
     /// That of the expression that is being built.
@@ -146,24 +193,55 @@ pub struct Scope<'a> {
     pub invariant: FxHashMap<Id, Vec<Value>>,
 }
 
+impl<'a> Scope<'a> {
+    pub fn binding(&self, name: &str, is_last: bool) -> Option<&Bound<'a>> {
+        self.bound.iter().rev().find(|it| it.name == name && (it.role == Role::Last) == is_last)
+    }
+
+    /// Whether an array is being built element by element.
+    pub fn has_index(&self) -> bool {
+        !self.indices.is_empty() || self.bound.iter().any(|it| it.role == Role::Index)
+    }
+}
+
 impl<'a> Checker<'a> {
-    pub(super) fn named_type(&mut self, name: Name<'a>) -> Result<Type> {
-        if let Some(checked) = self.globals.checked_types.get(name.text) {
-            return checked.clone().unwrap_or_else(|| Err(defined_by_itself(name)));
+    pub(super) fn named_type(&mut self, name: Name<'a>, arguments: Vec<Type>) -> Result<Type> {
+        let key = (name.text, arguments);
+        if let Some(checked) = self.globals.checked_types.get(&key) {
+            return checked.clone();
+        }
+        let open = &self.globals.open_types;
+        if let Some(first) = open.iter().position(|it| it.0 == name.text) {
+            return Err(match open[first..].iter().find(|it| it.1) {
+                Some((data, _)) => {
+                    Failure::unsupported(name.span, &format!("the recursive datatype `{data}`"))
+                        .help("its values have no largest size")
+                }
+                None => defined_by_itself(name),
+            });
         }
         if !self.globals.types.contains(name.text) {
             let known = self.globals.types.entries.keys().copied();
             return Err(unknown("type", name, known.chain(["bool", "int", "real"])));
         }
-        let definition = self.globals.types.get(name)?;
-        self.globals.checked_types.insert(name.text, None);
-        let checked =
-            self.apart(|checker| checker.deeper(name.span, |checker| checker.ty(definition)));
-        self.globals.checked_types.insert(name.text, Some(checked.clone()));
+        let (parameters, definition) = self.globals.types.get(name)?.opened();
+        count(parameters.len(), key.1.len(), "type argument", name.span)?;
+        self.globals.open_types.push((name.text, matches!(definition, tree::Type::Data(..))));
+        let checked = self.apart(|checker| {
+            checker.scope.types = parameters.iter().map(|it| it.text).zip(key.1.clone()).collect();
+            checker.deeper(name.span, |checker| checker.ty(definition))
+        });
+        self.globals.open_types.pop();
+        self.globals.checked_types.insert(key, checked.clone());
         checked
     }
 
     pub(super) fn named_value(&mut self, name: Name<'a>) -> Result<Value> {
+        if let Some(Bound { value, .. }) = self.scope.binding(name.text, false).cloned() {
+            // A pattern may have taken its value from an element.
+            self.scope.index_reads += 1;
+            return Ok(value);
+        }
         if self.is_variable_or_index(name.text) {
             self.refuse_leaked_constant(name)?;
         }
@@ -205,7 +283,7 @@ impl<'a> Checker<'a> {
     /// The expression of the constant that a name stands for, if it stands for one.
     pub(super) fn definition_of(&self, name: &str) -> Option<Id> {
         match (self.scope.locals.get(name), self.globals.values.entries.get(name)) {
-            _ if self.index(name).is_some() => None,
+            _ if self.index(name).is_some() || self.scope.binding(name, false).is_some() => None,
             (Some(Local::Constant(constant) | Local::CheckedConstant(constant, _)), _)
             | (None, Some((_, Ok(Global::Constant(constant))))) => Some(constant.value),
             _ => None,
@@ -213,6 +291,9 @@ impl<'a> Checker<'a> {
     }
 
     pub(super) fn outline_of_name(&mut self, name: &str) -> Outline {
+        if let Some(Bound { role, .. }) = self.scope.binding(name, false) {
+            return if *role == Role::Index { Nature::Fixed } else { Nature::Moving }.into();
+        }
         if self.index(name).is_some() || self.scope.parameters.contains(name) {
             return Nature::Fixed.into();
         }
@@ -236,7 +317,9 @@ impl<'a> Checker<'a> {
         self.scope.locals.insert(name.text, Local::Unusable(defined_by_itself(name)));
         let indices = std::mem::take(&mut self.scope.indices);
         let context = std::mem::take(&mut self.scope.context);
+        let bound = std::mem::take(&mut self.scope.bound);
         let checked = self.constant(constant);
+        self.scope.bound = bound;
         self.scope.context = context;
         self.scope.indices = indices;
         let local = match &checked {
@@ -260,9 +343,7 @@ impl<'a> Checker<'a> {
         let definition = self.globals.values.get(name)?;
         self.globals.checked_values.insert(name.text, None);
         let checked = self.apart(|checker| match definition {
-            Global::Constructor { of, position } => {
-                Ok(Value::scalar(checker.named_type(of)?, position as u64))
-            }
+            Global::Constructor(constructor) => checker.construct(constructor, &[], &[], name.span),
             Global::Constant(constant) => {
                 let value = checker.constant(constant)?;
                 checker.require_known(&value, checker.tree(constant.value).span, "a constant")?;

@@ -82,7 +82,9 @@ impl<'a> Checker<'a> {
             | Kind::Infix(Infix::Add | Infix::Sub | Infix::Mul | Infix::Div, ..) => {
                 Nature::Plain.into()
             }
-            Kind::Infix(Infix::Arrow, ..) | Kind::Merge { .. } => Nature::Moving.into(),
+            Kind::Infix(Infix::Arrow, ..) | Kind::Merge { .. } | Kind::Last(_) => {
+                Nature::Moving.into()
+            }
             // Its arguments become variables, so what is in them does not count.
             _ if self.is_call(kind) => return Nature::Moving.into(),
             _ => Outline {

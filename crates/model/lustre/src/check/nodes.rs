@@ -18,6 +18,8 @@ use std::sync::Arc;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Variant<'a> {
     pub node: &'a str,
+    /// Its type arguments.
+    pub types: Vec<Type>,
     pub known: Vec<Option<(Type, Rc<[Leaf]>)>>,
 }
 
@@ -49,11 +51,19 @@ impl<'a> Checker<'a> {
             }
             other => other,
         })?;
+        if !declaration.types.is_empty() {
+            let failure = Failure::unsupported(
+                name.span,
+                &format!("the generic node `{}` as the main one", name.text),
+            );
+            return Err(failure.help("call it from a node that gives its types"));
+        }
         let known = vec![None; each(&declaration.inputs).count()];
-        let checked = self.variant(name, declaration, Variant { node: name.text, known })?;
+        let checked =
+            self.variant(name, declaration, Variant { node: name.text, types: Vec::new(), known })?;
         checked.failures.iter().flatten().next().cloned().map_or(Ok(()), Err)?;
         match self.nodes.last() {
-            Some(main) if self.rules == Rules::Current => limit_constructors(main, name.span),
+            Some(main) if self.rules > Rules::V04 => limit_constructors(main, name.span),
             _ => Ok(()),
         }
     }
@@ -100,6 +110,7 @@ impl<'a> Checker<'a> {
             .flatten()
             .flat_map(|group| &group.names);
         distinct(declared.chain(node.constants.iter().map(|constant| &constant.name)))?;
+        self.scope.types = node.types.iter().map(|it| it.text).zip(variant.types.clone()).collect();
         for constant in &node.constants {
             let local = constant
                 .definition
@@ -159,6 +170,11 @@ impl<'a> Checker<'a> {
         let (first_property_expr, assertions) = (self.body.next_id(), draft.asserts.len());
         let (is_stateful, unnestable) = (self.body.stateful > 0, self.body.unnestable);
         self.claims(&node.claims, &mut draft)?;
+        if self.callers.len() == 1 && !self.program.refinements.is_empty() {
+            each(&node.inputs).try_for_each(|(name, group)| {
+                self.assume_refinements(name, &group.ty, &mut draft)
+            })?;
+        }
 
         let reached = needs::unsupported(&self.body, &draft.definitions);
         let failures = draft.definitions[output_ids]
@@ -236,7 +252,20 @@ impl<'a> Checker<'a> {
             }
         }
         let types = each(&node.inputs).zip(&variant.known).map(|((name, group), known)| {
-            let ty = self.ty(&group.ty)?;
+            let ty = match self.ty(&group.ty) {
+                // No call gives the main node's inputs, so the model runs without one that it cannot hold.
+                Err(failure @ Failure::Unsupported(_)) if self.callers.len() == 1 => {
+                    self.warn(
+                        failure
+                            .clone()
+                            .into_diagnostic()
+                            .into_warning(format!("the input `{}` is left out", name.text)),
+                    );
+                    self.scope.locals.insert(name.text, Local::Unusable(failure));
+                    return Ok(Type::Tuple([].into()));
+                }
+                other => other?,
+            };
             if known.is_none() {
                 // A callee's inputs are its caller's leaves.
                 let leaves = if self.callers.len() == 1 { ty.extent().0 } else { 1 };
@@ -259,6 +288,7 @@ impl<'a> Checker<'a> {
         self.body.size += leaves * (1 + (name.text.len() + ty.longest_suffix()) as u64 / 128);
         self.spend(1, name.span)?;
         self.scope.locals.insert(name.text, Local::Var(vars.len() as VarId, ty.clone()));
+        self.scope.declared.push(name.text);
         vars.push(Var { name: name.text.to_owned(), ty, span: name.span });
         Ok(())
     }
@@ -271,6 +301,9 @@ impl<'a> Checker<'a> {
     ) -> Result<()> {
         for (name, _) in each(&node.inputs).filter(|(_, group)| group.is_const) {
             let span = name.span;
+            if matches!(self.scope.locals[name.text], Local::Unusable(_)) {
+                continue;
+            }
             let now = self.named_value(name)?;
             let before = self.body.pre(&now, true, span);
             let is_same = self.compare(true, &[now], &[before], span, span)?;

@@ -37,9 +37,11 @@ impl Checker<'_> {
                         waiting.push(*holds);
                         self.properties.skip(*span, &cause, self.sources);
                     }
-                    Item::If { arms, otherwise, .. } => {
-                        waiting.extend(arms.iter().map(|it| it.0));
-                        items.extend(arms.iter().flat_map(|it| &it.1).chain(otherwise));
+                    Item::Block { kind, arms, .. } => {
+                        waiting.extend(
+                            arms.iter().filter_map(|it| it.0.condition()).chain(kind.operand()),
+                        );
+                        items.extend(arms.iter().flat_map(|it| &it.1));
                     }
                     Item::Frame { initial, body, .. } => items.extend(initial.iter().chain(body)),
                 }

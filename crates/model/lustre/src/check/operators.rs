@@ -8,6 +8,16 @@ use crate::diagnostic::{Failure, Result};
 use crate::syntax::tree::{Id, Infix, Kind, Prefix};
 use crate::{Binary, Num, Prover, Reading, Span, Type, Unary, Word};
 
+fn unsigned(value: &Value, span: Span) -> Result<Word> {
+    match value.ty {
+        Type::Word(word) if !word.signed => Ok(word),
+        ref ty => Err(Failure::invalid(
+            span,
+            format!("expected an unsigned machine integer, found `{ty}`"),
+        )),
+    }
+}
+
 impl<'a> Checker<'a> {
     pub(super) fn prefix(&mut self, op: Prefix, operand: Id, span: Span) -> Result<Value> {
         if let (Prefix::Cast(Num::Word(word)), Some(literal)) = (op, self.literal(operand)) {
@@ -46,6 +56,42 @@ impl<'a> Checker<'a> {
                 Ok(self.body.unary(Unary::Cast { from, to }, value, to.into(), span))
             }
         }
+    }
+
+    /// `of[high:low]`.
+    pub(super) fn bits(&mut self, of: Id, high: Id, low: Id, span: Span) -> Result<Value> {
+        let value = self.value(of)?;
+        let word = unsigned(&value, self.tree(of).span)?;
+        let (high, low) =
+            (self.known_int(high, "a bit's position")?, self.known_int(low, "a bit's position")?);
+        if !(0 <= low && low <= high && high < word.bits.into()) {
+            return Err(Failure::invalid(
+                span,
+                format!("`{}` has no bits from {high} down to {low}", value.ty),
+            ));
+        }
+        let by = Value::scalar(value.ty.clone(), low as u64);
+        let shifted = self.body.binary(Binary::Shr(word), &value, &by, value.ty.clone(), span);
+        self.cast(&shifted, Num::Word(Word { bits: (high - low + 1) as u8, ..word }), span)
+    }
+
+    /// `high ++ low`.
+    fn joined_bits(
+        &mut self,
+        high: (&Value, Span),
+        low: (&Value, Span),
+        span: Span,
+    ) -> Result<Value> {
+        let (upper, lower) = (unsigned(high.0, high.1)?, unsigned(low.0, low.1)?);
+        let word = Word { bits: upper.bits + lower.bits, ..upper };
+        if word.bits > 64 {
+            return Err(Failure::unsupported(span, "a machine integer outside 1 to 64 bits"));
+        }
+        let (high, low) =
+            (self.cast(high.0, Num::Word(word), span)?, self.cast(low.0, Num::Word(word), span)?);
+        let by = Value::scalar(Type::Word(word), lower.bits.into());
+        let shifted = self.body.binary(Binary::Shl(word), &high, &by, Type::Word(word), span);
+        Ok(self.body.binary(Binary::BitOr(word), &shifted, &low, Type::Word(word), span))
     }
 
     /// The operators down the left side of `id`, the outermost first, and the operand below them.
@@ -105,6 +151,7 @@ impl<'a> Checker<'a> {
         for (a, b) in left.iter().zip(right) {
             let ty = agree(&a.ty, &b.ty, blamed)?;
             self.spend(ty.width().into(), span)?;
+            let (a, b) = (&self.without_idle_fields(a, span), &self.without_idle_fields(b, span));
             let mut offset = 0;
             ty.each_leaf(&mut |leaf| {
                 let [a, b] = [a, b].map(|of| {
@@ -136,7 +183,9 @@ impl<'a> Checker<'a> {
     ) -> Result<Value> {
         let b = match op {
             Infix::LazyAnd | Infix::LazyOr | Infix::LazyImplies => {
-                self.stateless(span, |checker| checker.value(right))?
+                agree(&Type::Bool, &a.ty, self.tree(left).span)?;
+                let operand = |checker: &mut Self| Ok(vec![checker.value(right)?]);
+                self.lazily(a, op != Infix::LazyOr, span, operand)?.swap_remove(0)
             }
             _ => self.value(right)?,
         };
@@ -160,6 +209,9 @@ impl<'a> Checker<'a> {
         }
 
         let refuse = || Failure::from(inapplicable(self.sources.text(span), &a.ty, span));
+        if op == Infix::Concat {
+            return self.joined_bits((a, left_span), (&b, right_span), span);
+        }
         let is_order = matches!(op, Infix::Lt | Infix::Le | Infix::Gt | Infix::Ge);
         let num =
             a.ty.num()

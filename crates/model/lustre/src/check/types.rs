@@ -48,12 +48,29 @@ pub fn bounded(ty: Type, span: Span) -> Result<Type> {
     }
 }
 
+pub fn enumeration<'a>(name: Name, constructors: &'a [Name<'a>]) -> Result<Type> {
+    distinct(constructors)?;
+    let constructors = constructors.iter().map(|it| it.text.to_owned()).collect();
+    Ok(Type::Enum { name: name.text.into(), constructors })
+}
+
 impl<'a> Checker<'a> {
     pub(super) fn ty(&mut self, ty: &'a tree::Type<'a>) -> Result<Type> {
         match ty {
             tree::Type::Bool => Ok(Type::Bool),
             tree::Type::Number(num) => Ok((*num).into()),
-            tree::Type::Named(name) => self.named_type(*name),
+            tree::Type::Named(name, arguments) => {
+                if let Some((_, ty)) =
+                    self.scope.types.iter().find(|it| it.0 == name.text && arguments.is_empty())
+                {
+                    return Ok(ty.clone());
+                }
+                let arguments = arguments.iter().map(|it| self.member_type(it, name.span));
+                let arguments = arguments.collect::<Result<_>>()?;
+                self.named_type(*name, arguments)
+            }
+            tree::Type::Generic(_, ty) | tree::Type::Refined(ty, ..) => self.ty(ty),
+            tree::Type::Data(name, constructors) => self.datatype(*name, constructors),
             tree::Type::Unsupported(failure) => Err(failure.clone()),
             tree::Type::Subrange(low, high) => {
                 let min = low.map_or(Ok(i64::MIN), |bound| self.bound(bound))?;
@@ -77,29 +94,27 @@ impl<'a> Checker<'a> {
                     .collect::<Result<_>>()?;
                 bounded(Type::Tuple(members), *span)
             }
-            tree::Type::Record(name, groups) => {
-                distinct(groups.iter().flat_map(|group| &group.names))?;
-                let mut fields = Vec::new();
-                for group in groups {
-                    for field in &group.names {
-                        fields.push((
-                            field.text.to_owned(),
-                            self.member_type(&group.ty, field.span)?,
-                        ));
-                    }
-                }
-                bounded(Type::record(name.text.into(), fields.into()), name.span)
-            }
-            tree::Type::Enum(name, constructors) => {
-                distinct(constructors)?;
-                let constructors =
-                    constructors.iter().map(|constructor| constructor.text.to_owned()).collect();
-                Ok(Type::Enum { name: name.text.into(), constructors })
-            }
+            tree::Type::Record(name, groups) => self.record_type(*name, groups),
+            tree::Type::Enum(name, constructors) => enumeration(*name, constructors),
         }
     }
 
-    fn member_type(&mut self, ty: &'a tree::Type<'a>, span: Span) -> Result<Type> {
+    pub(super) fn record_type(
+        &mut self,
+        name: Name<'a>,
+        groups: &'a [tree::Group<'a>],
+    ) -> Result<Type> {
+        distinct(groups.iter().flat_map(|group| &group.names))?;
+        let mut fields = Vec::new();
+        for group in groups {
+            for field in &group.names {
+                fields.push((field.text.to_owned(), self.member_type(&group.ty, field.span)?));
+            }
+        }
+        bounded(Type::record(name.text.into(), fields.into()), name.span)
+    }
+
+    pub(super) fn member_type(&mut self, ty: &'a tree::Type<'a>, span: Span) -> Result<Type> {
         let ty = self.deeper(span, |checker| checker.ty(ty))?;
         self.spend(ty.extent().0, span)?;
         Ok(ty)

@@ -84,7 +84,7 @@ impl Pass<'_> {
     /// The exact result of the operation `at`. Earlier rules had no limit, and their models still load.
     fn operate(&mut self, at: At, a: &Leaf, op: Binary, b: &Leaf) -> Folded {
         self.work += a.extra_work() + b.extra_work();
-        if self.work > limits::FRACTION_WORK && self.rules == Rules::Current {
+        if self.work > limits::FRACTION_WORK && self.rules > Rules::V04 {
             self.too_long.get_or_insert(self.instances.expr(at).span);
             return None;
         }

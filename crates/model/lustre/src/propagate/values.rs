@@ -53,7 +53,7 @@ impl Pass<'_> {
     }
 
     fn fold(&mut self, at: At, variables: Variables) -> Option<Leaf> {
-        let (expr, is_current) = (self.instances.expr(at), self.rules == Rules::Current);
+        let (expr, is_current) = (self.instances.expr(at), self.rules > Rules::V04);
         let mut scalar = |id| self.folded(at.scalar(id), variables);
         let mut element = |index, length: u32| {
             let index = scalar(index).filter(|index| index.bits < length.into())?;
@@ -116,7 +116,7 @@ impl Pass<'_> {
             let bits = variable.definition.map_or(0, |definition| self.copied(definition));
             return variable.ty.nearest(variable.position, bits);
         }
-        if self.rules == Rules::Current
+        if self.rules > Rules::V04
             && let Some(exact) = self.constant(at)
         {
             return exact.bits;

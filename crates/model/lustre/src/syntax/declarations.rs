@@ -62,16 +62,13 @@ impl<'a> Parser<'a> {
                     name.span,
                     &format!("the abstract type `{}`", name.text),
                 )),
-                T::Lt => Err(Failure::unsupported(
-                    name.span,
-                    &format!("the generic type `{}`", name.text),
-                )),
-                _ => parser.expect(T::Eq, "=").and_then(|()| parser.type_definition(name)),
+                _ => parser.generic(name, Self::type_definition),
             })?;
             self.program.types.push(Declared { name, definition });
-            let aliases = names[1..]
-                .iter()
-                .map(|&alias| Declared { name: alias, definition: Ok(Type::Named(name)) });
+            let aliases = names[1..].iter().map(|&alias| Declared {
+                name: alias,
+                definition: Ok(Type::Named(name, Vec::new())),
+            });
             self.program.types.extend(aliases);
             if !(self.is(T::Name) && self.ahead(1) == T::Eq) {
                 return Ok(());
@@ -79,20 +76,40 @@ impl<'a> Parser<'a> {
         }
     }
 
-    /// The type and its constructors are all unsupported.
+    /// `= definition`, perhaps after type parameters.
+    fn generic(
+        &mut self,
+        name: Name<'a>,
+        definition: fn(&mut Self, Name<'a>) -> Result<Type<'a>>,
+    ) -> Result<Type<'a>> {
+        let parameters = self.type_parameters(&format!("the generic type `{}`", name.text))?;
+        self.expect(T::Eq, "=")?;
+        let ty = definition(self, name)?;
+        Ok(if parameters.is_empty() { ty } else { Type::Generic(parameters, Box::new(ty)) })
+    }
+
     fn datatype(&mut self) -> Result<()> {
+        let admitted = self.admit_v4(&format!("the algebraic datatype `{}`", self.word_ahead(1)));
         self.take();
-        let name = self.name()?;
-        let failure =
-            Failure::unsupported(name.span, &format!("the algebraic datatype `{}`", name.text));
-        while !matches!(self.peek(), T::Semicolon | T::End) {
-            if matches!(self.take().kind, T::Eq | T::Bar) && self.is(T::Name) {
-                let name = self.name()?;
-                self.program.constants.push(Declared { name, definition: Err(failure.clone()) });
-                self.program.nodes.push(Declared { name, definition: Err(failure.clone()) });
+        let (name, start) = (self.name()?, self.at);
+        let definition = match admitted {
+            Ok(()) => self.definition(|parser| parser.generic(name, Self::constructors))?,
+            Err(failure) => Err(failure),
+        };
+        // Its constructors fail in the same way.
+        if let Err(failure) = &definition {
+            self.at = start;
+            while !matches!(self.peek(), T::Semicolon | T::End) {
+                if matches!(self.take().kind, T::Eq | T::Bar) && self.is(T::Name) {
+                    let name = self.name()?;
+                    self.program
+                        .constants
+                        .push(Declared { name, definition: Err(failure.clone()) });
+                    self.program.nodes.push(Declared { name, definition: Err(failure.clone()) });
+                }
             }
         }
-        self.program.types.push(Declared { name, definition: Err(failure) });
+        self.program.types.push(Declared { name, definition });
         Ok(())
     }
 
@@ -124,7 +141,8 @@ impl<'a> Parser<'a> {
     }
 
     fn node_declaration(&mut self) -> Result<()> {
-        let is_lemma = self.take().kind == T::Name;
+        let keyword = self.take().kind;
+        let is_lemma = keyword == T::Name;
         let is_imported = self.eat(T::Imported);
         let is_recursive = self.sources.text(self.span()) == "rec"
             && self.ahead(1) == T::Name
@@ -132,12 +150,18 @@ impl<'a> Parser<'a> {
         let name = self.name()?;
         let start = self.at;
         let has_body = !is_imported && self.body_follows();
-        let definition = if !has_body {
+        let definition = if is_lemma && !has_body {
+            while !matches!(self.peek(), T::End | T::Open) {
+                self.take();
+            }
+            self.skip_signals()?;
+            Err(Failure::unsupported(name.span, "lemmas and recursive functions"))
+        } else if !has_body {
             Err(self.without_body(name, is_imported)?)
         } else if is_lemma || is_recursive {
             Err(Failure::unsupported(name.span, "lemmas and recursive functions"))
         } else {
-            self.node(name)
+            self.node(name).map(|node| Node { is_function: keyword == T::Function, ..node })
         };
         match &definition {
             Err(failure @ Failure::TooLarge(_)) => return Err(failure.clone()),
@@ -162,10 +186,29 @@ impl<'a> Parser<'a> {
 
     /// Whether any part of a body comes before the next declaration that cannot be a local one.
     fn body_follows(&self) -> bool {
-        let mut ahead = self.tokens[self.at..].iter().map(|token| token.kind);
-        let next = ahead
-            .find(|kind| matches!(kind, T::Let | T::Tel | T::Node | T::Function | T::Contract));
-        matches!(next, Some(T::Let | T::Tel))
+        let next = (0..).find(|&it| {
+            matches!(self.ahead(it), T::Let | T::Tel | T::Contract) || self.is_node_ahead(it)
+        });
+        next.is_some_and(|it| matches!(self.ahead(it), T::Let | T::Tel))
+    }
+
+    /// Whether a node, a function or a lemma begins there, or the file ends.
+    fn is_node_ahead(&self, distance: usize) -> bool {
+        match self.ahead(distance) {
+            T::Name => {
+                self.ahead(distance + 1) == T::Name
+                    && self.is_current()
+                    && self.word_ahead(distance) == "lemma"
+            }
+            kind => matches!(kind, T::End | T::Node | T::Function),
+        }
+    }
+
+    /// Skips the last list of a signature, and a contract after it.
+    fn skip_signals(&mut self) -> Result<()> {
+        self.expect(T::Open, "(")?;
+        self.semicolons(T::Close, ")", Self::skip_phrase)?;
+        self.after_signature()
     }
 
     /// Skips a node that has only a signature, and gives the reason that it cannot be called.
@@ -186,9 +229,7 @@ impl<'a> Parser<'a> {
                 .unwrap_or_else(|| Diagnostic::at(name.span, message).into()));
         }
         self.skip_past(T::Returns, "returns")?;
-        self.expect(T::Open, "(")?;
-        self.semicolons(T::Close, ")", Self::skip_phrase)?;
-        self.after_signature()?;
+        self.skip_signals()?;
         let kind = if is_imported { "imported node" } else { "uninterpreted function" };
         Ok(Failure::unsupported(name.span, &format!("the {kind} `{}`", name.text))
             .help("it has no body to run"))
@@ -200,13 +241,8 @@ impl<'a> Parser<'a> {
     }
 
     fn node(&mut self, name: Name) -> Result<Node<'a>> {
-        if self.is(T::Lt) {
-            return Err(Failure::unsupported(
-                name.span,
-                &format!("the generic node `{}`", name.text),
-            ));
-        }
-        let mut node = Node { inputs: self.parameters()?, ..Node::default() };
+        let types = self.type_parameters(&format!("the generic node `{}`", name.text))?;
+        let mut node = Node { types, inputs: self.parameters()?, ..Node::default() };
         self.expect(T::Returns, "returns")?;
         node.outputs = self.parameters()?;
         self.after_signature()?;
@@ -238,7 +274,7 @@ impl<'a> Parser<'a> {
     /// Skips past the `tel` that matches the next `let`, or else to the next declaration.
     fn skip_body(&mut self) {
         let mut open = 0;
-        while !matches!(self.peek(), T::End | T::Node | T::Function) {
+        while !self.is_node_ahead(0) {
             match self.take().kind {
                 T::Let => open += 1,
                 T::Tel if open <= 1 => return,

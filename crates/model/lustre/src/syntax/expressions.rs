@@ -19,9 +19,11 @@ enum Binding {
     Compare,
     Sum,
     Product,
+    Concat,
     BitOr,
     BitAnd,
     Shift,
+    Fby,
     Repeat,
     Postfix,
 }
@@ -84,19 +86,33 @@ impl<'a> Parser<'a> {
                 }
                 T::Caret if least <= Binding::Repeat => {
                     self.take();
-                    Kind::Repeat { element: left, length: self.binding(Binding::Postfix)? }
+                    let length = self.binding(Binding::Postfix)?;
+                    if self.give_length(left, length) {
+                        self.program.exprs[left as usize].span = self.since(start);
+                        continue;
+                    }
+                    Kind::Repeat { element: left, length }
                 }
                 T::When if least == Binding::When => {
                     self.take();
                     Kind::When { value: left, clock: self.binding(Binding::Postfix)? }
                 }
                 T::In => return self.unsupported("maps and sets"),
-                T::BitConcat => return self.unsupported("the concatenation of machine integers"),
+                T::BitConcat if !self.is_current() => return self.unsupported("`++`"),
                 T::Bar if least == Binding::When => {
                     return self.unsupported("the concatenation of arrays");
                 }
                 T::At => return self.unsupported("generic nodes and types"),
-                T::Fby => return self.unsupported("`fby`"),
+                T::Fby if least <= Binding::Fby || !self.is_current() => {
+                    self.admit_v4("`fby`")?;
+                    let (span, later) = (self.take().span, self.binding(Binding::Fby)?);
+                    Kind::Infix(
+                        Infix::Arrow,
+                        span,
+                        left,
+                        self.add(span, Kind::Prefix(Prefix::Pre, later)),
+                    )
+                }
                 _ => match self.infix() {
                     Some((op, binding, right)) if binding >= least => {
                         let span = self.take().span;
@@ -110,6 +126,27 @@ impl<'a> Parser<'a> {
             };
             left = self.add(start, kind);
         }
+    }
+
+    /// Gives a length to the innermost index that lacks one, if `array` is a `foreach` with such an index.
+    fn give_length(&mut self, mut array: Id, length: Id) -> bool {
+        let mut lacking = None;
+        loop {
+            array = match self.program.exprs[array as usize].kind {
+                Kind::List(ref members) if members.len() == 1 => members[0],
+                Kind::Foreach { element, length: None, .. } => {
+                    lacking = Some(array);
+                    element
+                }
+                _ => break,
+            }
+        }
+        if let Some(id) = lacking
+            && let Kind::Foreach { length: place, .. } = &mut self.program.exprs[id as usize].kind
+        {
+            *place = Some(length);
+        }
+        lacking.is_some()
     }
 
     /// The next operator, how tightly it binds, and how tightly its right operand must.
@@ -132,14 +169,15 @@ impl<'a> Parser<'a> {
             T::Ge => (Infix::Ge, Compare, Sum),
             T::Plus => (Infix::Add, Sum, Product),
             T::Minus => (Infix::Sub, Sum, Product),
-            T::Star => (Infix::Mul, Product, BitOr),
-            T::Slash => (Infix::Slash, Product, BitOr),
-            T::Div => (Infix::Div, Product, BitOr),
-            T::Mod => (Infix::Mod, Product, BitOr),
+            T::Star => (Infix::Mul, Product, Concat),
+            T::Slash => (Infix::Slash, Product, Concat),
+            T::Div => (Infix::Div, Product, Concat),
+            T::Mod => (Infix::Mod, Product, Concat),
+            T::BitConcat => (Infix::Concat, Concat, BitOr),
             T::BitOr => (Infix::BitOr, BitOr, BitAnd),
             T::BitAnd => (Infix::BitAnd, BitAnd, Shift),
-            T::Lsh => (Infix::Shl, Shift, Repeat),
-            T::Rsh => (Infix::Shr, Shift, Repeat),
+            T::Lsh => (Infix::Shl, Shift, Fby),
+            T::Rsh => (Infix::Shr, Shift, Fby),
             _ => return None,
         })
     }
@@ -167,7 +205,7 @@ impl<'a> Parser<'a> {
 
     /// `.f`, `.%0`, `[i]`, `[i := v; j := w]` or `{f := v}`.
     fn postfix(&mut self, mut of: Id) -> Result<Id> {
-        let start = self.program.exprs[of as usize].span;
+        let start = self.span_of(of);
         if self.eat(T::OpenCurly) {
             let field = Selector::Field(self.name()?);
             self.expect(T::Assign, ":=")?;
@@ -179,10 +217,17 @@ impl<'a> Parser<'a> {
             let selector = self.selector()?;
             return Ok(self.add(start, Kind::Select(of, selector)));
         }
-        let mut index = Selector::Index(self.expr()?);
+        let high = self.expr()?;
+        let mut index = Selector::Index(high);
         match self.peek() {
             T::Dots => return self.unsupported("array slices"),
-            T::Colon => return self.unsupported("the extraction of bits"),
+            T::Colon => {
+                self.admit("the extraction of bits")?;
+                self.take();
+                let low = self.expr()?;
+                self.expect(T::CloseSquare, "]")?;
+                return Ok(self.add(start, Kind::Bits { of, high, low }));
+            }
             _ if self.eat(T::CloseSquare) => return Ok(self.add(start, Kind::Select(of, index))),
             T::Assign => {}
             _ => return Err(self.expected("`]`")),

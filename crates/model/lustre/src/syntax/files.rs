@@ -79,9 +79,18 @@ pub fn read(
     let end = sources.files.first().map_or(0, |file| file.text.trim_end().len() as u32);
     tokens.push(Token { kind: T::End, span: Span { start: end, end } });
     token::free_declared_keywords(&mut tokens, &mut annotations);
+    if dialect.rules == Rules::Current {
+        let declares =
+            |it: &&[Token]| matches!(it[0].kind, T::Type | T::Datatype) && it[2].kind == T::Lt;
+        let declared = tokens.windows(3).filter(declares).map(|it| sources.text(it[1].span));
+        let generic = FxHashSet::from_iter(declared.chain(["imap"]));
+        for phrase in annotations.iter_mut().chain([&mut tokens]) {
+            token::part_type_arguments(phrase, |it| generic.contains(sources.text(it.span)));
+        }
+    }
     let callees = callees(&tokens, sources);
     let ends_at_semicolon = |phrase: &&Vec<Token>| phrase[0].kind == T::Annotation;
-    if dialect.rules == Rules::Current {
+    if dialect.rules > Rules::V04 {
         let mut phrases = annotations.iter().filter(ends_at_semicolon);
         phrases.try_for_each(|it| refuse_run_on(it, sources, &callees))?;
     }

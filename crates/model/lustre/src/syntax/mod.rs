@@ -1,5 +1,6 @@
 //! Files to declarations, by recursive descent over the union of Kind 2's and JKind's grammars.
 
+mod blocks;
 mod declarations;
 mod expressions;
 pub mod files;
@@ -35,6 +36,8 @@ pub fn parse(
         program: Program { has_carets, ..Program::default() },
         nesting: 0,
         levels: 0,
+        awaits_end: false,
+        refinements: Vec::new(),
         checks_in_blocks: Default::default(),
         contract: Default::default(),
     };
@@ -42,9 +45,14 @@ pub fn parse(
         parser.declaration()?;
     }
     match extent {
-        Extent::WithProperties => parser.properties(annotations),
+        Extent::WithProperties => {
+            let is_for_v4 = parser.program.is_for_v4;
+            parser.properties(annotations);
+            parser.program.is_for_v4 = is_for_v4;
+        }
         Extent::Running => {
             parser.program.has_unread_properties = !annotations.is_empty()
+                || !parser.refinements.is_empty()
                 || parser.tokens.iter().any(|token| matches!(token.kind, T::Check | T::Con));
         }
     }
@@ -63,6 +71,10 @@ struct Parser<'a> {
     nesting: u32,
     /// Types and `if` blocks that are open.
     levels: u32,
+    /// Whether a block that closes with `end` is open. Elsewhere that word is a name.
+    awaits_end: bool,
+    /// The position of each refinement's predicate, which is parsed with the properties.
+    refinements: Vec<usize>,
     /// The position of each `check` that is inside such a block.
     checks_in_blocks: rustc_hash::FxHashSet<usize>,
     contract: properties::ContractScope<'a>,
@@ -83,6 +95,10 @@ impl<'a> Parser<'a> {
 
     fn span(&self) -> Span {
         self.tokens[self.at].span
+    }
+
+    fn span_of(&self, id: Id) -> Span {
+        self.program.exprs[id as usize].span
     }
 
     /// From `start` to the last token taken.
@@ -120,6 +136,38 @@ impl<'a> Parser<'a> {
 
     fn unsupported<V>(&self, construct: &str) -> Result<V> {
         Err(Failure::unsupported(self.span(), construct))
+    }
+
+    /// Fails on a construct that a stored model's release did not run.
+    fn admit(&self, construct: &str) -> Result<()> {
+        if self.is_current() { Ok(()) } else { self.unsupported(construct) }
+    }
+
+    /// The same for one that only Kind 2 v4 parses, which so must be the prover.
+    fn admit_v4(&mut self, construct: &str) -> Result<()> {
+        self.reading.admit_v4(self.rules, self.span(), construct)?;
+        self.program.is_for_v4 = true;
+        Ok(())
+    }
+
+    fn is_current(&self) -> bool {
+        self.rules == Rules::Current
+    }
+
+    fn word_ahead(&self, distance: usize) -> &'a str {
+        self.tokens.get(self.at + distance).map_or("", |token| self.sources.text(token.span))
+    }
+
+    fn is_word(&self, word: &str) -> bool {
+        self.word_ahead(0) == word
+    }
+
+    fn eat_word(&mut self, word: &str) -> bool {
+        self.is_word(word) && self.eat(self.peek())
+    }
+
+    fn expect_word(&mut self, word: &str) -> Result<()> {
+        if self.eat_word(word) { Ok(()) } else { Err(self.expected(&format!("`{word}`"))) }
     }
 
     fn name(&mut self) -> Result<Name<'a>> {
@@ -166,12 +214,10 @@ impl<'a> Parser<'a> {
             }
             self.take();
         }
-        match self.rules {
-            Rules::Current => {
-                skipped::refuse_run_on(&self.tokens[start..self.at], self.sources, &self.callees)
-            }
-            _ => Ok(()),
+        if self.rules <= Rules::V04 {
+            return Ok(());
         }
+        skipped::refuse_run_on(&self.tokens[start..self.at], self.sources, &self.callees)
     }
 
     /// Skips past the next token of this kind.

@@ -1,6 +1,7 @@
 //! Expressions that start with a token of their own: literals, names, brackets, calls and choices.
 
-use super::tree::{Call, Id, Kind};
+use super::skipped::JOINING;
+use super::tree::{Call, Id, Kind, Record, Type};
 use super::{Parser, T};
 use crate::Rules;
 use crate::diagnostic::{Failure, Result};
@@ -12,7 +13,7 @@ impl<'a> Parser<'a> {
             T::True | T::False => Kind::Bool(self.take().kind == T::True),
             T::Integer | T::Decimal | T::HexDecimal => self.number()?,
             T::Name => self.named()?,
-            T::Open if matches!(self.ahead(1), T::Activate | T::Restart) => {
+            T::Open if self.ahead(1) == T::Activate || self.is_restarted_node() => {
                 Kind::Call(Box::new(self.call()?))
             }
             T::Open => self.bracketed()?,
@@ -32,7 +33,20 @@ impl<'a> Parser<'a> {
                     Failure::unsupported(start, &format!("`{}`", self.sources.text(start)));
                 return Err(failure.help("it stands for many values; make the choice an input"));
             }
-            T::Current | T::Fby | T::Hash | T::Match | T::With => {
+            T::Restart if self.is_current() => {
+                self.admit_v4("`restart` of an expression")?;
+                self.take();
+                let value = self.expr()?;
+                self.expect(T::Every, "every")?;
+                Kind::Restart { value, every: self.open_ended()? }
+            }
+            T::Match => {
+                self.admit_v4("`match`")?;
+                let (of, arms) = self.matching(Self::open_ended)?;
+                self.expect_word("end")?;
+                Kind::Match(of, arms.into())
+            }
+            T::Current | T::Fby | T::Hash | T::With => {
                 return self.unsupported(&format!("`{}`", self.sources.text(start)));
             }
             T::Forall | T::Exists => return self.unsupported("quantifiers"),
@@ -61,21 +75,72 @@ impl<'a> Parser<'a> {
     }
 
     fn named(&mut self) -> Result<Kind<'a>> {
-        match (self.ahead(1), self.ahead(2), self.ahead(3)) {
-            (T::At, ..) | (T::Lt, T::Lt, _) => self.unsupported("generic nodes and types"),
-            (T::Open, ..) => Ok(Kind::Call(Box::new(self.call()?))),
+        match (self.ahead(1), self.ahead(2)) {
+            (T::Lt, T::Lt) => return self.unsupported("generic nodes with `<<`"),
+            (T::At, _) => self.admit("generic nodes and types")?,
+            (T::Name, _)
+                if self.is_current()
+                    && self.is_word("last")
+                    && !JOINING.contains(&self.word_ahead(1)) =>
+            {
+                self.admit_v4("`last`")?;
+                self.take();
+                return self.name().map(Kind::Last);
+            }
+            (T::Question, T::Open) if self.is_current() => {
+                self.admit_v4("the test of a constructor")?;
+                let constructor = self.name()?;
+                self.take();
+                return Ok(Kind::Is(Box::new(constructor), self.operand()?));
+            }
+            _ => {}
+        }
+        let (name, types) = (self.name()?, self.call_types()?);
+        Ok(match (self.peek(), self.ahead(1), self.ahead(2)) {
+            (T::Open, ..) => Kind::Call(Box::new(Call::plain(name, types, self.arguments()?))),
             (T::OpenCurly, T::Name, T::Eq) | (T::OpenCurly, T::CloseCurly, _) => {
-                let ty = self.name()?;
                 self.take();
                 let fields = self.semicolons(T::CloseCurly, "}", |parser| {
                     let field = parser.name()?;
                     parser.expect(T::Eq, "=")?;
                     Ok((field, parser.expr()?))
                 })?;
-                Ok(Kind::Record(Box::new((ty, fields))))
+                Kind::Record(Box::new(Record { name, types, fields }))
             }
-            _ => Ok(Kind::Name(self.name()?.text)),
+            _ if types.is_empty() => Kind::Name(name.text),
+            _ => Kind::Call(Box::new(Call::plain(name, types, Vec::new()))),
+        })
+    }
+
+    /// The types of `@<a, b>`, if that is next.
+    pub(super) fn call_types(&mut self) -> Result<Vec<Type<'a>>> {
+        if self.eat(T::At) { self.type_arguments() } else { Ok(Vec::new()) }
+    }
+
+    /// Whether `(restart f every r)(` is next, as opposed to a restarted expression in brackets.
+    fn is_restarted_node(&self) -> bool {
+        let mut open = 0;
+        let mut after = self.tokens[self.at..].iter().skip_while(|token| {
+            open += token.kind.nesting();
+            open > 0
+        });
+        self.ahead(1) == T::Restart
+            && (!self.is_current()
+                || self.ahead(3) == T::Every && after.nth(1).is_some_and(|it| it.kind == T::Open))
+    }
+
+    /// What follows the element in `(e foreach i, j)` or `(e foreach i < m, j < n)`.
+    fn foreach(&mut self, mut element: Id) -> Result<Kind<'a>> {
+        self.admit_v4("`foreach`")?;
+        self.take();
+        let start = self.span_of(element);
+        let indices = self.commas(|parser| {
+            Ok((parser.name()?, if parser.eat(T::Lt) { Some(parser.expr()?) } else { None }))
+        })?;
+        for (index, length) in indices.into_iter().rev() {
+            element = self.add(start, Kind::Foreach { element, index: Box::new(index), length });
         }
+        Ok(Kind::List(vec![element]))
     }
 
     fn list(&mut self, open: T, close: T, shown: &str) -> Result<Vec<Id>> {
@@ -105,6 +170,7 @@ impl<'a> Parser<'a> {
                 self.ty()?;
                 if self.rules > Rules::V03 { Kind::Ascribed(of) } else { Kind::List(members) }
             }
+            [element] if self.is_current() && self.is_word("foreach") => self.foreach(element)?,
             _ => Kind::List(members),
         };
         self.expect(T::Close, ")")?;
@@ -126,13 +192,7 @@ impl<'a> Parser<'a> {
         self.at += if is_activated { 2 } else { 0 };
         let is_restarted = self.is(T::Open) && self.ahead(1) == T::Restart;
         self.at += if is_restarted { 2 } else { 0 };
-        let mut call = Call {
-            node: self.name()?,
-            args: Vec::new(),
-            clock: None,
-            restart: None,
-            defaults: None,
-        };
+        let mut call = Call::plain(self.name()?, Vec::new(), Vec::new());
         if is_restarted {
             call.restart = Some(self.every()?);
             self.expect(T::Close, ")")?;

@@ -70,6 +70,11 @@ impl<'a> Parser<'a> {
                 }
             }
         }
+        while let Some(&at) = self.refinements.get(self.program.refinements.len()) {
+            self.at = at;
+            let predicate = self.expr();
+            self.program.refinements.push(predicate);
+        }
     }
 
     fn kind_at(&self, at: usize) -> T {
@@ -80,14 +85,6 @@ impl<'a> Parser<'a> {
     fn joined_name(&self, at: usize) -> Name<'a> {
         let span = self.tokens[at].span.to(self.tokens[at + 1].span);
         Name { text: self.sources.text(span), span }
-    }
-
-    fn is_word(&self, word: &str) -> bool {
-        self.sources.text(self.span()) == word
-    }
-
-    fn eat_word(&mut self, word: &str) -> bool {
-        self.is_word(word) && self.eat(self.peek())
     }
 
     /// Adds the next property or contract to a node.
@@ -162,25 +159,19 @@ impl<'a> Parser<'a> {
     fn own_contract(&mut self, node: usize) -> Claim {
         let (start, owner) = (self.take().span, &self.program.nodes[node]);
         let signals = owner.definition.iter().flat_map(|it| it.inputs.iter().chain(&it.outputs));
+        let types = owner.definition.as_ref().map_or(Vec::new(), |it| it.types.clone());
         let (signals, owner) = (Vec::from_iter(signals.cloned()), owner.name);
         let names = Vec::from_iter(signals.iter().flat_map(|group| group.names.clone()));
         let args = names.into_iter().map(|name| self.add(start, Kind::Name(name.text))).collect();
         let name = Name { text: self.sources.text(owner.span.to(start)), span: start };
-        let definition = self.clauses(signals);
+        let arguments = types.iter().map(|&it| Type::Named(it, Vec::new())).collect();
+        let definition = self.clauses(types, signals);
         self.program.contracts.push(Declared { name, definition });
-        self.contract_call(owner.text, start, Ok((name, args)))
+        self.contract_call(owner.text, start, Ok(Call::plain(name, arguments, args)))
     }
 
-    fn contract_call(
-        &mut self,
-        name: &str,
-        start: Span,
-        call: Result<(Name<'a>, Vec<Id>)>,
-    ) -> Claim {
-        let value = call.map(|(node, args)| {
-            let call = Call { node, args, clock: None, restart: None, defaults: None };
-            self.add(start, Kind::Call(Box::new(call)))
-        });
+    fn contract_call(&mut self, name: &str, start: Span, call: Result<Call<'a>>) -> Claim {
+        let value = call.map(|call| self.add(start, Kind::Call(Box::new(call))));
         let property = Property { kind: PropertyKind::Contract, name: name.into(), is_named: true };
         Claim { property, value, span: start }
     }
@@ -188,16 +179,17 @@ impl<'a> Parser<'a> {
     /// What follows the word `contract`.
     fn declared_contract(&mut self) -> Result<Node<'a>> {
         self.name()?;
+        let types = self.type_parameters("generic contracts")?;
         let mut signals = self.parameters()?;
         self.expect(T::Returns, "returns")?;
         signals.extend(self.parameters()?);
         self.eat(T::Semicolon);
         self.expect(T::Let, "let")?;
-        self.clauses(signals)
+        self.clauses(types, signals)
     }
 
-    fn clauses(&mut self, signals: Vec<Group<'a>>) -> Result<Node<'a>> {
-        let mut node = Node { inputs: signals, is_contract: true, ..Node::default() };
+    fn clauses(&mut self, types: Vec<Name<'a>>, signals: Vec<Group<'a>>) -> Result<Node<'a>> {
+        let mut node = Node { types, inputs: signals, is_contract: true, ..Node::default() };
         let is_end = |kind| matches!(kind, T::Tel | T::Noc | T::BlockEnd | T::End);
         let modes = (self.at..).take_while(|&at| !is_end(self.kind_at(at))).filter(|&at| {
             self.sources.text(self.tokens[at].span) == "mode" && self.kind_at(at + 1) == T::Name
@@ -212,7 +204,7 @@ impl<'a> Parser<'a> {
                 "import" => node.claims.push(self.import()?),
                 "var" => self.ghost_variables(&mut node)?,
                 "const" => node.constants.extend(self.constants()?),
-                "assumption_vars" => self.skip_past(T::Semicolon, ";")?,
+                "assumption_vars" | "decreases" => self.skip_past(T::Semicolon, ";")?,
                 _ => return Err(self.expected("a clause of a contract")),
             }
         }
@@ -224,6 +216,10 @@ impl<'a> Parser<'a> {
     fn ghost_variables(&mut self, node: &mut Node<'a>) -> Result<()> {
         let start = self.take().span;
         let groups = self.commas(Self::group)?;
+        // Its value has been skipped with it.
+        if let Some(Group { ty: Type::Unsupported(failure), .. }) = groups.last() {
+            return Err(failure.clone());
+        }
         self.expect(T::Eq, "=")?;
         let value = self.right_side()?;
         define(node, groups, value, self.since(start));
@@ -275,13 +271,14 @@ impl<'a> Parser<'a> {
     fn import(&mut self) -> Result<Claim> {
         let start = self.take().span;
         let name = self.name()?;
+        let types = if self.is_current() { self.call_types()? } else { Vec::new() };
         let mut args = self.arguments()?;
         self.expect(T::Returns, "returns")?;
         args.extend(self.arguments()?);
         self.expect(T::Semicolon, ";")?;
         let unknown = || Failure::invalid(name.span, "there is no such contract");
         let node = self.contract.declared.get(name.text).ok_or_else(unknown);
-        let call = node.map(|node| (Name { span: name.span, ..*node }, args));
+        let call = node.map(|node| Call::plain(Name { span: name.span, ..*node }, types, args));
         Ok(self.contract_call(name.text, start, call))
     }
 }

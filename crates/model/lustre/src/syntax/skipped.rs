@@ -5,7 +5,7 @@ use crate::diagnostic::{Failure, Result};
 use crate::{Sources, Span};
 
 /// Words that may follow an operand in a property, a choice or a type, and are names elsewhere.
-const JOINING: [&str; 6] = ["provided", "from", "within", "at", "assuming", "of"];
+pub const JOINING: [&str; 7] = ["provided", "from", "within", "at", "assuming", "of", "foreach"];
 /// Those that may begin a property.
 const OPENING: [&str; 2] = ["invariant", "reachable"];
 
@@ -14,7 +14,9 @@ pub fn callees<'a>(tokens: &[Token], sources: &'a Sources) -> Callees<'a> {
     let mut is_datatype = false;
     let declared = tokens.windows(2).filter(|pair| {
         is_datatype = pair[0].kind == T::Datatype || (is_datatype && pair[0].kind != T::Semicolon);
-        is_datatype || matches!(pair[0].kind, T::Node | T::Function | T::Imported)
+        is_datatype
+            || matches!(pair[0].kind, T::Node | T::Function | T::Imported)
+            || sources.text(pair[0].span) == "rec"
     });
     declared.map(|pair| sources.text(pair[1].span)).collect()
 }
@@ -24,13 +26,17 @@ pub type Callees<'a> = rustc_hash::FxHashSet<&'a str>;
 /// Fails if a statement or a declaration begins within a phrase, after its first token.
 pub fn refuse_run_on(phrase: &[Token], sources: &Sources, callees: &Callees) -> Result<()> {
     let (mut open, mut choices, mut is_binding) = (0, 0, false);
-    let mut ends_operand = false;
+    let (mut ends_operand, mut matches) = (false, 0);
     for (at, &token) in phrase.iter().enumerate() {
         let (before, rest) = (phrase[at.saturating_sub(1)], &phrase[at + 1..]);
         let word = sources.text(token.span);
         let gap = Span { start: before.span.end.min(token.span.start), end: token.span.start };
+        let ends_match = matches > 0 && word == "end";
+        matches += i32::from(token.kind == T::Match) - i32::from(ends_match);
+        let is_after_last = sources.text(before.span) == "last" && sources.text(gap) == " ";
         let begins = match token.kind {
-            _ if at == 0 => false,
+            _ if at == 0 || ends_match => false,
+            T::Name if is_after_last => false,
             T::Assert | T::Frame | T::Check | T::Fi | T::Elsif | T::Main | T::Annotation => true,
             T::Var | T::Type | T::Function => true,
             T::Const => open == 0,
@@ -69,7 +75,7 @@ pub fn refuse_run_on(phrase: &[Token], sources: &Sources, callees: &Callees) -> 
             T::Integer | T::Decimal | T::HexDecimal => true,
             T::Dot => before.kind == T::Integer && gap.start == gap.end,
             T::Name if at == 1 && OPENING.contains(&word) => false,
-            T::Name => !ends_operand,
+            T::Name => !ends_operand || ends_match || is_after_last,
             _ => false,
         };
     }

@@ -16,7 +16,7 @@ impl<'a> Parser<'a> {
                 T::Check => {
                     self.checks_in_blocks.extend((self.levels > 0).then_some(self.at));
                     self.skip_phrase()?;
-                    if self.rules == Rules::Current {
+                    if self.rules > Rules::V04 {
                         self.expect(T::Semicolon, ";")?;
                     }
                 }
@@ -27,7 +27,20 @@ impl<'a> Parser<'a> {
                 }
                 T::If => items.push(self.level(Self::if_block)?),
                 T::Frame => items.push(self.level(Self::frame)?),
-                T::When | T::Cond => return self.unsupported("`when` and `cond` blocks"),
+                T::When | T::Cond => items.push(self.closed_by_end(Self::lazy_block)?),
+                T::Match if self.is_current() => items.push(self.closed_by_end(Self::match_block)?),
+                T::Restart if self.is_current() => {
+                    items.extend(self.closed_by_end(Self::restart_block)?)
+                }
+                T::Name if self.ends_arm() => return Ok(items),
+                // A step of a proof, which defines nothing.
+                T::Name
+                    if self.ahead(1) == T::Semicolon
+                        && self.is_current()
+                        && self.is_word("auto") =>
+                {
+                    _ = self.take()
+                }
                 T::Name if self.ahead(1) == T::Name && self.sources.text(start) == "automaton" => {
                     return self.unsupported("automata");
                 }
@@ -51,7 +64,7 @@ impl<'a> Parser<'a> {
         let start = self.span();
         let mut targets = Vec::new();
         // A call with no outputs may stand alone.
-        if !(self.is(T::Name) && self.ahead(1) == T::Open) {
+        if !(self.is(T::Name) && matches!(self.ahead(1), T::Open | T::At)) {
             let is_bracketed = self.eat(T::Open);
             if !self.is(T::Close) {
                 targets = self.commas(Self::target)?;
@@ -76,30 +89,5 @@ impl<'a> Parser<'a> {
             return self.unsupported("an equation for one element or field");
         }
         Ok(target)
-    }
-
-    fn if_block(&mut self) -> Result<Item<'a>> {
-        let span = self.take().span;
-        let mut arms = Vec::new();
-        while arms.is_empty() || self.eat(T::Elsif) {
-            let condition = self.expr()?;
-            self.expect(T::Then, "then")?;
-            arms.push((condition, self.items()?));
-        }
-        let otherwise = if self.eat(T::Else) { self.items()? } else { Vec::new() };
-        self.expect(T::Fi, "fi")?;
-        Ok(Item::If { arms, otherwise, span })
-    }
-
-    fn frame(&mut self) -> Result<Item<'a>> {
-        let span = self.take().span;
-        self.expect(T::Open, "(")?;
-        let variables = self.commas(Self::name)?;
-        self.expect(T::Close, ")")?;
-        let initial = self.items()?;
-        self.expect(T::Let, "let")?;
-        let body = self.items()?;
-        self.expect(T::Tel, "tel")?;
-        Ok(Item::Frame { variables, initial, body, span })
     }
 }

@@ -77,6 +77,7 @@ pub enum T {
     #[token("<")] Lt, #[token("<=")] Le, #[token(">")] Gt, #[token(">=")] Ge,
     #[token("+")] Plus, #[token("-")] Minus, #[token("*")] Star, #[token("/")] Slash,
     #[token("&&")] BitAnd, #[token("||")] BitOr, #[token("!")] BitNot, #[token("++")] BitConcat,
+    #[token("?")] Question,
 
     #[regex(r"--[%!]MAIN[ \t]*(:[ \t]*true)?", line_mark)]
     #[regex(r"\(\*[%!]MAIN\s*(:\s*true\s*)?(;\s*)?\*\)", block_mark)]
@@ -214,6 +215,16 @@ impl T {
         }
     }
 
+    /// Whether a type argument may begin with this and the next token. No statement or declaration does.
+    fn starts_type(self, next: T) -> bool {
+        use T::*;
+        match self {
+            Name => matches!(next, Gt | Lt | Semicolon | Caret),
+            Bool | Int | Real | Sint | Uint | Subrange | Subtype | Map | Set | OpenSquare => true,
+            _ => (Int8..=Uint64).contains(&self),
+        }
+    }
+
     fn is_soft_keyword(self) -> bool {
         (T::Activate..=T::With).contains(&self)
     }
@@ -227,7 +238,7 @@ pub fn tokenize(
     annotations: &mut Vec<Vec<Token>>,
     Dialect { reading, rules }: Dialect,
 ) -> Result<Vec<Token>> {
-    let (is_jkind, is_current) = (reading == Reading::Of(Prover::JKind), rules == Rules::Current);
+    let (is_jkind, is_current) = (reading == Reading::Of(Prover::JKind), rules > Rules::V04);
     if !is_jkind {
         refuse_carriage_return(text, base)?;
     }
@@ -287,10 +298,15 @@ pub fn tokenize(
                 (closed, "contract")
             }
             T::Annotation => {
-                let mut open = 0;
+                // The `;` of `f@<a; b>` ends nothing.
+                let (mut open, mut angles, mut before) = (0, 0, T::End);
                 let is_end = |kind: T| {
                     open += kind.nesting();
-                    kind == T::Semicolon && open <= 0
+                    angles +=
+                        i32::from(kind == T::Lt && open == 0 && (before == T::At || angles > 0));
+                    angles -= i32::from(kind == T::Gt && open == 0 && angles > 0);
+                    before = kind;
+                    kind == T::Semicolon && open <= 0 && angles == 0
                 };
                 let mut phrase = vec![token];
                 let closed = ends(&mut all.by_ref().inspect(|&it| phrase.push(it)), is_end);
@@ -369,5 +385,31 @@ pub fn free_declared_keywords(tokens: &mut [Token], annotations: &mut [Vec<Token
     let all = tokens.iter_mut().chain(annotations.iter_mut().flatten());
     for token in all.filter(|token| declared.contains(&token.kind)) {
         token.kind = T::Name;
+    }
+}
+
+/// Turns each `;` between the `<` and `>` of type arguments into a `,`, so that it ends no phrase.
+pub fn part_type_arguments(tokens: &mut [Token], is_generic: impl Fn(Token) -> bool) {
+    // How many brackets were open at each `<`.
+    let (mut lists, mut open) = (Vec::new(), 0);
+    for at in 1..tokens.len() {
+        let before = tokens[at - 1];
+        open += tokens[at].kind.nesting();
+        match tokens[at].kind {
+            T::Lt if lists.last() == Some(&open) => lists.push(open),
+            T::Lt if matches!(before.kind, T::At | T::Map) || is_generic(before) => {
+                lists.push(open)
+            }
+            _ if lists.last().is_none_or(|&it| it < open) => {}
+            T::Gt => drop(lists.pop()),
+            T::Semicolon => match tokens.get(at + 1..at + 3) {
+                Some([first, second]) if first.kind.starts_type(second.kind) => {
+                    tokens[at].kind = T::Comma
+                }
+                _ => lists.clear(),
+            },
+            _ if lists.last() > Some(&open) => lists.clear(),
+            _ => {}
+        }
     }
 }

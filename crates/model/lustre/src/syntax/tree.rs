@@ -16,6 +16,8 @@ pub struct Program<'a> {
     /// The properties that are in no node.
     pub stray_claims: Vec<Claim>,
     pub has_unread_properties: bool,
+    /// The predicate of each refinement. They are read with the properties.
+    pub refinements: Vec<Result<Id>>,
     /// The nodes marked `--%MAIN`.
     pub marked: Vec<Name<'a>>,
     /// Whether the last of them has only marks that are comments to JKind.
@@ -27,6 +29,10 @@ pub struct Program<'a> {
     pub has_square_lengths: bool,
     /// Whether a type or a value is written with `^`.
     pub has_carets: bool,
+    /// Whether it has a `when` or `cond` block, which Kind 2 v2 does not parse.
+    pub has_lazy_blocks: bool,
+    /// Whether it has syntax that only Kind 2 v4 parses, outside its properties.
+    pub is_for_v4: bool,
     pub exprs: Vec<Expr<'a>>,
 }
 
@@ -47,13 +53,30 @@ pub enum Type<'a> {
     Bool,
     Number(Num),
     Subrange(Option<Id>, Option<Id>),
-    Named(Name<'a>),
+    /// With the arguments of a generic type.
+    Named(Name<'a>, Vec<Type<'a>>),
+    /// A type with a predicate on this name, by its position in [`Program::refinements`].
+    Refined(Box<Type<'a>>, Name<'a>, usize),
+    /// A definition that has parameters.
+    Generic(Vec<Name<'a>>, Box<Type<'a>>),
     /// The innermost dimension comes first.
     Array(Box<Type<'a>>, Vec<Id>),
     Tuple(Vec<Type<'a>>, Span),
     Record(Name<'a>, Vec<Group<'a>>),
     Enum(Name<'a>, Vec<Name<'a>>),
+    /// A datatype: each constructor with its fields. Some constructor has one.
+    Data(Name<'a>, Vec<(Name<'a>, Vec<Group<'a>>)>),
     Unsupported(Failure),
+}
+
+impl<'a> Type<'a> {
+    /// A definition's parameters, and the type that is written with them.
+    pub fn opened(&self) -> (&[Name<'a>], &Type<'a>) {
+        match self {
+            Type::Generic(parameters, ty) => (parameters, ty),
+            ty => (&[], ty),
+        }
+    }
 }
 
 /// Variables or fields that share a type, as in `a, b: int`.
@@ -71,6 +94,8 @@ pub struct Constant<'a> {
 
 #[derive(Default)]
 pub struct Node<'a> {
+    /// The type parameters of a generic node.
+    pub types: Vec<Name<'a>>,
     pub inputs: Vec<Group<'a>>,
     pub outputs: Vec<Group<'a>>,
     pub locals: Vec<Group<'a>>,
@@ -78,6 +103,7 @@ pub struct Node<'a> {
     pub body: Vec<Item<'a>>,
     pub claims: Vec<Claim>,
     pub is_contract: bool,
+    pub is_function: bool,
     /// The offset of its `tel`.
     pub end: u32,
 }
@@ -92,10 +118,10 @@ pub struct Claim {
 pub enum Item<'a> {
     Equation(Equation<'a>),
     Assert(Id, Span),
-    /// `if`, each `elsif`, then what is under `else`.
-    If {
-        arms: Vec<(Id, Vec<Item<'a>>)>,
-        otherwise: Vec<Item<'a>>,
+    /// The last arm has no guard, and is empty where no `else` is written.
+    Block {
+        kind: Block,
+        arms: Vec<(Guard<'a>, Vec<Item<'a>>)>,
         span: Span,
     },
     /// `frame (variables) initial let body tel`. Its variables keep their values where the body is silent.
@@ -105,6 +131,45 @@ pub enum Item<'a> {
         body: Vec<Item<'a>>,
         span: Span,
     },
+}
+
+#[derive(Clone, Copy)]
+pub enum Block {
+    If,
+    /// `when` or `cond`.
+    Lazy,
+    /// With what is matched.
+    Match(Id),
+    /// With its condition. It has one arm.
+    Restart(Id),
+}
+
+impl Block {
+    pub fn operand(self) -> Option<Id> {
+        match self {
+            Block::If | Block::Lazy => None,
+            Block::Match(operand) | Block::Restart(operand) => Some(operand),
+        }
+    }
+}
+
+/// When an arm is taken, if no earlier one is.
+pub enum Guard<'a> {
+    Condition(Id),
+    Pattern(Pattern<'a>),
+    Always,
+}
+
+impl Guard<'_> {
+    pub fn condition(&self) -> Option<Id> {
+        if let Guard::Condition(condition) = self { Some(*condition) } else { None }
+    }
+}
+
+/// A constructor with a pattern for each field, or else a new name for the whole value.
+pub struct Pattern<'a> {
+    pub name: Name<'a>,
+    pub fields: Vec<Pattern<'a>>,
 }
 
 pub struct Equation<'a> {
@@ -140,7 +205,28 @@ pub enum Kind<'a> {
         element: Id,
         length: Id,
     },
-    Record(Box<(Name<'a>, Vec<(Name<'a>, Id)>)>),
+    /// `(element foreach index)^length`. Until the `^` is parsed, it has no length.
+    Foreach {
+        element: Id,
+        index: Box<Name<'a>>,
+        length: Option<Id>,
+    },
+    Record(Box<Record<'a>>),
+    /// `of[high:low]`.
+    Bits {
+        of: Id,
+        high: Id,
+        low: Id,
+    },
+    /// `last x`.
+    Last(Name<'a>),
+    Restart {
+        value: Id,
+        every: Id,
+    },
+    Match(Id, Box<[(Guard<'a>, Id)]>),
+    /// `C?(e)`.
+    Is(Box<Name<'a>>, Id),
     Select(Id, Selector<'a>),
     Update {
         of: Id,
@@ -178,19 +264,30 @@ impl Kind<'_> {
             Selector::Field(_) => None,
         };
         match self {
-            Kind::Name(_) | Kind::Bool(_) | Kind::Int(_) | Kind::Real | Kind::Unsupported(_) => {}
+            Kind::Name(_)
+            | Kind::Bool(_)
+            | Kind::Int(_)
+            | Kind::Real
+            | Kind::Last(_)
+            | Kind::Unsupported(_) => {}
             Kind::List(members) | Kind::Tuple(members) | Kind::Array(members) => {
                 ids.extend(members)
             }
             Kind::Repeat { element: a, length: b }
             | Kind::Infix(_, _, a, b)
+            | Kind::Restart { value: a, every: b }
             | Kind::When { value: a, clock: b } => ids.extend([a, b]),
-            Kind::Record(record) => ids.extend(record.1.iter().map(|(_, value)| value)),
+            Kind::Foreach { element, length, .. } => ids.extend(length.iter().chain([element])),
+            Kind::Bits { of, high, low } => ids.extend([of, high, low]),
+            Kind::Match(of, arms) => ids.extend(arms.iter().map(|arm| arm.1).chain([*of])),
+            Kind::Record(record) => ids.extend(record.fields.iter().map(|(_, value)| value)),
             Kind::Select(of, selector) => ids.extend(index(selector).into_iter().chain([*of])),
             Kind::Update { of, path, value } => {
                 ids.extend(path.iter().filter_map(index).chain([*of, *value]))
             }
-            Kind::Prefix(_, operand) | Kind::Ascribed(operand) => ids.push(*operand),
+            Kind::Prefix(_, operand) | Kind::Ascribed(operand) | Kind::Is(_, operand) => {
+                ids.push(*operand)
+            }
             Kind::If { condition, then, otherwise, .. } => ids.extend([condition, then, otherwise]),
             Kind::Merge { clock, cases } => {
                 ids.extend(cases.iter().map(|(_, branch)| branch).chain([clock]))
@@ -210,13 +307,28 @@ pub enum Selector<'a> {
     Index(Id),
 }
 
+pub struct Record<'a> {
+    pub name: Name<'a>,
+    pub types: Vec<Type<'a>>,
+    pub fields: Vec<(Name<'a>, Id)>,
+}
+
+/// Of a node, or of a datatype's constructor.
 pub struct Call<'a> {
     pub node: Name<'a>,
+    /// Those of `N@<int>(x)`.
+    pub types: Vec<Type<'a>>,
     pub args: Vec<Id>,
     pub clock: Option<Id>,
     pub restart: Option<Id>,
     /// Those of `condact` and `initial default`, which hold the outputs while the clock is false.
     pub defaults: Option<Vec<Id>>,
+}
+
+impl<'a> Call<'a> {
+    pub fn plain(node: Name<'a>, types: Vec<Type<'a>>, args: Vec<Id>) -> Self {
+        Call { node, types, args, clock: None, restart: None, defaults: None }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -236,5 +348,5 @@ pub enum Infix {
     LazyImplies, LazyOr, LazyAnd,
     Eq, Ne, Lt, Le, Gt, Ge,
     Add, Sub, Mul, Slash, Div, Mod,
-    BitOr, BitAnd, Shl, Shr,
+    BitOr, BitAnd, Shl, Shr, Concat,
 }

@@ -11,7 +11,7 @@ impl<'a> Parser<'a> {
         let is_const = self.eat(T::Const);
         let names = self.commas(Self::name)?;
         self.expect(T::Colon, ":")?;
-        let ty = self.tolerate(
+        let mut ty = self.tolerate(
             |parser| match (parser.ty()?, parser.peek()) {
                 (_, T::When) => parser.unsupported("a variable with a clock"),
                 (ty, _) => Ok(ty),
@@ -19,6 +19,10 @@ impl<'a> Parser<'a> {
             |_, failure| Type::Unsupported(failure),
         )?;
         if self.eat(T::Bar) {
+            if self.is_current() && !matches!(ty, Type::Unsupported(_)) {
+                ty = Type::Refined(Box::new(ty), names[0], self.refinements.len());
+                self.refinements.push(self.at);
+            }
             self.skip_phrase()?;
         }
         Ok(Group { names, ty, is_const })
@@ -37,6 +41,52 @@ impl<'a> Parser<'a> {
         } else {
             self.ty()
         }
+    }
+
+    /// What follows `datatype name =`.
+    pub(super) fn constructors(&mut self, name: Name<'a>) -> Result<Type<'a>> {
+        let mut all = Vec::new();
+        while self.eat(T::Bar) || all.is_empty() {
+            let (constructor, mut fields) = (self.name()?, Vec::new());
+            if self.eat(T::Open) {
+                fields = self.commas(|parser| {
+                    let names = vec![parser.name()?];
+                    parser.expect(T::Colon, ":")?;
+                    Ok(Group { names, ty: parser.ty()?, is_const: false })
+                })?;
+                self.expect(T::Close, ")")?;
+            }
+            all.push((constructor, fields));
+        }
+        Ok(match all.iter().all(|(_, fields)| fields.is_empty()) {
+            true => Type::Enum(name, all.into_iter().map(|it| it.0).collect()),
+            false => Type::Data(name, all),
+        })
+    }
+
+    /// The names of `<T; U>`, if that is next.
+    pub(super) fn type_parameters(&mut self, construct: &str) -> Result<Vec<Name<'a>>> {
+        if !self.is(T::Lt) {
+            return Ok(Vec::new());
+        }
+        self.admit(construct)?;
+        self.angled(Self::name)
+    }
+
+    pub(super) fn type_arguments(&mut self) -> Result<Vec<Type<'a>>> {
+        self.level(|parser| parser.angled(Self::ty))
+    }
+
+    fn angled<V>(&mut self, item: fn(&mut Self) -> Result<V>) -> Result<Vec<V>> {
+        self.expect(T::Lt, "<")?;
+        let mut items = Vec::new();
+        while !self.eat(T::Gt) {
+            items.push(item(self)?);
+            if !self.eat(T::Comma) && !self.eat(T::Semicolon) && !self.is(T::Gt) {
+                return Err(self.expected("`;` or `>`"));
+            }
+        }
+        Ok(items)
     }
 
     pub(super) fn ty(&mut self) -> Result<Type<'a>> {
@@ -65,9 +115,12 @@ impl<'a> Parser<'a> {
         }
         let start = self.span();
         match self.peek() {
-            T::Name if self.ahead(1) == T::Lt => self.unsupported("generic types"),
-            T::Name => self.name().map(Type::Named),
-            T::Map | T::Set => self.unsupported("maps and sets"),
+            T::Name if self.ahead(1) != T::Lt => Ok(Type::Named(self.name()?, Vec::new())),
+            T::Name if !matches!(self.word_ahead(0), "imap" | "iset") => {
+                self.admit("generic types")?;
+                Ok(Type::Named(self.name()?, self.type_arguments()?))
+            }
+            T::Name | T::Map | T::Set => self.unsupported("maps and sets"),
             T::Enum | T::Struct => {
                 self.unsupported("an enum or a record that is not declared by `type`")
             }
@@ -79,10 +132,7 @@ impl<'a> Parser<'a> {
                 let max = self.bound()?;
                 self.expect(T::CloseSquare, "]")?;
                 // `of` is a name in a model that declares it.
-                if self.sources.text(self.span()) != "of" {
-                    return Err(self.expected("`of`"));
-                }
-                self.take();
+                self.expect_word("of")?;
                 self.expect(T::Int, "int")?;
                 self.program.has_subranges = true;
                 Ok(Type::Subrange(min, max))

@@ -89,7 +89,7 @@ impl Spelling {
             Sort::Number(Num::Int) => "int".into(),
             Sort::Number(Num::Real) => "real".into(),
             Sort::Number(Num::Word(Word { signed, bits })) => {
-                match (self.has_sized_words, signed) {
+                match (self.has_sized_words || !matches!(bits, 8 | 16 | 32 | 64), signed) {
                     (true, true) => format!("sint@<{bits}>"),
                     (true, false) => format!("uint@<{bits}>"),
                     (false, true) => format!("int{bits}"),

@@ -6,6 +6,7 @@ mod blocks;
 mod calls;
 mod first_values;
 mod marks;
+mod v4;
 
 use lustre::{Prover, Reading};
 use reference::Interpreter;

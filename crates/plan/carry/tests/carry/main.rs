@@ -14,3 +14,4 @@ mod rehearsal;
 mod run;
 mod starts;
 mod translations;
+mod v4;

@@ -15,9 +15,14 @@ let count = if on then (0 -> pre count) + 1 else 0; done = count > limit; tel
 node Count(step: int) returns (n: int); let n = (0 -> pre n) + step; tel
 ";
 
+/// A text with this comment is read as Kind 2 v4 reads it, and any other as v3 does.
+pub const FOR_V4: &str = "(* v4 *)";
+
 pub fn load(text: &str) -> Model {
     let files = [("m.lus".to_owned(), text.to_owned())];
-    let model = lustre::Reading::Of(lustre::Prover::Kind2V3).load_files(&files, None);
+    let prover =
+        if text.contains(FOR_V4) { lustre::Prover::Kind2V4 } else { lustre::Prover::Kind2V3 };
+    let model = lustre::Reading::Of(prover).load_files(&files, None);
     model.unwrap_or_else(|error| panic!("{error}\n{text}"))
 }
 

@@ -57,7 +57,8 @@ impl ModelText {
 
     /// What the operator must be told, if this version would give the text another meaning than it keeps.
     pub fn outdated(&self) -> Option<String> {
-        let rules = Some(self.dialect.rules).filter(|&it| it != Rules::Current)?;
+        // What 0.6 left out reaches no stream, and all else it read as this version does.
+        let rules = Some(self.dialect.rules).filter(|&it| it < Rules::V06)?;
         let unnamed = self.dialect.load_files(&self.files, None).ok();
         let (then, main) = match unnamed.filter(|it| it.main().name == self.main) {
             Some(model) => (model, None),

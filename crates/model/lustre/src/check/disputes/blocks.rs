@@ -1,10 +1,10 @@
 //! `if` blocks and frame blocks.
 
-use super::{AGREED, KIND2_V2, disputed};
+use super::{AGREED, KIND2_V2, disputed, erratic};
 use crate::Span;
 use crate::check::{Checker, blocks::Branch};
 use crate::diagnostic::Result;
-use crate::syntax::tree::{Id, Kind, Name, Selector};
+use crate::syntax::tree::{Block, Id, Kind, Name, Selector};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 /// Hashes of the way that a branch defines a variable.
@@ -26,7 +26,7 @@ impl Checker<'_> {
     /// Whether a frame block's initialisation gives a variable its first value whatever the body says, as
     /// in Kind 2 v2. In v3 it does so only in the branches that leave the variable out.
     pub fn initialisation_overrides(&self, name: Name, frame: Span) -> Result<bool> {
-        if self.reading != AGREED {
+        if self.reading != AGREED || self.program.has_lazy_blocks {
             return Ok(self.reading == KIND2_V2);
         }
         let name = name.text;
@@ -44,23 +44,29 @@ impl Checker<'_> {
     /// Refuses an `if` block whose two sides give a variable the same values under different conditions.
     /// Kind 2 takes them for equal, and keeps only the first. A branch with no shape equals no other.
     pub fn refuse_merged_branches(&mut self, name: Name, branch: &Branch) -> Result<Option<Shape>> {
-        let (arms, span) = match branch {
+        let (kind, arms, span) = match branch {
             Branch::Equation(equation, _) => {
                 let [target] = &equation.targets[..] else { return Ok(None) };
                 let values = self.spelling(equation.value, &target.indices);
                 return Ok(Some(Shape { values, whole: values }));
             }
-            Branch::Block { arms, span } => (arms, *span),
+            Branch::Block { kind, arms, span } => (kind, arms, *span),
         };
         let mut later: Option<Shape> = None;
-        for (condition, branch) in arms.iter().rev() {
+        for (guard, branch) in arms.iter().rev() {
             let shape = match branch {
                 Some(it) => {
                     self.deeper(span, |checker| checker.refuse_merged_branches(name, it))?
                 }
                 None => None,
             };
-            later = match (*condition, shape, later) {
+            if let (Block::Lazy | Block::Match(_), Some(branch), Some(a), Some(b)) =
+                (kind, branch, shape, later)
+                && a.whole == b.whole
+            {
+                self.refuse_merged_calls(name, branch, span)?;
+            }
+            later = match (guard.condition(), shape, later) {
                 (None, ..) => shape,
                 (Some(condition), Some(a), Some(b)) if a.values != b.values => Some(Shape {
                     values: hash((a.values, b.values)),
@@ -83,6 +89,27 @@ impl Checker<'_> {
         Ok(later)
     }
 
+    /// Refuses a call that two lazy branches write alike. Kind 2 v4 makes it once, on the clock around both.
+    fn refuse_merged_calls(&self, name: Name, branch: &Branch, span: Span) -> Result<()> {
+        let mut exprs = Vec::new();
+        branch.gather(&mut Vec::new(), &mut exprs);
+        let is_node = |id: Id| match &self.tree(id).kind {
+            Kind::Call(call) => {
+                self.globals.nodes.contains(call.node.text)
+                    && self.globals.nodes.get(call.node).is_ok_and(|it| !it.is_function)
+            }
+            _ => false,
+        };
+        if !exprs.into_iter().flat_map(|id| self.within(id)).any(is_node) {
+            return Ok(());
+        }
+        let message = format!(
+            "two branches give `{}` the same call, which Kind 2 may make only once",
+            name.text
+        );
+        Err(erratic(span, &message, format!("define `{}` by a `when` expression", name.text)))
+    }
+
     /// A hash of an expression that ignores brackets, and the names of these indices.
     fn spelling(&self, id: Id, indices: &[Name]) -> u64 {
         let mut hasher = DefaultHasher::new();
@@ -99,6 +126,7 @@ impl Checker<'_> {
                 Kind::Prefix(op, _) => op.hash(&mut hasher),
                 Kind::Infix(op, ..) => op.hash(&mut hasher),
                 Kind::Select(_, Selector::Field(field)) => field.text.hash(&mut hasher),
+                Kind::Last(name) => name.text.hash(&mut hasher),
                 Kind::Call(call) => call.node.text.hash(&mut hasher),
                 _ => {}
             }

@@ -1,10 +1,10 @@
 //! Calls and their clocks.
 
-use super::{AGREED, JKIND, KIND2_V3, disputed};
+use super::{AGREED, JKIND, KIND2_V2, KIND2_V3, disputed};
 use crate::check::{Checker, body::Value, nature::Nature};
-use crate::diagnostic::Result;
+use crate::diagnostic::{Failure, Result};
 use crate::syntax::tree::{Call, Id, Infix, Kind};
-use crate::{Span, Type};
+use crate::{Reading, Span, Type};
 
 impl<'a> Checker<'a> {
     /// A branch `f(x) when c` of `merge`. Kind 2 v3 runs the call only when the branch is taken, and
@@ -63,9 +63,11 @@ impl<'a> Checker<'a> {
         }
         let message = "after this list, Kind 2 takes the wrong argument for a `const` one";
         let rewrite = "write each value as an argument of its own";
-        let refusal = self.misread_by_kind2(self.tree(argument).span, message, rewrite.into());
+        if !self.may_be_misread(&[KIND2_V2, KIND2_V3, Reading::KIND2_V4]) {
+            return Ok(());
+        }
         // The false assumption spoils the whole proof, whether or not an output needs this call.
-        refusal.map_err(|failure| failure.into_diagnostic().into())
+        Err(Failure::invalid(self.tree(argument).span, message).help(rewrite))
     }
 
     /// Whether JKind would misread this `condact` inside another one. It runs the calls in the arguments

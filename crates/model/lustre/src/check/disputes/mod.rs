@@ -20,6 +20,7 @@ const AGREED: Reading = Reading::Agreed;
 const KIND2_V2: Reading = Reading::Of(Prover::Kind2V2);
 const KIND2_V3: Reading = Reading::Of(Prover::Kind2V3);
 const JKIND: Reading = Reading::Of(Prover::JKind);
+/// The versions that misread constants and arrays alike. A rule that also holds of v4 names it.
 const KIND2: &[Reading] = &[KIND2_V2, KIND2_V3];
 
 fn disputed(span: Span, message: &str, rewrite: String) -> Failure {
@@ -47,13 +48,18 @@ pub struct Context {
     reach: Reach,
     /// On the right of a `->`, and so never read at the first tick.
     pub is_guarded: bool,
+    pub is_restarted: bool,
 }
 
 impl Context {
     /// That of the right side of an equation in a block. Kind 2 sets one with several targets aside
     /// before it folds constants.
-    pub fn in_block(targets: usize) -> Context {
-        Context { reach: if targets > 1 { Reach::Neither } else { Reach::Both }, is_guarded: false }
+    pub fn in_block(self, targets: usize) -> Context {
+        Context {
+            reach: if targets > 1 { Reach::Neither } else { Reach::Both },
+            is_guarded: false,
+            ..self
+        }
     }
 
     /// That of the operands of an expression that is spelt `text`.
@@ -72,7 +78,7 @@ impl Context {
             kind,
             Kind::Prefix(Prefix::Pre, _) | Kind::Call(_) | Kind::Ascribed(_) | Kind::Array(_)
         );
-        Context { reach: self.reach.max(reach), is_guarded: self.is_guarded && !ends_guard }
+        Context { reach: self.reach.max(reach), is_guarded: self.is_guarded && !ends_guard, ..self }
     }
 }
 
@@ -103,7 +109,7 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// The same for both versions of Kind 2, in a construct that JKind does not have.
+    /// The same for both of those versions, in a construct that JKind does not have.
     fn misread_by_kind2(&self, span: Span, message: &str, rewrite: String) -> Result<()> {
         if self.may_be_misread(KIND2) { Err(erratic(span, message, rewrite)) } else { Ok(()) }
     }

@@ -90,10 +90,12 @@ fn try_edit(name: &str, old: &Model, seed: u64, (kind, edit): Edit) -> (&'static
 
 #[test]
 fn names_and_order_do_not_matter_in_random_models() {
-    let outcomes = seeds(150).flat_map_iter(|seed| {
-        let model = random_models::Case::new(seed).model();
-        EDITS.map(|edit| try_edit("a random model", &model, seed, edit))
-    });
+    let outcomes = seeds(150)
+        .chain((0..40).into_par_iter().map(|it| random_models::FIRST_V4_SEED + it))
+        .flat_map_iter(|seed| {
+            let model = random_models::Case::new(seed).model();
+            EDITS.map(|edit| try_edit("a random model", &model, seed, edit))
+        });
     share_refused(Vec::from_par_iter(outcomes));
 }
 
