@@ -74,8 +74,8 @@ impl Cycle {
 
     pub(super) fn time_out(&mut self, asked: Asked, image: &mut impl Image) {
         if asked.is_repeated {
-            if let Some((block, write)) = &asked.write {
-                self.blocks[*block].note_unanswered(write, asked.sent);
+            if let Some((block, _)) = asked.write {
+                self.blocks[block].is_failing = true;
             }
             self.lost = Some(asked.request);
             return;
@@ -102,10 +102,8 @@ impl Cycle {
 
     /// Moves the cycle past a request. After a failed read, the rest of its scan is left out.
     pub(super) fn pass(&mut self, asked: &Asked, is_done: bool) {
-        if let Some((block, ref write)) = asked.write {
-            if !is_done {
-                self.blocks[block].note_failure(write, asked.sent);
-            }
+        if let Some((block, _)) = asked.write {
+            self.blocks[block].is_failing |= !is_done;
             // Or a write that is never answered would keep the unit's others back.
             self.order.retain(|&it| it != block);
             self.order.push(block);

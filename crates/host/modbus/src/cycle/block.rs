@@ -26,10 +26,8 @@ pub struct Block {
     /// Whether a write has failed since the last that gave the unit what it should have.
     pub is_failing: bool,
     pub is_ending: bool,
-    /// Until then, a write of this gateway may keep a lamp lit.
-    lit_until: Duration,
-    /// When a write that lights a lamp last went unacknowledged.
-    strayed: Duration,
+    /// When a write that lights a lamp was last sent, until a safe one is known to have been carried out after it.
+    lit: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -45,7 +43,12 @@ pub struct Write {
     lead: Duration,
     /// Whether it has only safe values because others were refused or not answered.
     is_last_resort: bool,
-    has_lamps: bool,
+    lights_a_lamp: bool,
+}
+
+/// After so long, no write is under way any more, even of a gateway that took itself for the leader's for a lease longer.
+fn settling(timing: &Timing) -> Duration {
+    LEASE + timing.timeout + timing.delivery()
 }
 
 impl Head {
@@ -71,39 +74,22 @@ impl Block {
             // Nobody can say when the last leader fed the watchdog.
             self.waits_until = now + LONGEST_WAIT.min(timing.watchdog / 2);
         }
-        // An earlier gateway may take itself for the leader's for a lease more, and its write may then be under way.
-        // So may an unacknowledged write of this gateway.
-        let unsettled = self.strayed.max(*self.leads.get_or_insert(now));
-        let settled_from = unsettled + LEASE + timing.timeout + timing.delivery();
-        let is_left_safe = self.shown.as_ref().is_some_and(|(write, sent)| {
-            write.send_by.is_none() && *sent >= settled_from && !self.is_failing
-        });
-        if is_left_safe && self.is_ending {
-            self.lit_until = Duration::ZERO;
-        }
+        let settled_from = *self.leads.get_or_insert(now) + settling(timing);
+        let is_left_safe = self.lit.is_none()
+            && !self.is_failing
+            && self.shown.as_ref().is_some_and(|&(_, sent)| sent >= settled_from);
         !self.is_ending || !is_left_safe && order.heads.iter().any(|head| head.safe.is_some())
     }
 
     /// An ending gateway whose lead has lapsed waits for the lead or for the watchdog, since no other may follow it.
-    pub fn may_be_lit(&self, now: Duration) -> bool {
-        now < self.lit_until
+    pub fn may_be_lit(&self, now: Duration, timing: &Timing) -> bool {
+        self.lit.is_some_and(|sent| now < sent + timing.unattended())
     }
 
-    pub fn note_sent(&mut self, write: &Write, now: Duration, timing: &Timing) {
-        if write.send_by.is_some() && write.has_lamps {
-            self.lit_until = now + timing.unattended();
-        }
-    }
-
-    pub fn note_failure(&mut self, write: &Write, sent: Duration) {
-        self.is_failing = true;
-        self.note_unanswered(write, sent);
-    }
-
-    /// The device may have carried it out, so the last acknowledged write no longer says what is lit.
-    pub fn note_unanswered(&mut self, write: &Write, sent: Duration) {
-        if write.send_by.is_some() {
-            self.strayed = sent;
+    /// The device may carry it out, whatever becomes of its answer.
+    pub fn note_sent(&mut self, write: &Write, now: Duration) {
+        if write.lights_a_lamp {
+            self.lit = Some(now);
         }
     }
 
@@ -145,6 +131,7 @@ impl Block {
                 send_by = deadlines[at].min(send_by.or(Some(order.leads_until)));
             }
         }
+        let lights_a_lamp = heads.iter().zip(&are_lit).any(|(it, &lit)| lit && it.safe.is_some());
         let (span, lead) =
             (Span { count: words.len(), ..heads[stretch.start].span }, order.leads_until);
         // A leader that has been deposed gets no new confirmation, so it does not keep undoing its successor's writes.
@@ -159,7 +146,7 @@ impl Block {
             are_lit,
             lead,
             is_last_resort,
-            has_lamps,
+            lights_a_lamp,
         })
     }
 
@@ -184,6 +171,7 @@ impl Block {
         self.waits_until =
             sent + LONGEST_WAIT.min(timing.watchdog.saturating_sub(timing.next_chance()));
         self.shown = Some((write.clone(), sent));
+        self.lit.take_if(|lit| sent >= *lit + settling(timing));
         self.is_refused = false;
         self.is_failing &= write.is_last_resort && !self.is_ending;
     }
@@ -217,7 +205,7 @@ mod tests {
         let live = is_green.then(|| Live { words: vec![1], until: now + ms(5_000) });
         let heads = vec![Head { span, live, safe: Some(vec![0]) }];
         let write = block.decide(&Order { leads_until: now + ms(100), heads }, &timing(), now)?;
-        block.note_sent(&write, now, &timing());
+        block.note_sent(&write, now);
         Some(write)
     }
 
@@ -229,20 +217,21 @@ mod tests {
         block.is_ending = true;
         let lapsed = Order { leads_until: ms(100), heads: Vec::new() };
         assert!(!block.follow(&lapsed, &timing(), ms(150)));
-        assert!(block.may_be_lit(ms(900)) && !block.may_be_lit(timing().unattended()));
+        assert!(block.may_be_lit(ms(900), &timing()));
+        assert!(!block.may_be_lit(timing().unattended(), &timing()));
     }
 
     #[test]
     fn an_ending_gateway_repeats_the_safe_values_after_an_unacknowledged_green() {
         let mut block = Block::default();
         write(&mut block, true, ms(0));
-        let green = write(&mut block, true, ms(2_000)).unwrap();
-        block.note_failure(&green, ms(2_000));
+        write(&mut block, true, ms(2_000)).unwrap();
         block.is_ending = true;
         for now in [ms(2_251), ms(3_000)] {
             let red = write(&mut block, false, now).expect("the Green may still come");
             block.note_acknowledged(&red, now, &timing());
         }
-        assert!(write(&mut block, false, ms(3_020)).is_none() && !block.may_be_lit(ms(3_020)));
+        assert!(write(&mut block, false, ms(3_020)).is_none());
+        assert!(!block.may_be_lit(ms(3_020), &timing()));
     }
 }

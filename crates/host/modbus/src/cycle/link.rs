@@ -25,7 +25,7 @@ impl Cycle {
         let link = self.link;
         Some(match link {
             _ if self.is_ending && !self.is_needed(now, image) => {
-                match self.blocks.iter().any(|it| it.may_be_lit(now)) {
+                match self.blocks.iter().any(|it| it.may_be_lit(now, &self.plan.timing)) {
                     true => Action::Wait(now + self.plan.timing.answer),
                     false => Action::End,
                 }
@@ -109,7 +109,9 @@ impl Cycle {
         }
         if let Some(asked) = &mut self.asked {
             let is_sound = !self.units.is_silent(asked.request.span.first.unit);
-            asked.is_repeated = is_sound && self.failures == 0;
+            // The answer to a read says nothing of the writes.
+            let has_failed = asked.write.as_ref().is_some_and(|it| self.blocks[it.0].is_failing);
+            asked.is_repeated = is_sound && self.failures == 0 && !has_failed;
         }
         self.failures = self.failures.saturating_add(1);
         let wait = match self.failures {

@@ -42,7 +42,8 @@ struct Asked {
     /// With its block.
     write: Option<(usize, Write)>,
     sent: Duration,
-    /// Whether it is sent again after its time-out, since it was lost with the first connection to fail.
+    /// Whether it is sent again after its time-out, since it was lost with the first connection to fail,
+    /// and is no write of a block that was failing already.
     is_repeated: bool,
 }
 
@@ -177,7 +178,7 @@ impl Cycle {
                 let asked = self.asked.as_mut().expect("it follows `Send`");
                 asked.sent = now;
                 if let Some((block, write)) = &asked.write {
-                    self.blocks[*block].note_sent(write, now, &self.plan.timing);
+                    self.blocks[*block].note_sent(write, now);
                 }
                 self.unanswered.push(now);
                 if let Link::Open { requests, .. } = &mut self.link {

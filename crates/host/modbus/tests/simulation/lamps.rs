@@ -147,6 +147,39 @@ fn no_lost_write_lights_a_lamp_after_its_gateway_has_ended() {
 }
 
 #[test]
+fn a_first_green_that_is_lost_with_its_connection_is_put_out_by_a_gateway_that_ends() {
+    let mut world = World::new(Map { units: 1, ..GATEWAY });
+    world.each_lamp(|lamp| lamp.aspect = RED);
+    world.run(1_000);
+    world.each_lamp(|lamp| lamp.aspect = GREEN);
+    lose_a_green(&mut world, Fault::Dropped(20));
+    world.cycle.end();
+    world.run_until(|world| world.has_ended);
+    let last = world.sent.iter().rfind(|it| it.is_write()).unwrap();
+    assert_eq!((last.words[0], world.shown()), (RED, vec![RED]));
+}
+
+#[test]
+fn a_unit_that_closes_the_connection_at_each_write_and_answers_reads_is_sent_only_safe_values() {
+    for (units, idle) in [(1, None), (1, Some(150)), (2, None), (2, Some(150))] {
+        let map = Map { units, idle, ..GATEWAY };
+        let mut world = World::new(map);
+        world.misbehave(|it| (it.is_write() && it.unit == 0).then_some(Fault::Dropped(25)));
+        world.run(map.timing().watchdog.as_millis() as u64 + 100);
+        world.sent.clear();
+        for _ in 0..2_000 {
+            world.run(1);
+            assert!(world.cycle.is_failing(0), "{map:?}");
+        }
+        assert!(world.sent.iter().all(|it| it.unit != 0 || !it.words.contains(&GREEN)), "{map:?}");
+        assert_eq!(world.shown(), [RED, GREEN][..units.into()], "{map:?}");
+        world.device.faults = None;
+        world.run(500);
+        assert_eq!(world.shown()[0], GREEN, "{map:?}");
+    }
+}
+
+#[test]
 fn a_gateway_that_ends_repeats_the_safe_value_for_as_long_as_another_gateways_write_may_come() {
     for is_restarted in [true, false] {
         let mut world = World::new(Map { units: 1, timeout: 3_000, ..SLOW_LINE });

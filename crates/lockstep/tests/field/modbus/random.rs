@@ -41,6 +41,8 @@ struct Head {
     coils: [Place; 3],
     /// What each has, and the connection that wrote it.
     written: [(u16, u64); 3],
+    /// What a gateway last set them to, whatever the watchdog has done since.
+    ordered: [u16; 3],
 }
 
 struct Station {
@@ -128,10 +130,13 @@ impl Station {
                     .collect::<Vec<_>>()
                 {
                     let is_sound = self.is_sound(self.heads[head].unit);
-                    let Head { lamp, coils, written, .. } = &mut self.heads[head];
+                    let Head { lamp, coils, written, ordered, .. } = &mut self.heads[head];
                     for (coil, written) in coils.iter().zip(&mut *written) {
                         *written =
                             write.word(*coil).map_or(*written, |word| (word, write.connection));
+                    }
+                    if write.port != remote_io::WATCHDOG && write.word(coils[0]).is_some() {
+                        *ordered = written.map(|it| it.0);
                     }
                     let lit = written.iter().filter(|it| it.0 == 1);
                     assert!(lit.count() <= 1, "lamp {lamp} shows two aspects after {write:?}");
@@ -191,9 +196,12 @@ impl Station {
         assert!(codes.iter().all(|code| matches!(code, Some(0 | 1))));
         if !codes.contains(&Some(1)) {
             self.devices.iter().for_each(await_late_writes);
-            for Head { lamp, unit, coils, .. } in &self.heads {
+            self.judge(Duration::MAX, &mut [0; 2]);
+            for Head { lamp, unit, coils, ordered, .. } in &self.heads {
                 let shown = coils.map(|coil| self.devices[unit.0].get(coil, 1)[0]);
                 assert_eq!(shown[1..], [0, 0], "lamp {lamp} was said to be safe");
+                // Of two gateways, the one that is to lead may have ended already.
+                assert!(*ordered == [1, 0, 0] || codes.len() > 1, "lamp {lamp} was not set to Red");
             }
         }
         eventually("the watchdogs trip", || {
@@ -214,7 +222,7 @@ fn draw_heads(random: &mut SmallRng) -> ([Unit; LAMPS], Vec<Head>) {
             let mut coils = [0, 1, 2].map(|it| Table::Coil.at(free[at] + it).of_unit(UNITS[at].1));
             coils.shuffle(random);
             free[at] += 3;
-            heads.push(Head { lamp, unit: UNITS[at], coils, written: [(0, 0); 3] });
+            heads.push(Head { lamp, unit: UNITS[at], coils, written: [(0, 0); 3], ordered: [0; 3] });
         }
         UNITS[first]
     });
