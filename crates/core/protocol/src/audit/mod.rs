@@ -56,7 +56,7 @@ impl RecorderImage {
     }
 }
 
-/// A log that is not its program's is left out of the audit. Its controller says so.
+/// A log that is not its program's is left out of the counts, and its controller says so. It fails a replay.
 impl Auditor for Logs {
     fn summarize(&self, log: usize, replay: &[Entry], unsettled: &[Entry]) -> Vec<u8> {
         let logged = self.0[log].without_code();

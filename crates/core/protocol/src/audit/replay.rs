@@ -58,7 +58,7 @@ struct Run {
 pub(super) struct Zone {
     /// By controller.
     logs: BTreeMap<u32, Replayed>,
-    /// None if that could not be read.
+    /// None if that or any of the logs could not be read, so that nothing can be confirmed.
     brief: Option<Brief>,
     /// The controllers that may be able to go on.
     due: BTreeSet<u32>,
@@ -270,10 +270,12 @@ impl Zone {
         logs: impl Iterator<Item = (Logged, &'a [Entry])>,
         mut brief: Option<Brief>,
     ) -> Self {
-        let logs = BTreeMap::from_iter(logs.filter_map(|(logged, replay)| {
+        let logs = Option::<BTreeMap<_, _>>::from_iter(logs.map(|(logged, replay)| {
             let part = brief.as_mut()?.logs.remove(&logged.controller)?;
             Some((logged.controller, Replayed::new(&logged, replay, part)?))
         }));
+        let brief = brief.filter(|it| logs.is_some() && it.logs.is_empty());
+        let logs = logs.unwrap_or_default();
         Self { due: logs.keys().copied().collect(), logs, brief, differing: None }
     }
 
@@ -339,6 +341,35 @@ impl Replay for Zone {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_zone_is_confirmed_only_if_every_log_has_been_replayed() {
+        let (buffers, streams, pacing, tables) = Default::default();
+        let program =
+            alloc::sync::Arc::new(machine::program::Program { buffers, streams, pacing, tables });
+        let finding = |briefed: &[u32], logs: &[&[Entry]]| {
+            let part = |&it: &u32| (it, Part { further: Vec::new(), feeders: [].into() });
+            let brief = Brief { logs: briefed.iter().map(part).collect(), ..Brief::default() };
+            let logs = (0..).zip(logs).map(|(controller, &entries)| {
+                (
+                    Logged { controller, program: program.clone(), start: Default::default() },
+                    entries,
+                )
+            });
+            Zone::new(logs, Some(brief)).go_on(&[]).finding
+        };
+        let payload = vec![0xff; 3].into();
+        let spoilt = [Entry { replay_from: 0, digest: Default::default(), payload }];
+        assert_eq!(finding(&[0, 1], &[&[], &[]]), Finding::Confirmed);
+        // The opener leaves a log out of the brief if it cannot read its summary.
+        for unknown in [
+            finding(&[0, 1], &[&[], &spoilt]),
+            finding(&[0], &[&[], &[]]),
+            finding(&[0, 1], &[&[]]),
+        ] {
+            assert_eq!(unknown, Finding::Short(Vec::new()));
+        }
+    }
 
     #[test]
     fn runs_come_out_of_a_parcel_as_they_went_in() {

@@ -222,7 +222,13 @@ fn draw_heads(random: &mut SmallRng) -> ([Unit; LAMPS], Vec<Head>) {
             let mut coils = [0, 1, 2].map(|it| Table::Coil.at(free[at] + it).of_unit(UNITS[at].1));
             coils.shuffle(random);
             free[at] += 3;
-            heads.push(Head { lamp, unit: UNITS[at], coils, written: [(0, 0); 3], ordered: [0; 3] });
+            heads.push(Head {
+                lamp,
+                unit: UNITS[at],
+                coils,
+                written: [(0, 0); 3],
+                ordered: [0; 3],
+            });
         }
         UNITS[first]
     });
