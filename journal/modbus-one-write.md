@@ -45,8 +45,6 @@ Through a tunnel, a pulled cable lit an old Green at 12 of 12 pulls, since [the 
 
 ## Unfinished
 
-- A unit that refuses or misses its writes is told of only on the gateway's stderr. An alarm `unwritten` for `status`, `events`, the API and the metrics is written, in the commit
-  "Raise an alarm for a Modbus unit that refuses or misses its writes". Its own test passes. It is not merged, since the suites of the monitor, the supervisor and the service have not been run with it.
 - A direct route still needs `vmsplice`, so under Podman only a device with `idle_ms` works.
 - `changes_under_traffic…` has its lamps on one controller for each device, and is still ignored. It has not been run since, nor has `scripts/bench-modbus`.
 - A lamp two wires from its sensor still falls at some restarts. We killed each of three controllers 12 times, with the default limit, on a busy machine. With a watchdog of 300 ms it fell at 2 of 36 restarts,

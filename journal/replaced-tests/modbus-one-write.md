@@ -19,6 +19,6 @@ Tests in which no instance leads have a device with a real watchdog, and ask for
 | `a_driver_that_loses_a_second_lead_is_still_counted_on`, and those of heartbeats and doubts | None | Their code is gone. |
 | `end_gateways` of `random.rs` | The same | One gateway that exits 0 must have written Red last. The watchdog may darken that before the test looks. Of two gateways it asks only that no head is lit. |
 | Every test of the simulation, and `such_a_gateway…`, `a_late_green…` and `values_that_change_during_each_look…` | The same | Every lamp has a watchdog, and those three have other times. |
-| `chaos --trains` | The same | Each controller's lamps are a unit with a real watchdog, written every 30 ms. |
 | `a_gateway_that_has_accepted_the_stored_ages_of_links_bars_no_repair` | `a_map_that_was_accepted_for_the_stored_ages_of_links_bars_no_repair` | A repair does not check the map, so it no longer says that it keeps the old ages. |
-| `a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value` | The same | Every write must set that lamp, where one of the first ten had to. Its bound on the last lit write was lost, and is to be restored. |
+| `a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value` | The same | Every write must set that lamp, where one of the first ten had to, and none may light it too late for the watchdog. |
+| `chaos --trains` | The same | Each controller's lamps are a unit with a real watchdog, written every 30 ms. |

@@ -326,11 +326,11 @@ impl ProcessIo {
         })
     }
 
-    /// How many streams have no driver of a lamp.
+    /// How many lamps have no driver.
     #[cold]
     #[inline(never)]
     fn undriven(&self) -> u32 {
-        self.outputs.drivers().filter(|&count| count == 0).count() as u32
+        self.field().lamps.iter().filter(|&&place| !self.outputs.is_driven(place)).count() as u32
     }
 
     /// Whether a lamp that is lit would fall in a `gap` of its stream.

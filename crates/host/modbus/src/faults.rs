@@ -1,16 +1,26 @@
-//! How a gateway tells its host's supervisor of units whose writes fail.
+//! How a host's supervisor learns of devices whose writes fail.
 //!
-//! It has no connection to the supervisor. It leaves a file beside the controllers' ports, which are in memory, so no disk
-//! can hold it up. It locks that file, so the report ends with the gateway.
+//! A gateway has no connection to the supervisor. For each device that it serves, it leaves a file beside the controllers'
+//! ports, which are in memory, so no disk can hold it up. It locks that file, so the report ends with the gateway.
 
+use crate::map::{Map, Row};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::{Duration, Instant};
 use tempfile::NamedTempFile;
 
 /// A file that vanished from among the ports themselves would count as a lost port.
 const DIR: &str = "modbus";
+/// A gateway has this long to start, or to start again.
+const UNSERVED: Duration = Duration::from_secs(3);
+/// A report is away for a moment while it is replaced.
+const ENDED: Duration = Duration::from_millis(500);
+
+/// Why each unit's writes fail.
+pub(crate) type Causes = BTreeMap<u8, String>;
 
 /// A unit that refuses or misses its writes, so that its lamps are left to its watchdog.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,46 +28,116 @@ pub struct DeviceFault {
     pub device: String,
     pub unit: u8,
     pub cause: String,
+    /// Its outputs.
+    pub signals: Vec<String>,
 }
 
-/// One device's faults, for as long as this is kept.
+/// A gateway's word on one device, for as long as this is kept.
 #[derive(Default)]
 pub(crate) struct Report {
-    faults: Vec<DeviceFault>,
+    causes: Causes,
     file: Option<NamedTempFile>,
 }
 
 impl Report {
     /// `memory` has the ports. A file that cannot be made now is tried again at the next call.
-    pub fn update(&mut self, memory: Option<&Path>, faults: Vec<DeviceFault>) {
-        let is_there = |it: &NamedTempFile| {
-            memory.is_some_and(|memory| it.path().starts_with(memory)) && it.path().exists()
-        };
-        if faults != self.faults || !self.file.as_ref().is_some_and(is_there) {
-            let memory = memory.filter(|_| !faults.is_empty());
-            self.file = memory.and_then(|it| create(it, &faults).ok());
-            self.faults = faults;
+    pub fn update(&mut self, memory: Option<&Path>, device: &str, causes: Causes) {
+        let Some(memory) = memory else { return };
+        let is_there = |it: &NamedTempFile| it.path().starts_with(memory);
+        if causes != self.causes || !self.file.as_ref().is_some_and(is_there) {
+            self.file = create(&memory.join(DIR), &(device, &causes)).ok();
+            self.causes = causes;
         }
     }
 }
 
-fn create(memory: &Path, faults: &[DeviceFault]) -> io::Result<NamedTempFile> {
+fn create(dir: &Path, report: &(&str, &Causes)) -> io::Result<NamedTempFile> {
     // If it cannot be made, the next call says so.
-    let _ = fs::create_dir(memory.join(DIR));
-    let mut file = NamedTempFile::new_in(memory.join(DIR))?;
+    let _ = fs::create_dir(dir);
+    let mut file = NamedTempFile::new_in(dir)?;
     file.as_file().lock()?;
-    file.write_all(&serde_json::to_vec(faults)?).map(|()| file)
+    file.write_all(&serde_json::to_vec(report)?).map(|()| file)
 }
 
-/// What the gateways that run report in the directory of a host's ports, in order.
-pub fn device_faults(memory: &Path) -> Vec<DeviceFault> {
-    let found = fs::read_dir(memory.join(DIR)).into_iter().flatten().flatten();
-    let live = found
-        .filter_map(|it| File::open(it.path()).ok())
-        .filter(|it| it.try_lock_shared().is_err());
-    let read = |file| serde_json::from_reader::<_, Vec<DeviceFault>>(io::BufReader::new(file));
-    let mut faults = Vec::from_iter(live.flat_map(read).flatten());
-    faults.sort();
-    faults.dedup_by(|a, b| (&a.device, a.unit) == (&b.device, b.unit));
-    faults
+/// By device. It removes the reports of gateways that were killed.
+fn reports(memory: &Path) -> BTreeMap<String, Causes> {
+    let mut all = BTreeMap::<_, Causes>::new();
+    for path in fs::read_dir(memory.join(DIR)).into_iter().flatten().flatten().map(|it| it.path()) {
+        let Ok(file) = File::open(&path) else { continue };
+        let report = serde_json::from_reader::<_, (String, Causes)>(io::BufReader::new(&file));
+        match report {
+            Ok(_) if file.try_lock_shared().is_ok() => drop(fs::remove_file(path)),
+            Ok((device, causes)) => all.entry(device).or_default().extend(causes),
+            Err(_) => {}
+        }
+    }
+    all
+}
+
+/// The supervisor's end.
+pub struct DeviceWatch {
+    units: Vec<Unit>,
+}
+
+struct Unit {
+    /// Its cause is empty while it has none.
+    fault: DeviceFault,
+    /// When a gateway was last seen to serve it, and when it was last seen to have a fault.
+    served: Instant,
+    failed: Instant,
+}
+
+impl DeviceWatch {
+    /// For the units with an output that `is_here`.
+    pub fn new(map: &Map, is_here: impl Fn(&str) -> bool, now: Instant) -> Self {
+        let mut units = Vec::new();
+        for (device, rows) in
+            map.devices.iter().flat_map(|it| it.units().map(move |rows| (it, rows)))
+        {
+            let outputs = rows.iter().filter(|it| it.duty.has_stream() && is_here(&it.signal));
+            let mut signals = Vec::from_iter(outputs.map(|Row { signal, .. }| signal.clone()));
+            signals.dedup();
+            let (device, unit) = (device.server.clone(), rows[0].place.unit);
+            let fault = DeviceFault { device, unit, cause: String::new(), signals };
+            units.extend((!fault.signals.is_empty()).then_some(Unit {
+                fault,
+                served: now,
+                failed: now,
+            }));
+        }
+        Self { units }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.units.is_empty()
+    }
+
+    /// Reads the reports beside the ports in `memory`. Gives the faults that have begun, and those that have ended.
+    pub fn look(&mut self, memory: &Path, now: Instant) -> [Vec<DeviceFault>; 2] {
+        let (reports, [mut begun, mut ended]) = (reports(memory), [Vec::new(), Vec::new()]);
+        for Unit { fault, served, failed } in &mut self.units {
+            let cause = match reports.get(&fault.device) {
+                Some(causes) => {
+                    *served = now;
+                    causes.get(&fault.unit).map(String::as_str)
+                }
+                // Whatever was wrong is not mended by its gateway's end.
+                None if now < *served + UNSERVED && !fault.cause.is_empty() => Some(&*fault.cause),
+                None => (now >= *served + UNSERVED).then_some("no gateway serves it"),
+            };
+            if let Some(cause) = cause.map(String::from) {
+                let is_new = std::mem::replace(&mut fault.cause, cause).is_empty();
+                begun.extend(is_new.then(|| fault.clone()));
+                *failed = now;
+            } else if !fault.cause.is_empty() && now >= *failed + ENDED {
+                ended.push(fault.clone());
+                fault.cause.clear();
+            }
+        }
+        [begun, ended]
+    }
+
+    pub fn faults(&self) -> Vec<DeviceFault> {
+        self.units.iter().map(|it| &it.fault).filter(|it| !it.cause.is_empty()).cloned().collect()
+    }
 }

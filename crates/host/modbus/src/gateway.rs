@@ -83,7 +83,9 @@ impl Gateway {
         if self.complete == starts || self.served.iter().any(|it| !first.contains(it)) {
             return Ok(());
         }
-        let (mut awaited, mut missing) = (HashSet::new(), self.options.only.clone());
+        let Options { only, addresses, .. } = &self.options;
+        let mut missing = BTreeSet::from_iter(only.iter().chain(addresses.keys()));
+        let mut awaited = HashSet::new();
         let mut is_complete = true;
         for (text, copy) in first.iter().zip(second) {
             #[derive(Deserialize)]
@@ -92,7 +94,8 @@ impl Gateway {
             }
             let Named { server } =
                 serde_json::from_str(text).map_err(|_| Error::ChannelsDiffer("the map".into()))?;
-            let is_chosen = missing.remove(&server) || self.options.only.is_empty();
+            missing.remove(&server);
+            let is_chosen = only.is_empty() || only.contains(&server);
             if !is_chosen || self.served.contains(text) {
                 continue;
             }
@@ -104,7 +107,7 @@ impl Gateway {
                 continue;
             };
             let (cells, plan) = Cells::new([text, copy], &self.driver, self.options.tell)?;
-            let address = self.options.addresses.get(&server).unwrap_or(&server).clone();
+            let address = addresses.get(&server).unwrap_or(&server).clone();
             let device = Device::new(Cycle::new(plan, rand::random()), cells, address)?;
             let (text, stop) = (text.clone(), stop.clone());
             self.served.insert(text.clone());

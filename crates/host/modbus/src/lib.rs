@@ -30,7 +30,7 @@ mod route;
 mod troubles;
 
 pub use check::{Known, Model, Planned, Source};
-pub use faults::{DeviceFault, device_faults};
+pub use faults::{DeviceFault, DeviceWatch};
 pub use gateway::{Gateway, Options};
 pub use layout::Span;
 pub use map::{Map, Place, Table, server as device_name};

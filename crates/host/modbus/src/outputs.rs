@@ -83,7 +83,7 @@ impl Outputs {
             let live = match lamp.map(|it| &mut self.lamps[it]) {
                 None => safe.clone().map(|words| Live { words, until: Duration::MAX }),
                 Some(lamp) => {
-                    lamp.follow(&mut self.driver, self.margin);
+                    lamp.follow(&mut self.driver, points[0].duty, self.margin);
                     if !is_ending {
                         lamp.review(&self.driver, points[0].duty, troubles);
                     }
@@ -121,7 +121,7 @@ impl Outputs {
 }
 
 impl Lamp {
-    fn follow(&mut self, driver: &mut Driver, margin: Duration) {
+    fn follow(&mut self, driver: &mut Driver, duty: Duty, margin: Duration) {
         self.ordered.clear();
         for &stream in self.streams.values().flatten() {
             let (due, tenure) = (driver.due(stream, margin), driver.tenure(stream));
@@ -129,7 +129,7 @@ impl Lamp {
             if since_boot() >= tenure.leads_until {
                 self.shown.clear();
                 // No other host is known to have written it, so the watchdog has put it out.
-                if let Some(safe @ Output::Safe(_)) = due {
+                if let Some(safe @ Output::Safe(_)) = due.filter(|_| duty != Duty::Hold) {
                     let _ = driver.acknowledge(stream, safe);
                 }
             }

@@ -1,6 +1,6 @@
 //! What is wrong with one device. Each trouble is told when it begins and when it has ended.
 
-use crate::faults::DeviceFault;
+use crate::faults::Causes;
 use crate::map::Duty;
 use field::since_boot;
 use std::collections::BTreeMap;
@@ -22,6 +22,7 @@ pub struct Troubles {
 
 struct Trouble {
     text: String,
+    first: Duration,
     last: Duration,
     /// Whether it is one lamp's, and not the device's.
     is_of_lamp: bool,
@@ -50,7 +51,8 @@ impl Troubles {
         }
         let text = [&key.1, detail].join(if detail.is_empty() { "" } else { ": " });
         self.say(key.0, &text);
-        self.seen.insert(key, Trouble { text, last: since_boot(), is_of_lamp });
+        self.seen
+            .insert(key, Trouble { text, first: since_boot(), last: since_boot(), is_of_lamp });
     }
 
     /// Whether nothing about the device explains a lamp that is held.
@@ -58,36 +60,33 @@ impl Troubles {
         self.unwritten.is_empty()
     }
 
-    /// For a unit that this gateway leads, and whose writes fail. What is known of the cause does not end meanwhile.
+    /// For a unit that this gateway leads, and whose writes fail. None of its troubles ends meanwhile.
     pub fn note_unwritten(&mut self, unit: u8) {
         let now = since_boot();
         self.unwritten.entry(unit).or_insert([now; 2])[1] = now;
-        if let Some(key) = self.cause(unit).map(|it| it.0.clone()) {
-            self.add(key, "", false);
-        }
     }
 
-    fn cause(&self, unit: u8) -> Option<(&(Option<u8>, String), &Trouble)> {
+    /// The latest of its troubles to begin.
+    fn cause(&self, unit: u8) -> Option<&Trouble> {
         let own = self
             .seen
             .iter()
             .filter(|(key, it)| key.0.is_none_or(|it| it == unit) && !it.is_of_lamp);
-        own.max_by_key(|it| it.1.last)
+        own.map(|it| it.1).max_by_key(|it| it.first)
     }
 
-    pub fn faults(&self) -> Vec<DeviceFault> {
+    pub fn faults(&self) -> Causes {
         let lasting = self.unwritten.iter().filter(|(_, [first, last])| *last >= *first + FAULT);
-        let fault = |(&unit, _)| {
-            let cause = self.cause(unit).map_or("its writes fail", |it| &it.1.text).into();
-            DeviceFault { device: self.server.clone(), unit, cause }
-        };
-        lasting.map(fault).collect()
+        let cause = |unit| self.cause(unit).map_or("its writes fail", |it| &it.text).into();
+        lasting.map(|(&unit, _)| (unit, cause(unit))).collect()
     }
 
     pub fn tell_ended(&mut self) {
         let now = since_boot();
         self.unwritten.retain(|_, [_, last]| now <= *last + CALM);
-        let ended = Vec::from_iter(self.seen.extract_if(.., |_, it| now > it.last + CALM));
+        let is_failing = |unit: Option<u8>| unit.is_some_and(|it| self.unwritten.contains_key(&it));
+        let ended = self.seen.extract_if(.., |key, it| now > it.last + CALM && !is_failing(key.0));
+        let ended = Vec::from_iter(ended);
         for ((unit, what), _) in ended {
             self.say(unit, &format!("well again, after \"{what}\""));
         }

@@ -28,7 +28,7 @@ mod upgrades;
 mod watches;
 
 use serde_json::Value;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::process::Stdio;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
@@ -112,6 +112,15 @@ impl Field {
     fn await_refusal(&self, cause: &str) {
         eventually(cause, || self.process.stderr().contains(cause).then_some(()));
     }
+}
+
+/// The body of a console's answer.
+fn get(console: &str, path: &str) -> String {
+    let address = console.trim_start_matches("http://").trim_end_matches('/');
+    let (mut stream, mut reply) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    stream.read_to_string(&mut reply).unwrap();
+    reply.split_once("\r\n\r\n").unwrap().1.into()
 }
 
 fn is_live(value: impl Into<Value>) -> impl Fn(&Value) -> bool {

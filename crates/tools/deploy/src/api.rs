@@ -4,6 +4,7 @@ use crate::change::Succession;
 use crate::faults::FaultRecord;
 use crate::starts::Starts;
 use crate::{DiskStanding, Node, Role};
+pub use modbus::DeviceFault;
 use net::Endpoint;
 use protocol::health::Health;
 use quorum::Instance;
@@ -104,6 +105,8 @@ pub struct HostStatus {
     /// The address of a host that its linker hears, and does not believe.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub abandoned: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub devices: Vec<DeviceFault>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 const PREFIX: &str = "lockstep";
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 16] = [
+const ALARMS: [&str; 17] = [
     "redundancy_lost",
     "shadow_differs",
     "values_differ",
@@ -34,6 +34,7 @@ const ALARMS: [&str; 16] = [
     "supervisor_silent",
     "no_address",
     "abandoned_area",
+    "unwritten",
 ];
 
 /// By stream.
@@ -216,11 +217,14 @@ fn of_field(out: &mut Families, survey: &Survey, ages_ms: &BTreeMap<usize, u32>)
     let lacks =
         (0..survey.health.len()).map(|node| (survey.name(node), survey.lacks(node).inputs.into()));
     out.add((Gauge, "unread_inputs", "node"), "Field inputs with no good reading.", lacks)?;
+    let answered = survey.hosts.iter().filter(|it| it.answer.is_ok());
+    let units = answered.map(|it| (&*it.host.name, it.devices.len() as u64));
+    out.add((Gauge, "unwritten_units", "host"), "Modbus units that it fails to write.", units)?;
     let lacks = survey.health.iter().enumerate().filter_map(|(node, health)| {
         let summary = Some(&health.as_ref()?.summary).filter(|it| it.is_paired)?;
         Some((survey.name(node), summary.undriven.into()))
     });
-    out.add((Gauge, "undriven_lamps", "node"), "Streams whose lamp no driver serves.", lacks)
+    out.add((Gauge, "undriven_lamps", "node"), "Lamps that no driver serves.", lacks)
 }
 
 fn of_survey(out: &mut Families, survey: &Survey) -> fmt::Result {

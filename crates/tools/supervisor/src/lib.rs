@@ -10,6 +10,7 @@ pub mod checker;
 mod claims;
 pub mod crosscheck;
 mod crowding;
+mod devices;
 mod doubts;
 mod driver;
 mod events;
@@ -219,6 +220,7 @@ struct Host {
     events: &'static EventLog,
     attempts: reports::Attempts,
     faults: faults::Faults,
+    device_faults: Mutex<Vec<modbus::DeviceFault>>,
     unreached: addressing::Unreached,
     checker: checker::Reports,
     /// How many lines of [`api::ENDING`] are due. Each receiver is a client that holds that.
@@ -318,6 +320,7 @@ impl Supervisor {
         let (found, faults) = tokio::sync::mpsc::unbounded_channel();
         let host = Arc::new(Host {
             faults: faults::Faults::read(&bundle),
+            device_faults: Mutex::default(),
             events: EventLog::of(&bundle, driver.is_put_back())?,
             bundle,
             processes: Processes::new(policy, prestart, found).into(),
@@ -372,6 +375,7 @@ impl Supervisor {
         tasks.spawn(former::keep_dropping(host.clone()));
         tasks.spawn(faults::keep_judging(host.clone(), faults));
         tasks.spawn(leads::keep_stewarding(host.clone()));
+        tasks.spawn(devices::keep_watching(host.clone()));
         tasks.spawn(mute_recorders::keep_watching(host.clone()));
         tasks.spawn(watchdog::keep_watching(host.clone()));
         let _witness_writer = WitnessWriter::start(host.clone())?;

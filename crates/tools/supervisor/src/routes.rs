@@ -49,7 +49,16 @@ async fn nodes(host: Shared) -> Json<HostStatus> {
     let faults = host.faults.record().clone();
     let (pid, build) = (std::process::id(), deploy::upgrade::Build::running().clone());
     let abandoned = crate::linker::abandoned();
-    Json(HostStatus { host: host.bundle.host().clone(), pid, build, nodes, faults, abandoned })
+    let devices = host.device_faults.lock().expect("a panic ends the process").clone();
+    Json(HostStatus {
+        host: host.bundle.host().clone(),
+        pid,
+        build,
+        nodes,
+        faults,
+        abandoned,
+        devices,
+    })
 }
 
 async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumReport>)> {

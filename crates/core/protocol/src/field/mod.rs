@@ -97,6 +97,8 @@ pub struct FieldImage {
     /// Whether the feeder's inputs follow commands. No other offer then counts, since none has a client's checksum.
     pub is_manual: bool,
     pub streams: usize,
+    /// The places of the streams that should have a driver of a lamp.
+    pub lamps: Vec<usize>,
     /// The places of the streams that links carry, in order.
     pub linked: Vec<usize>,
     /// Those again, by the controllers that read several.
@@ -167,6 +169,7 @@ impl FieldImage {
             fed_safe,
             is_manual: false,
             streams: program.streams.len(),
+            lamps: Vec::new(),
             linked: Vec::new(),
             trunks: Vec::new(),
             feeder_lease,

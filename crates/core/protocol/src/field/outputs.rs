@@ -149,6 +149,10 @@ impl Outputs {
         self.pulses.drivers(self.shape)
     }
 
+    pub fn is_driven(&self, place: usize) -> bool {
+        self.pulses.limits(place).next().is_some()
+    }
+
     /// Whether a lamp that is lit would fall if no value came from `now` until `then`.
     pub fn would_fall(&self, now: Duration, then: Duration) -> bool {
         self.runs.iter().enumerate().any(|(place, run)| {

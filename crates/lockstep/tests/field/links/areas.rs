@@ -3,9 +3,9 @@
 use super::{
     DECLARED, FILES, LINKS, MODEL, PLACEMENT, SAFE, await_value, heard, host, link_states, sandbox,
 };
+use crate::get;
 use crate::support::{Background, Sandbox, eventually};
 use serde_json::Value;
-use std::io::{Read, Write};
 
 pub(super) const EAST: &str = "bundles/client/areas/east";
 pub(super) const WEST: &str = "bundles/client/areas/west";
@@ -36,14 +36,6 @@ fn await_news(site: &Sandbox) -> Vec<Vec<u64>> {
     eventually("the link carries on", || {
         Some(heard(site, EAST)).filter(|it| it.concat().last() > Some(&saved))
     })
-}
-
-fn get(console: &str, path: &str) -> String {
-    let address = console.trim_start_matches("http://").trim_end_matches('/');
-    let (mut stream, mut reply) = (std::net::TcpStream::connect(address).unwrap(), String::new());
-    write!(stream, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
-    stream.read_to_string(&mut reply).unwrap();
-    reply.split_once("\r\n\r\n").unwrap().1.into()
 }
 
 #[test]

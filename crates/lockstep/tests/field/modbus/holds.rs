@@ -53,3 +53,20 @@ fn an_output_that_holds_is_refused_if_it_could_not_be_written_and_else_counts_as
             .then_some(())
     });
 }
+
+#[test]
+fn an_output_that_holds_is_not_listed_as_a_fall_when_no_instance_leads() {
+    let model = "node main() returns (lamp, points: bool); let lamp = true; points = true; tel";
+    let map = "signal,table,address,fallback\nlamp,coil,0\npoints,coil,1,hold";
+    let (site, _run) = hut(model, "lamp points", "*,false", "--standby --max-age-ms 800", map);
+    let (device, address) = device(Limits::default());
+    let _gateways = [0, 1].map(|side| gateway_of(&site, side, address));
+    await_words(&device, RED, &[1, 1]);
+    site.await_more("run", 10);
+    let pids = pause(&site, ["hut", "hut+standby"]);
+    std::thread::sleep(ms(1_200));
+    pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    site.await_event("run", "fall", &["lamp"]);
+    let falls = site.events("run").into_iter().filter(|it| it["kind"] == "fall");
+    falls.for_each(|fall| assert_eq!(fall["signals"], serde_json::json!(["lamp"]), "{fall}"));
+}

@@ -5,6 +5,7 @@ mod changes;
 mod crowds;
 mod deadlines;
 mod devices;
+mod faults;
 mod handovers;
 mod heads;
 mod holds;

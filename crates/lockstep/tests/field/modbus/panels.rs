@@ -71,8 +71,13 @@ fn a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value() {
     drop(lamps);
     site.signal("hut", Signal::STOP);
     drop(track);
+    let died = field::since_boot();
     await_words(&device, RED, &[1, 0]);
-    assert!(take_writes(&device).iter().all(|it| it.words.len() == 2));
+    // No reading is younger than that, and a write that lights `y` must leave the watchdog its time.
+    let is_in_time =
+        |it: &Access| it.words == [1, 0] || it.words.len() == 2 && it.at < died + ms(3_000 - 290);
+    let writes = take_writes(&device);
+    assert!(writes.iter().all(is_in_time), "{writes:?}");
 }
 
 #[test]

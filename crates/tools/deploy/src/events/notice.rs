@@ -36,6 +36,8 @@ pub enum Notice {
     Left { to: String, leads: u32, late_ms: Option<u32>, link: Option<String> },
     /// A recorder here serves in this era, whose reason arose in its zone.
     EraOpened { era: [u64; 2], why: String },
+    /// The writes to these Modbus units have begun to fail, or have ceased to.
+    Unwritten { units: Vec<modbus::DeviceFault>, has_ended: bool },
 }
 
 /// One attempt to set or pulse an input, with all that it takes to find that attempt in the log.

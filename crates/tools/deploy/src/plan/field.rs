@@ -278,6 +278,10 @@ impl HostBundle {
             trunk: field.trunk_of(&inputs[&input].name),
         });
         image.linked = field.links.places(outputs);
+        let is_lamp = |place: &usize| {
+            field.safe_row(&outputs[*place].name).is_some() && !image.linked.contains(place)
+        };
+        image.lamps = (0..outputs.len()).filter(is_lamp).collect();
         image.trunks = field.links.trunks_of(outputs);
         image.is_manual = settings.inputs == InputMode::Manual;
         for fed in &mut image.fed_safe {

@@ -3,6 +3,7 @@
 mod cause;
 mod chains;
 pub(crate) mod checks;
+pub(crate) mod devices;
 mod faults;
 pub(crate) mod lateness;
 pub(crate) mod machines;
@@ -294,6 +295,7 @@ impl<'a> Diagnosis<'a> {
         }
         checks::alarms(survey, &mut raise);
         machines::alarms(survey, &mut raise);
+        devices::alarms(survey, &mut raise);
         for status in &survey.saved.recorders {
             let name = recorder_name(&survey.manifest, status);
             status

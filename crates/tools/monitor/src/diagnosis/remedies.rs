@@ -57,6 +57,9 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "redundancy_lost" => {
             "Mend or replace the host before a second fails, or let lockstep repair use a spare."
         }
+        "unwritten" => {
+            "Its lamps are left to its watchdog. Check the device, its cable and its gateway."
+        }
         "abandoned_area" => {
             "Stop any old machines of that area. Then `change` that area and this one."
         }

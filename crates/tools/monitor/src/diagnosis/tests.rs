@@ -119,6 +119,7 @@ pub(super) fn healthy() -> Survey {
             answer: Ok(1),
             faults: Default::default(),
             abandoned: None,
+            devices: Vec::new(),
             takeovers: 0,
             unreached: Vec::new(),
         }],

@@ -1,6 +1,7 @@
 //! The wording of each [`Notice`].
 
 use super::{Event, first_and_more, seconds};
+use crate::diagnosis::devices;
 use crate::diagnosis::machines::{faulty_host, software_fault};
 use deploy::events::{Attempt, Notice};
 use deploy::faults::Found;
@@ -68,6 +69,11 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
             Event { hosts, ..new("left", text) }
         }
         Notice::EraOpened { era, why } => new("era", format!("era {} opened: {why}", era[0])),
+        Notice::Unwritten { units, has_ended } => {
+            let kind = if *has_ended { "written" } else { "unwritten" };
+            let event = new(kind, devices::unwritten(host, units, *has_ended));
+            Event { hosts: vec![host.into()], signals: devices::signals(units), ..event }
+        }
         Notice::ClockStepped { by_ms } => {
             let way = if *by_ms < 0 { "back" } else { "forward" };
             let by = seconds(by_ms.unsigned_abs());
@@ -88,6 +94,7 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
         Notice::Settled { attempt: Attempt { id, .. }, tick } => Some(format!("{id} {tick:?}")),
         Notice::ClockStepped { .. }
         | Notice::Left { .. }
+        | Notice::Unwritten { .. }
         | Notice::Outvoted { .. }
         | Notice::SensorsDisagreed { .. }
         | Notice::TrainsDropped { .. } => None,

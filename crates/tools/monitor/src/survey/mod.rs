@@ -96,6 +96,7 @@ pub(crate) struct HostSurvey {
     pub faults: deploy::faults::FaultRecord,
     /// As in [`deploy::api::HostStatus`].
     pub abandoned: Option<String>,
+    pub devices: Vec<deploy::api::DeviceFault>,
     /// As in [`Recent::unreached`].
     pub unreached: Vec<String>,
 }
@@ -209,7 +210,7 @@ impl Surveyor {
         let mut health = vec![None; self.pulses.len()];
         let (mut checkers, mut recovered, mut has_fresh_falls) = (Vec::new(), Vec::new(), false);
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
-            let mut abandoned = None;
+            let (mut abandoned, mut devices) = Default::default();
             let (mut takeovers, mut faults, mut unreached, mut build, mut boot) =
                 Default::default();
             let answer = answer.map(|(status, (controllers, reports), mut recent)| {
@@ -225,7 +226,7 @@ impl Surveyor {
                         report;
                 }
                 media.extend(reports.into_iter().map(|report| (report.segment, report)));
-                abandoned = status.abandoned;
+                (abandoned, devices) = (status.abandoned, status.devices);
                 (faults, build, boot) = (status.faults, Some(status.build), recent.boot);
                 status.pid
             });
@@ -237,6 +238,7 @@ impl Surveyor {
                 answer,
                 faults,
                 abandoned,
+                devices,
                 takeovers,
                 unreached,
             });
