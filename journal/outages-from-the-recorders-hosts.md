@@ -62,3 +62,4 @@ On eight hosts in network namespaces, uneven heals, a slowed host and two change
 ## What failed
 
 - The first witness took all ticks after a freeze for ticks since the thaw, and so ended the stall up to 0.5 s early. The test of a frozen machine caught it.
+- It also took over the time of the last saved tick from the plan before, however old. A host that had been cut off through a change could then have vouched for a stall as long as its absence. We found that by argument, when a second reader asked what had become of the test of a late host.

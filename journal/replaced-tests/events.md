@@ -43,3 +43,8 @@ It now wants that of the same notes with any other cause.
 | `lookout.rs` on spells and leads | `each_wait_is_told_once_and_dated_from_its_start`, `a_time_in_which_nothing_ran_is_told_although_no_look_has_seen_it` | It notes waits, with no end. |
 | `an_outage_that_no_host_has_noted_has_its_saved_length_after_a_change_and_a_prune` | `an_outage_that_no_supervisor_has_seen_has_its_length_after_a_change_and_a_prune` | It pauses the supervisor, where it blanked the notes. It wants the controller, where it wanted the cause, which nobody saw. |
 | `a_fall_that_is_told_twice_counts_once_and_one_with_no_name_counts_too` | The same name | Falls with no name have their own line, since they may have no safe value. |
+| Three tests of wrong clocks in `saved.rs` | `clocks.rs`, whose incident has a stall | A witness reads only the steady clock, so no date can make or hide a stall. |
+| `the_stall_of_a_host_that_is_late_for_a_change_ends_when_the_new_plan_runs`, `a_stall_under_a_new_plan_does_not_begin_with_a_silence_that_is_older` | `a_witness_that_is_late_for_a_change_invents_no_stall_of_the_old_plan`, `a_witness_vouches_for_no_stall_that_began_before_a_lapse...` | No silence dates a stall any more. |
+| `await_nothing_goes_on` | The same | It does not wait for the end of a `late` event, which a busy machine may never have. |
+
+A model that did not write them found the tests on real processes as strict, and asked for the last three rows and for the test of a cut link.

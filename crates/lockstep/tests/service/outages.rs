@@ -204,3 +204,22 @@ fn a_command_keeps_its_operator_if_all_hosts_crash_before_any_has_noted_it() {
     (1..=4).for_each(|host| it.start(host));
     assert_eq!(it.await_event("client", "command", &["a to 7 at tick"])["operator"], "client");
 }
+
+#[test]
+fn a_line_that_is_damaged_in_the_copy_that_is_read_first_comes_from_another() {
+    let it = deployment();
+    it.ok("restart --dir client post+standby");
+    let command = it.await_event("client", "command", &["restart post"]);
+    let page_of = |host: u8| {
+        let pages = std::fs::read_dir(it.path(&format!("data-h{host}/events"))).ok()?.flatten();
+        let texts =
+            pages.filter_map(|it| Some((it.path(), std::fs::read_to_string(it.path()).ok()?)));
+        texts.into_iter().find(|it| it.1.contains(r#""verb":"restart""#))
+    };
+    eventually("a keeper has it", || page_of(1));
+    let (path, text) = page_of(2).unwrap();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    let place = text.find("restart").unwrap() as u64;
+    std::os::unix::fs::FileExt::write_all_at(&file, b"x", place).unwrap();
+    assert!(it.events("client").contains(&command));
+}

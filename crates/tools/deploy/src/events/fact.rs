@@ -160,7 +160,7 @@ pub enum Fact {
     StreamsStood {
         plan: u64,
         controllers: Vec<Standing>,
-        /// If no two recorders have answered, the hosts of the others. This host may then be the one that is cut off.
+        /// The other recorders' hosts, if this one has not heard two recorders all along. It may then have been cut off.
         unheard: Vec<String>,
     },
     /// These are saved again, or have ended.

@@ -1,6 +1,7 @@
 //! Shortens a list for a person to read. A railway in trouble repeats itself thousands of times.
 
-use super::{Event, Events, first_and_more, seconds};
+use super::event::{Event, Events};
+use super::words::{first_and_more, seconds};
 use std::collections::{BTreeSet, HashMap};
 use trace::counted;
 

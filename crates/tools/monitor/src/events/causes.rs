@@ -4,13 +4,15 @@
 //! lasted longest, and without that, what a leader waited for and what was latest.
 
 use super::delays::Delay;
+use super::event::Event;
 use super::faults::{Fault, Faults};
 use super::hosts::{self, Absence};
-use super::timeline::Timeline;
-use super::{AFTER_MS, BEFORE_MS, Event, first_and_more, sorted};
+use super::timeline::{AFTER_MS, BEFORE_MS, Timeline};
+use super::words::{first_and_more, sorted};
 use deploy::events::{Awaited, Fact, Mishap, STALL_MS};
+use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use trace::counted;
 
@@ -30,8 +32,8 @@ pub(super) struct Effect<'a> {
     /// A fault that was over by then is no cause, and all that lasted until the second time are as good.
     pub outlasted: [u64; 2],
     /// The instances that led its streams, and their hosts.
-    pub leaders: HashSet<&'a str>,
-    pub hosts: HashSet<&'a str>,
+    pub leaders: FxHashSet<&'a str>,
+    pub hosts: FxHashSet<&'a str>,
 }
 
 #[derive(Default)]

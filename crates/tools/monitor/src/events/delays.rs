@@ -1,8 +1,10 @@
 //! The times in which a host, one of its links or its disk was late.
 
-use super::groups::{LOOK_MS, Likeness, Span};
+use super::event::Event;
+use super::groups::{Grouping, LOOK_MS, Likeness, Span};
+use super::hosts;
 use super::timeline::Timeline;
-use super::{Event, Grouping, hosts, sorted};
+use super::words::sorted;
 use deploy::events::{Fact, Part};
 use std::collections::HashMap;
 

@@ -1,7 +1,8 @@
 //! The outcome of a command in doubt for which no controller has answered, since the controller has forgotten the command
 //! or its plan has ended. The log still has that outcome.
 
-use super::{Event, notices};
+use super::event::Event;
+use super::notices;
 use deploy::Cluster;
 use deploy::events::{Fact, Notice, Observation};
 use std::collections::{BTreeMap, BTreeSet};

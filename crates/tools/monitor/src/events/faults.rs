@@ -1,8 +1,9 @@
 //! Each time that a node was dead, paused or cut off, from its start to its end.
 
-use super::groups::{Likeness, Span};
-use super::timeline::{Seen, Timeline};
-use super::{BEFORE_MS, Event, Grouping, first_and_more, label, seconds};
+use super::event::Event;
+use super::groups::{Grouping, Likeness, Span};
+use super::timeline::{BEFORE_MS, Seen, Timeline};
+use super::words::{first_and_more, label, seconds};
 use deploy::events::{Command, Fact, Mishap};
 use std::collections::HashMap;
 

@@ -1,12 +1,15 @@
 //! Inputs that took their safe values, and outputs that fell to theirs.
 
 use super::causes::{Effect, Suspects};
-use super::groups::{LOOK_MS, Likeness, Span};
+use super::context::Context;
+use super::event::Event;
+use super::groups::{Grouping, LOOK_MS, Likeness, Span};
 use super::leads::Leads;
 use super::timeline::{Life, Timeline};
-use super::{Context, Event, Grouping, controller_of, first_and_more, sorted};
+use super::words::{controller_of, first_and_more, sorted};
 use deploy::events::{Fact, STALL_MS, Term};
-use std::collections::{HashMap, HashSet};
+use rustc_hash::FxHashSet;
+use std::collections::HashMap;
 use trace::counted;
 
 struct Substitution<'a> {
@@ -96,7 +99,7 @@ enum Sort {
 }
 
 pub(super) fn falls(timeline: &Timeline, suspects: &Suspects, grouping: Grouping) -> Vec<Event> {
-    let (mut told, mut things) = (HashSet::new(), Vec::new());
+    let (mut told, mut things) = (FxHashSet::default(), Vec::new());
     for &seen in &timeline.all {
         match seen.fact {
             // A driver tells a host's next start again of a lamp that is still out.

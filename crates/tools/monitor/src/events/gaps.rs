@@ -3,8 +3,9 @@
 //! A boot is whole if no sequence number is missing, and if it ends with a stop, or runs now, or a later start has
 //! found its last observation on the host's own disk.
 
+use super::context::Context;
+use super::event::Event;
 use super::timeline::{Life, Seen, Timeline};
-use super::{Context, Event};
 use deploy::events::{Fact, Observation, unheard};
 use std::collections::BTreeSet;
 

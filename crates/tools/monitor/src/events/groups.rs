@@ -1,15 +1,22 @@
 //! Shows events that coincide as one line. That is all that ever joins them, apart from a stall's known cause.
 
-use super::seconds;
+use super::event::Event;
 use super::timeline::{Life, Seen};
-use super::{Event, Grouping};
-use std::collections::{HashMap, HashSet};
+use super::words::seconds;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::hash::Hash;
 
 /// Events that begin further apart did not happen together.
 pub(super) const TOGETHER_MS: u64 = 250;
 /// The same for what a host finds only at its next look or its next try of a link, such as an end.
 pub(super) const LOOK_MS: u64 = 1_200;
+
+/// Whether events that coincide, or stalls with one cause, share a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grouping {
+    Together,
+    Apart,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum End {
@@ -99,8 +106,8 @@ impl Grouping {
         likeness: impl Fn(&Thing) -> Likeness<'a, Key, Member>,
     ) -> Vec<(Span<'a>, Vec<Thing>)> {
         things.sort_by_cached_key(|it| likeness(it).0.first.order);
-        let mut groups = Vec::<(Span, HashSet<Member>, Vec<Thing>)>::new();
-        let mut recent = HashMap::<Key, Vec<usize>>::new();
+        let mut groups = Vec::<(Span, FxHashSet<Member>, Vec<Thing>)>::new();
+        let mut recent = FxHashMap::<Key, Vec<usize>>::default();
         for thing in things {
             let Likeness(span, key, member) = likeness(&thing);
             let recent = recent.entry(key).or_default();
@@ -115,7 +122,7 @@ impl Grouping {
             };
             let group = recent.iter().copied().rfind(fits).unwrap_or_else(|| {
                 recent.push(groups.len());
-                groups.push((span, HashSet::new(), Vec::new()));
+                groups.push((span, FxHashSet::default(), Vec::new()));
                 groups.len() - 1
             });
             groups[group].1.insert(member);

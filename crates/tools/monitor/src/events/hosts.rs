@@ -1,9 +1,11 @@
 //! Hosts' starts and stops, and the times in which they were silent or stood still.
 
+use super::context::Context;
+use super::event::Event;
 use super::groups::{End, LOOK_MS, Likeness, Span};
 use super::models::short;
 use super::timeline::{Life, Seen, Timeline};
-use super::{Context, Event, first_and_more, sorted};
+use super::words::{first_and_more, sorted};
 use deploy::events::{Fact, STALL_MS};
 use std::collections::HashMap;
 

@@ -1,8 +1,8 @@
 //! When each instance was replaced. One that is cut off takes itself for the leader long after that.
 
 use super::groups::Span;
-use super::other_than;
 use super::timeline::Timeline;
+use super::words::other_than;
 use deploy::events::{Fact, Term};
 use std::collections::HashMap;
 

@@ -1,7 +1,8 @@
 //! The models that a run has had, and its changes.
 
+use super::event::Event;
+use super::groups::Grouping;
 use super::timeline::{Life, Seen, Timeline};
-use super::{Event, Grouping};
 use deploy::Cluster;
 use deploy::events::Fact;
 use deploy::past::Edition;

@@ -1,6 +1,7 @@
 //! The wording of each [`Notice`].
 
-use super::{Event, first_and_more, seconds};
+use super::event::Event;
+use super::words::{first_and_more, seconds};
 use crate::diagnosis::devices;
 use crate::diagnosis::machines::{faulty_host, software_fault};
 use deploy::events::{Attempt, Notice};

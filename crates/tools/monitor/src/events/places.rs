@@ -1,7 +1,8 @@
 //! Where each instance was, under any plan.
 
+use super::context::Context;
 use super::timeline::Timeline;
-use super::{Context, controller_of};
+use super::words::controller_of;
 use deploy::events::Fact;
 use std::collections::HashMap;
 

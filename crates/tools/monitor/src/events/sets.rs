@@ -3,8 +3,10 @@
 //! The saved history says which were latched. The hosts' notes say who sent them, and stand in for the history where that
 //! is not read.
 
+use super::event::Event;
+use super::models::Models;
+use super::notices;
 use super::timeline::Timeline;
-use super::{Event, Models, notices};
 use client::Latched;
 use deploy::events::{Attempt, Fact, Notice, Observation};
 use std::collections::{BTreeSet, HashMap, HashSet};

@@ -3,14 +3,16 @@
 //! Up to three hosts tell of each stream's standstill. It lasts from the first start that they give to the first end.
 
 use super::causes::{Cause, Effect, Suspects};
-use super::groups::{End, LOOK_MS, Span};
+use super::event::Event;
+use super::groups::{End, Grouping, LOOK_MS, Span};
 use super::leads::Leads;
 use super::places::Places;
-use super::timeline::{Life, Timeline};
-use super::{AFTER_MS, Event, Grouping, controller_of, sorted};
+use super::timeline::{AFTER_MS, Life, Timeline};
+use super::words::{controller_of, sorted};
 use deploy::events::{Fact, STALL_MS, Standing};
 use deploy::{Instance, STANDBY_SUFFIX};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
 use trace::counted;
 
 /// A stall reaches the next streams within this time.
@@ -46,7 +48,8 @@ pub(super) fn events<'a>(
     grouping: Grouping,
 ) -> Vec<Event> {
     let mut accounts = Vec::from_iter(timeline.lives.iter().flat_map(|it| seen(it, places, leads)));
-    accounts.sort_by_key(|it| (it.key, it.span.began()));
+    // A number tells a stream more cheaply than its controller's name does.
+    accounts.sort_by_cached_key(|it| (it.key.0, it.key.2.ok_or(it.key.1), it.span.began()));
     let parts = accounts.chunk_by(|a, b| a.key == b.key).flat_map(|it| agree(it, timeline));
     // The streams stand still for a moment when all hosts stop.
     let least = |it: &Part| if it.span.end == End::Unseen { 2 * STALL_MS } else { STALL_MS };
@@ -84,7 +87,7 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, leads: &Leads) -> Vec<Part<'a>
         Spell(&'a str, u32),
         Controller(u32),
     }
-    let (mut all, mut open, mut terms) = (Vec::<Part>::new(), HashMap::new(), Vec::new());
+    let (mut all, mut open, mut terms) = (Vec::<Part>::new(), FxHashMap::default(), Vec::new());
     let name = |plan, controller| places.controller(plan, controller).unwrap_or("?");
     for &seen in &life.seen {
         let new = |key, streams, is_away, unheard| Part {
@@ -186,7 +189,7 @@ fn agree<'a>(accounts: &[Part<'a>], timeline: &Timeline) -> Vec<Part<'a>> {
 
 /// In the order of their starts.
 fn spread(mut parts: Vec<Part>) -> Vec<Stall> {
-    parts.sort_by_key(|it| (it.span.began(), it.span.first.order));
+    parts.sort_by_cached_key(|it| (it.span.began(), it.span.first.order));
     let (mut all, mut open) = (Vec::<Stall>::new(), Vec::<usize>::new());
     for part in parts {
         open.retain(|&it| all[it].last_began + SPREAD_MS >= part.span.began());
@@ -229,7 +232,7 @@ impl<'a> Stall<'a> {
 
     fn cause(&self, suspects: &Suspects, places: &Places) -> Cause {
         let leaders =
-            BTreeSet::from_iter(self.parts.iter().map(|it| (it.key.0, it.key.1, it.is_away)));
+            FxHashSet::from_iter(self.parts.iter().map(|it| (it.key.0, it.key.1, it.is_away)));
         let name = |(plan, name, is_away): (u64, &str, bool)| {
             (plan, name.to_owned() + if is_away { STANDBY_SUFFIX } else { "" })
         };
@@ -247,13 +250,13 @@ impl<'a> Stall<'a> {
 
     fn event(&self, cause: &Cause, timeline: &Timeline) -> Event {
         // A stream may have stood still twice, or under two plans.
-        let counts = BTreeMap::from_iter(self.parts.iter().map(|it| (it.key, it.streams as usize)));
+        let counts =
+            FxHashMap::from_iter(self.parts.iter().map(|it| (it.key, it.streams as usize)));
         let mut by_plan = BTreeMap::<_, usize>::new();
         counts.iter().for_each(|(key, count)| *by_plan.entry(key.0).or_default() += count);
         let streams = counted(by_plan.into_values().max().unwrap_or(0), "stream");
         let event = self.span.event("stall", format!("{streams} stalled {}", self.span.words()));
-        let mut controllers = Vec::from_iter(counts.keys().map(|it| it.1));
-        controllers.dedup();
+        let controllers = FxHashSet::from_iter(counts.keys().map(|it| it.1));
         let mut event = cause.add_to(Event { controllers: sorted(controllers), ..event });
         let is_unknown =
             |host: &String| timeline.has_lived_on(host, self.span.began() + STALL_MS / 2).is_none();

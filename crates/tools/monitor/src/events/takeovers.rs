@@ -1,11 +1,12 @@
 //! Takeovers, each with what the old leader's host saw.
 
+use super::context::Context;
+use super::event::Event;
 use super::faults::Faults;
 use super::groups::{Likeness, Span};
 use super::places::Places;
-use super::timeline::{Seen, Timeline};
-use super::{AFTER_MS, BEFORE_MS, Context, Event};
-use super::{controller_of, first_and_more, near, other_than, sorted};
+use super::timeline::{AFTER_MS, BEFORE_MS, Seen, Timeline};
+use super::words::{controller_of, first_and_more, other_than, sorted};
 use deploy::events::{Command, Fact, Failing, Mishap, Notice, STALL_MS};
 use std::collections::{HashMap, HashSet};
 
@@ -127,7 +128,8 @@ pub(super) fn events(
         let [old, new] = [&*old_name, new_name].map(|name| places.instance(term.plan, name));
         let medium = old.map(|it| format!("med-{}", it.segment));
 
-        let near = near(&faults.all, |it| it.began.at, at);
+        let before = |limit: u64| faults.all.partition_point(|it| it.began.at < limit);
+        let near = before(at.saturating_sub(BEFORE_MS))..before(at + AFTER_MS + 1);
         let causes = faults.all[near].iter_mut().filter(|it| {
             (it.node == old_name || Some(it.node) == medium.as_deref())
                 && at <= it.felt_until().saturating_add(AFTER_MS)

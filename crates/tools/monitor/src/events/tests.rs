@@ -4,7 +4,8 @@ mod clocks;
 mod outages;
 
 use super::*;
-use deploy::events::{Awaited, Failing, Id, Mishap, Stamp, Term};
+use deploy::events::{Awaited, Command, Fact, Failing, Id, Mishap, Observation, Stamp, Term};
+use std::collections::BTreeSet;
 
 const DAY: u64 = 86_400_000;
 const TODAY: u64 = 20_000 * DAY;

@@ -2,11 +2,16 @@
 //!
 //! One host's observations go by its boots and its steady clock. Those of different hosts go by zone time.
 
+use super::event::Event;
 use deploy::events::{Boot, Fact, Observation, boots};
 use std::collections::{BTreeSet, HashMap};
 
 /// Zone time has leapt if it differs from the steady time by this, and by a thousandth for drift.
 pub(super) const LEAP_MS: u64 = 1_000;
+
+/// How long before an effect its cause may lie, and how long after it may seem to.
+pub(super) const BEFORE_MS: u64 = 5_000;
+pub(super) const AFTER_MS: u64 = 700;
 
 /// An observation in its place.
 #[derive(Clone, Copy)]
@@ -157,4 +162,19 @@ fn place<'a>(boot: &Boot<'a>) -> Vec<Seen<'a>> {
     }));
     all.reverse();
     all
+}
+
+impl Seen<'_> {
+    pub(super) fn event(&self, kind: &'static str, text: String) -> Event {
+        self.placed(Event::new(kind, self.observation.time_ms, text))
+    }
+
+    /// Makes this the observation with which an event begins.
+    pub(super) fn placed(&self, event: Event) -> Event {
+        let id = self
+            .observation
+            .id()
+            .map(|it| format!("{}/{:016x}/{}", self.host, it.boot, it.sequence));
+        Event { id, order: self.order, ..event }
+    }
 }

@@ -56,7 +56,7 @@ pub struct EventLog {
     silences: Mutex<Silences>,
     delays: Mutex<delays::Delays>,
     /// When a zone with a recorder here last saved anything. The next plan's streams stand still from then on.
-    last_saved: Mutex<Option<u64>>,
+    last_saved: Mutex<Option<(u64, witness::Watch)>>,
     pub copies: Copies,
 }
 

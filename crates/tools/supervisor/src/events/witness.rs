@@ -19,6 +19,27 @@ use std::time::Duration;
 const QUICK: Duration = Duration::from_millis(100);
 const QUICK_LOOKS: u32 = 20;
 
+/// A witness that has known nothing for this long may have missed any movement.
+const LAPSE_MS: u64 = 2_000;
+
+/// The time in which a witness has known, without a lapse, whether its zone's streams moved.
+#[derive(Clone, Copy, Default)]
+pub struct Watch {
+    since: u64,
+    until: u64,
+}
+
+impl Watch {
+    fn extend(&mut self, now: u64) {
+        self.since = if now > self.until + LAPSE_MS { now } else { self.since };
+        self.until = now;
+    }
+
+    fn covers(self, from: u64, now: u64) -> bool {
+        self.since <= from + PERIOD.as_millis() as u64 && now <= self.until
+    }
+}
+
 struct Zone<'a> {
     number: u32,
     own: Endpoint,
@@ -27,11 +48,18 @@ struct Zone<'a> {
     logs: Vec<(u32, &'a [u32], Epoch)>,
     era: Option<Epoch>,
     flow: Flow,
+    watch: Watch,
+    /// As the own recorder last gave it.
+    longest_commit_ms: u32,
 }
 
 pub async fn keep_witnessing(host: Arc<Host>) -> anyhow::Result<()> {
     let (client, mut zones) = (net::Client::new(&host.bundle.network)?, Vec::<Zone>::new());
-    let inherited = lock(&host.events.last_saved).take();
+    // A host that comes late to a change does not know when the streams stopped.
+    let before =
+        lock(&host.events.last_saved).take().filter(|it| now_ms() <= it.1.until + 2 * LAPSE_MS);
+    let inherited = before.map(|(time, watch)| time.max(watch.since));
+    let watch = before.map_or(Watch::default(), |it| Watch { until: now_ms(), ..it.1 });
     for member in &host.bundle.share.members {
         let Job::Recorder { image, zone, seat, zones: all } = &member.job else { continue };
         let mut peers = all[zone].to_vec();
@@ -39,7 +67,16 @@ pub async fn keep_witnessing(host: Arc<Host>) -> anyhow::Result<()> {
         let logs = image.logs.iter().map(|it| (it.controller, &it.outputs[..], Epoch::default()));
         if zones.iter().all(|it| it.number != *zone) {
             let (logs, flow) = (logs.collect(), Flow::after(inherited));
-            zones.push(Zone { number: *zone, own, peers, logs, era: None, flow });
+            zones.push(Zone {
+                number: *zone,
+                own,
+                peers,
+                logs,
+                era: None,
+                flow,
+                watch,
+                longest_commit_ms: 0,
+            });
         }
     }
     if zones.is_empty() {
@@ -49,8 +86,10 @@ pub async fn keep_witnessing(host: Arc<Host>) -> anyhow::Result<()> {
     loop {
         let began = tokio::time::Instant::now();
         join_all(zones.iter_mut().map(|it| it.look(&host, &client))).await;
-        *lock(&host.events.last_saved) =
-            zones.iter().filter_map(|it| it.flow.last_movement()).max();
+        *lock(&host.events.last_saved) = zones
+            .iter()
+            .filter_map(|it| Some((it.flow.last_movement()?, it.watch)))
+            .max_by_key(|it| it.0);
         quick_looks = quick_looks.saturating_sub(1);
         let is_quick = quick_looks > 0 && !zones.iter().all(|it| it.flow.has_begun());
         tokio::time::sleep_until(began + if is_quick { QUICK } else { PERIOD }).await;
@@ -70,8 +109,12 @@ impl Zone<'_> {
         };
         let began = now_ms();
         let mut answers = Vec::from_iter(ask(self.own).await);
-        host.events
-            .note_delays(answers.iter().map(|it| (Part::Disk, it.1.disk.commit_ms)).collect());
+        if let Some((_, Status { disk, .. }, _)) = answers.first() {
+            // A long commit may have begun and ended between two looks.
+            let before = std::mem::replace(&mut self.longest_commit_ms, disk.longest_commit_ms);
+            let longest = if disk.longest_commit_ms > before { disk.longest_commit_ms } else { 0 };
+            host.events.note_delays(vec![(Part::Disk, disk.commit_ms.max(longest))]);
+        }
         if !self.flow.is_shown_by(&count(&answers)) {
             let silent = lock(&host.events.silences).suspects();
             let peers =
@@ -96,16 +139,22 @@ impl Zone<'_> {
         self.era = era;
 
         let now = answers.iter().map(|it| it.2).max().unwrap_or_else(now_ms);
-        let lacking = self.peers.iter().filter(|&&peer| answers.iter().all(|it| it.0 != peer));
-        let lacking = lacking.filter(|it| it.host != self.own.host && answers.len() < 2);
-        let unheard = Vec::from_iter(lacking.filter_map(name).cloned());
-        for Turn { time, has_moved, streams } in self.flow.look(now, &count(&answers)) {
+        let counts = count(&answers);
+        if answers.len() >= 2 || self.flow.is_shown_by(&counts) {
+            self.watch.extend(now);
+        }
+        let others = self.peers.iter().filter(|it| it.host != self.own.host).filter_map(name);
+        for Turn { time, has_moved, streams } in self.flow.look(now, &counts) {
             let fact = match has_moved {
                 true => Fact::StreamsMoved { streams },
                 false => Fact::StreamsStood {
                     plan: bundle.plan(),
                     controllers: self.by_controller(streams),
-                    unheard: unheard.clone(),
+                    unheard: others
+                        .clone()
+                        .filter(|_| !self.watch.covers(time, now))
+                        .cloned()
+                        .collect(),
                 },
             };
             host.events.note_at(time, fact);
@@ -148,4 +197,18 @@ fn counts<'a>(statuses: impl Iterator<Item = &'a Status>, tick_limit: Option<u64
         *count = count.filter(|_| is_open).map(|most| most.max(ticks));
     }
     all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_vouches_for_no_stall_that_began_before_a_lapse_or_that_it_cannot_see_now() {
+        let mut watch = Watch::default();
+        [10_000, 10_500, 11_000].into_iter().for_each(|now| watch.extend(now));
+        assert!(watch.covers(10_200, 11_000) && !watch.covers(10_200, 11_500));
+        watch.extend(60_000);
+        assert!(!watch.covers(10_900, 60_000) && watch.covers(60_000, 60_000));
+    }
 }

@@ -241,3 +241,16 @@ fn a_fall_names_a_fault_or_else_the_latest_host_link_or_disk() {
     assert_eq!([cause(10_000, &all), cause(20_000, &all)], [", after c1 died", ""]);
     assert_eq!(texts("late", &ALL, &[], &all[2]), ["host west was 80 ms late for 3 s"]);
 }
+
+#[test]
+fn a_stall_behind_a_cut_link_has_that_cause_even_if_it_is_dated_before_the_silences() {
+    let east = [silence("west", 10_300, 18_000), stood(0, 10_000, 18_000)];
+    let west = [silence("east", 10_320, 18_000), stood(0, 10_000, 18_000)];
+    assert_eq!(stalls(&east, &west), ["2 streams stalled for 8 s, after host east fell silent"]);
+}
+
+#[test]
+fn a_witness_that_is_late_for_a_change_invents_no_stall_of_the_old_plan() {
+    let late = [account(0, [10_000, 0], &["west"]), vec![(14_000, Fact::Replanned)]];
+    assert_eq!(stalls(&late, &[vec![(10_100, Fact::Replanned)]]), [""; 0]);
+}
