@@ -5,13 +5,13 @@ use crate::commands::plan::place;
 use crate::declarations::{FieldArgs, Surroundings};
 use crate::exit::{BadInput, refuse};
 use crate::links::neighbours::{Neighbour, Neighbours};
-use crate::links::{self, repurposed::Editions};
+use crate::links::{self, meaning::Edition};
 use anyhow::Result;
-use deploy::links::Links;
+use deploy::links::{Link, Links};
 use deploy::{Cluster, ModelText};
 use lustre::{Form, Model};
 use provision::Deployment;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use trace::PlacementRow;
@@ -38,6 +38,8 @@ pub struct Railway<'a> {
     pub deployment: &'a Deployment,
     /// The directory with the bundles of its areas, if it has been deployed.
     pub bundles: Option<&'a Path>,
+    /// For a change of one area: the linked outputs whose edits are said to keep their meaning.
+    pub same_meaning: Option<&'a [String]>,
 }
 
 impl Railway<'_> {
@@ -91,12 +93,10 @@ impl Railway<'_> {
         let running = others.iter().filter_map(|it| it.1.as_ref()).chain(earlier);
         let running = Vec::from_iter(running.map(|it| &it.settings.field));
         self.field.check_echoes((&all, &graph), &running, is_edited)?;
-        if let Some(old) = old.filter(|_| is_edited) {
-            let text = |it: &Cluster| it.model().ok().map(of_whole_railway);
-            let texts = others.iter().map(|(area, it)| (*area, it.as_ref().and_then(text)));
-            let texts = texts.chain(only.map(|it| (it, None)));
-            let editions = Editions::new((&model, old), texts, &of_variable)?;
-            links::repurposed::check(&editions, &earlier_links, &all)?;
+        if let Some((earlier, confirmed)) = earlier.zip(self.same_meaning) {
+            let is_own = |name: &str| Some(of_variable[trace::variable_of(name)]) == only;
+            let running = others.iter().filter_map(|it| it.1.as_ref());
+            self.check_meanings((&model, &all), (earlier, is_own), running, confirmed)?;
         }
 
         let columns = graph
@@ -147,6 +147,40 @@ impl Railway<'_> {
             divided[0].field.surroundings.neighbours = Some(Arc::new(neighbours));
         }
         Ok(divided)
+    }
+
+    /// Refuses an edit that [may give a link another meaning](links::meaning). An area that is not among the `others` is
+    /// taken to run what this one did `earlier`.
+    fn check_meanings<'c>(
+        self,
+        (model, links): (&Model, &BTreeMap<String, Link>),
+        (earlier, is_own): (&'c Cluster, impl Fn(&str) -> bool),
+        others: impl Iterator<Item = &'c Cluster>,
+        confirmed: &[String],
+    ) -> Result<()> {
+        let (mut next, mut graphs) = (links.clone(), Vec::<(ModelText, _)>::new());
+        let mut running = Vec::new();
+        for cluster in [earlier].into_iter().chain(others) {
+            let (text, links) = (of_whole_railway(cluster.model()?), &cluster.settings.field.links);
+            let at = graphs.iter().position(|it| it.0.is_same(&text)).unwrap_or(graphs.len());
+            if at == graphs.len() {
+                let graph = flatten::flatten(&text.load()?)?;
+                graphs.push((text, graph));
+            }
+            running.push((links, at));
+            // Without that file, a command knows only its own area's links.
+            for link in links.incoming().filter(|_| self.field.links.is_none()) {
+                next.entry(link.input.signal.clone()).or_insert_with(|| link.clone());
+            }
+        }
+        let editions = running.iter().map(|it| Edition::new(&graphs[it.1].1, &it.0.by_input));
+        let (editions, graph) = (Vec::from_iter(editions), flatten::flatten(model)?);
+        let edition_of = |area: &Option<String>| {
+            &editions[running.iter().position(|it| it.0.area == *area).unwrap_or(0)]
+        };
+        let outputs = graph.outputs.iter().map(|it| &*it.column.name).filter(|it| is_own(it));
+        let new = Edition::new(&graph, &next);
+        links::meaning::check((&new, outputs), running[0].0, edition_of, confirmed)
     }
 
     /// An area, as its last change has left it.

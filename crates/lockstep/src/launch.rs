@@ -58,6 +58,7 @@ impl LaunchArgs {
             field: &self.field,
             deployment,
             bundles: Some(bundles),
+            same_meaning: None,
         }
     }
 

@@ -58,9 +58,8 @@ pub struct Links {
     pub area: String,
     /// By the name of the input.
     pub sources: BTreeMap<String, LinkSource>,
-    /// Each with the name of an input that reads it. A [`Prospect`] also has those that are about to move here, so
-    /// that their readers ask for them in time.
-    pub outputs: Vec<(Column, String)>,
+    /// A [`Prospect`] also has those that are about to move here, so that their readers ask for them in time.
+    pub outputs: Vec<LinkOutput>,
     pub limit: LinkLimit,
     pub network: LinkNetwork,
 }
@@ -69,6 +68,17 @@ pub struct Links {
 pub struct LinkSource {
     pub output: String,
     pub area: String,
+    #[serde(default)]
+    pub version: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkOutput {
+    pub column: Column,
+    /// The name of the input that reads it.
+    pub input: String,
+    #[serde(default)]
+    pub version: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

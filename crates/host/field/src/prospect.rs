@@ -24,6 +24,8 @@ impl Prospect {
         let (first_input, first_port) = (catalogue.inputs.len(), catalogue.ports.len());
         if let Some(mut links) = next.links {
             links.sources.retain(|input, _| !known.contains(input));
+            // The next plan's links must not carry this plan's values.
+            links.outputs.retain(|it| catalogue.streams.iter().all(|own| own.column != it.column));
             links.network.notices.clear();
             let present = catalogue.links.get_or_insert_with(|| links.clone());
             present.sources.extend(links.sources);

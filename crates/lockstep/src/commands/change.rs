@@ -50,6 +50,9 @@ pub struct Args {
     /// The area to change, if the deployment file has areas. The model and the other files are the whole railway's.
     #[arg(long, value_name = "NAME", requires = "bundles", conflicts_with = "dir")]
     area: Option<String>,
+    /// Confirm that other areas may read this linked output as before, although it is edited: a name, or a prefix and `*`.
+    #[arg(long, value_name = "OUTPUT", requires = "area")]
+    same_meaning: Vec<String>,
     #[command(flatten)]
     launch: LaunchArgs,
     #[command(flatten)]
@@ -91,9 +94,8 @@ fn narrow(args: &mut Args) -> Result<Option<Deployment>> {
     } else if let Some(first) = deployment.areas().first() {
         refuse!("each area changes by itself, so name one, as in --area {first}");
     }
-    let mut area = args
-        .launch
-        .on(&deployment, &railway)
+    let same_meaning = Some(&args.same_meaning[..]);
+    let mut area = crate::areas::Railway { same_meaning, ..args.launch.on(&deployment, &railway) }
         .divide(args.area.as_deref(), earlier.as_ref())?
         .remove(0);
     if area.name.is_some() {

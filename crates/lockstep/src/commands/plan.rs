@@ -114,8 +114,9 @@ pub fn run(args: Args) -> Result<()> {
     let mut drafts = match &args.hosts.as_deref().map(Deployment::load).transpose()? {
         None => vec![Draft::new((model, placement, field), timing, None)?],
         Some(deployment) => {
-            let areas = Railway { model, placement, field, deployment, bundles: None }
-                .divide(None, None)?;
+            let areas =
+                Railway { model, placement, field, deployment, bundles: None, same_meaning: None }
+                    .divide(None, None)?;
             let draft = |it: &Area| {
                 it.explain(Draft::new(
                     (&it.model, &it.placement, &it.field),

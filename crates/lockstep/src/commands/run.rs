@@ -165,7 +165,7 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
                 &origin.placement,
             )?;
             let ends = |it: &deploy::links::Links| {
-                Vec::from_iter(it.rows().into_iter().map(|it| (it.output, it.input)))
+                Vec::from_iter(it.rows().into_iter().map(|it| (it.output, it.input, it.version)))
             };
             if ends(&run_options.field.links) != ends(&cluster.settings.field.links) {
                 refuse!(

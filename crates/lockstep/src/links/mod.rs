@@ -2,11 +2,10 @@
 
 pub mod closed;
 pub mod echoes;
-mod interim;
+pub mod meaning;
 pub mod neighbours;
 pub mod readers;
 pub mod report;
-pub mod repurposed;
 pub mod sources;
 pub mod timing;
 mod traffic;
@@ -46,6 +45,7 @@ pub fn resolve(
             Link {
                 output,
                 input,
+                version: pair.version,
                 place: pair.place.into(),
                 depth,
                 age_ms: 0,

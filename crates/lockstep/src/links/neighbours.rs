@@ -167,7 +167,7 @@ fn take(field: &mut FieldSettings, ages: &Ages) {
     let Links { area, by_input, .. } = &mut field.links;
     for link in by_input.values_mut().filter(|it| it.input.area == *area) {
         if let Some(known) = ages.get(&link.input.signal).filter(|it| it.age_ms > 0) {
-            *link = Link { output: link.output.clone(), ..known.clone() };
+            *link = Link { output: link.output.clone(), version: link.version, ..known.clone() };
         }
     }
 }

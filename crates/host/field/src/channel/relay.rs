@@ -5,7 +5,7 @@ use super::protocol::field::{
     LinkId, LinkLimit, LinkedInput, Linker, Producer, Telling, Written, sample_links,
 };
 use super::{Channel, SIDE, lock_with, shape};
-use crate::catalogue::{LinkNetwork, Signal};
+use crate::catalogue::{LinkNetwork, LinkOutput, Signal};
 use crate::{Error, LinkCell, LinkHosts};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,13 +42,18 @@ impl Channel {
         let incarnations =
             self.relay.as_ref().map(|it| it.incarnations.clone()).unwrap_or_default();
         // Each end has a plan of its own, and a link is down unless both say all of this alike.
-        let link_id = |area: &str, [output, input]: [&str; 2], kind: &Kind| {
-            LinkId::of(&describe((area, incarnations.get(area), output, input, kind)))
+        let link_id = |area: &str, [output, input]: [&str; 2], kind: &Kind, version: u32| {
+            let mut text = describe((area, incarnations.get(area), output, input, kind));
+            // Stored ledgers name the links that have no version.
+            text.extend(version.to_le_bytes().into_iter().filter(|_| version > 0));
+            LinkId::of(&text)
         };
         let mut offered = BTreeMap::<_, BTreeSet<_>>::new();
-        for (output, input) in catalogue.links.iter().flat_map(|it| &it.outputs) {
-            let link = link_id(area, [&output.name, input], &output.kind);
-            offered.entry(describe(output)).or_default().insert(link);
+        for LinkOutput { column, input, version } in
+            catalogue.links.iter().flat_map(|it| &it.outputs)
+        {
+            let link = link_id(area, [&column.name, input], &column.kind, *version);
+            offered.entry(describe(column)).or_default().insert(link);
         }
         let mut outputs = BTreeMap::new();
         for (number, port) in self.host.ports().enumerate() {
@@ -69,7 +74,8 @@ impl Channel {
             let Some((source, safe)) = catalogue.link_source(&column.name).zip(*safe) else {
                 continue;
             };
-            let link = link_id(&source.area, [&source.output, &column.name], &column.kind);
+            let link =
+                link_id(&source.area, [&source.output, &column.name], &column.kind, source.version);
             let is_real = column.kind == Kind::Real;
             inputs.entry(port).or_default().push(LinkedInput { number, link, safe, is_real });
             sources.insert(link, source.area.clone());

@@ -15,7 +15,6 @@ use port::Sealed;
 use proofreader::Proofreader;
 use protocol::{Feeder, FeederImage, Supply};
 use random::Sensors;
-pub use random::draw;
 use serde::{Deserialize, Serialize};
 use spool::Spool;
 use std::collections::BTreeMap;

@@ -60,7 +60,7 @@ pub fn may_draw(kind: &Kind, bits: u64) -> bool {
 }
 
 /// Any value of a type, or one near zero of a number.
-pub fn draw(kind: &Kind, rng: &mut impl Rng) -> u64 {
+fn draw(kind: &Kind, rng: &mut impl Rng) -> u64 {
     match *kind {
         Kind::Bool => rng.random_range(0..=1),
         Kind::Enum(ref names) => rng.random_range(0..names.len() as u64),

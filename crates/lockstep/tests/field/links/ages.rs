@@ -58,7 +58,7 @@ fn start(site: &Sandbox) -> Vec<Background> {
 }
 
 fn command(area: &str) -> String {
-    format!("{} {DECLARED} {OPTIONS}", change(area))
+    format!("{} {DECLARED} {OPTIONS} --same-meaning out_*", change(area))
 }
 
 /// Each of these areas has planned its link as a new railway with the present files does.

@@ -75,7 +75,7 @@ fn while_one_area_is_dead_another_runs_and_changes_and_the_view_shows_both() {
 
     site.write("model.lus", &MODEL.replace("busy_e = key_e", "busy_e = not key_e"));
     site.expect(2, "as in --area east", &change("east").replace("--area east", ""));
-    site.ok(&change("east"));
+    site.ok(&(change("east") + " --same-meaning busy_e"));
     let _west = start_host(&site, "west", 1);
     await_value(&site, EAST, "aspect_e", "Green");
     site.ok(&format!("set --dir {EAST} key_e true"));
@@ -216,7 +216,7 @@ fn a_link_whose_ends_differ_in_type_falls_alone() {
             .replace(": int", ": real")
             .replace("0 -> pre count_w + (if key_w then 2 else 1)", "if key_w then 2.0 else 1.0"),
     );
-    site.migrate(&change("west"));
+    site.migrate(&(change("west") + " --same-meaning count_w"));
     let has_one = |it: &Value| link_states(it) == ["live", "fallen"];
     eventually("one link has fallen", || site.status_of(EAST).filter(has_one));
     await_value(&site, EAST, "aspect_e", "Green");
@@ -241,7 +241,7 @@ fn a_change_may_give_the_name_of_a_linked_output_or_of_its_constructor_to_no_oth
     site.write("links.csv", &format!("{LINKS}way_w,way_e\n"));
     site.write("safe.csv", &format!("{SAFE}way_e,Up,\n"));
     let _hosts = start(&site, 1_500);
-    let change = change("west") + " --carry carry.csv";
+    let change = change("west") + " --carry carry.csv --same-meaning way_w";
 
     write_model(["back_w", "way_w"], ["Up", "Down"]);
     site.write("carry.csv", "signal,from\nback_w,way_w\nway_w,back_w\n");

@@ -52,7 +52,7 @@ fn links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_eit
     let _hosts = start(&site, 1_500);
     write_pair(&site, ["two", "one"], ["second", "first"], "west");
     for area in ["west", "east"] {
-        site.expect(2, "`wrong_e` no longer reads `first`", &change(area));
+        site.expect(2, "`one` to `first`", &change(area));
     }
     for (outputs, areas) in [(["two", "one"], ["west", "east"]), (["one", "two"], ["east", "west"])]
     {
@@ -134,53 +134,43 @@ fn the_railways_secret_of_the_last_release_gains_a_root_and_still_links_its_area
 }
 
 #[test]
-fn a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way() {
+fn a_link_whose_meaning_is_inverted_at_both_ends_is_down_between_the_changes_or_else_refused() {
     let site = sandbox();
     write_pair(&site, ["one", "two"], ["first", "second"], "west");
     let _hosts = start(&site, 1_500);
-    let model = std::fs::read_to_string(site.path("model.lus")).unwrap();
-    let edits = |edits: &[(&str, &str)]| {
-        let edited = edits.iter().fold(model.clone(), |text, it| text.replace(it.0, it.1));
-        site.write("model.lus", &edited);
-    };
-    let (output, reader) = ("busy_w = key_w", "if beyond_e then");
-    for (inverted, name) in [
-        ([("not key_w", "key_w"), ("not first", "first")], "`wrong_e`"),
-        (
-            [(output, "busy_w = not key_w"), (reader, "if not beyond_e or key_e and second then")],
-            "`aspect_e`",
-        ),
+    let read = |file| std::fs::read_to_string(site.path(file)).unwrap();
+    let (model, links) = (read("model.lus"), read("links.csv"));
+    // The second shows only after many ticks, and the third has another sense only for some readers.
+    for [output, reader] in [
+        ["busy_w = not key_w", "if not beyond_e then"],
+        ["busy_w = key_w xor (count_w > 1000)", "if beyond_e xor (heard_e > 1000) then"],
+        ["busy_w = key_w or beyond_w", "if beyond_e or key_e then"],
     ] {
-        edits(&inverted);
-        ["west", "east"].into_iter().for_each(|area| site.expect(2, name, &change(area)));
+        let edited = model.replace("busy_w = key_w", output).replace("if beyond_e then", reader);
+        site.write("model.lus", &edited);
+        for area in ["west", "east"] {
+            site.expect(2, "links.csv:2: `busy_w` to `beyond_e`", &change(area));
+            site.expect(2, "--same-meaning busy_w", &(change(area) + " --same-meaning count_w"));
+        }
     }
-    // A junction signal reads both links, which trade their numbers.
-    let junction = |[up, down]: [&str; 2], [first, second]: [&str; 2]| {
-        write_pair(&site, [up, down], [first, second], "west");
-        let model = std::fs::read_to_string(site.path("model.lus")).unwrap();
-        let reader = format!("wrong_e = if key_e then {second} else not");
-        site.write("model.lus", &model.replace("wrong_e = not", &reader));
-    };
-    junction(["one", "two"], ["first", "second"]);
-    ["west", "east"].into_iter().for_each(|area| drop(site.ok(&change(area))));
-    junction(["two", "one"], ["second", "first"]);
-    ["west", "east"].into_iter().for_each(|area| site.expect(2, "`wrong_e`", &change(area)));
-    // Each end gains a condition, and the link means what it did.
-    edits(&[(output, "busy_w = key_w or beyond_w"), (reader, "if beyond_e or key_e then")]);
-    ["west", "east"].into_iter().for_each(|area| drop(site.ok(&change(area))));
-    await_pair(&site, "live");
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/k121-traded-names-cross-links.md"]
-fn a_link_whose_meaning_is_inverted_only_after_many_ticks_is_not_read_in_the_old_way() {
-    let site = sandbox();
-    let _hosts = start(&site, 1_500);
-    let model = MODEL
-        .replace("busy_w = key_w", "busy_w = key_w xor (count_w > 1000)")
-        .replace("if beyond_e then", "if beyond_e xor (heard_e > 1000) then");
-    site.write("model.lus", &model);
-    site.expect(2, "`aspect_e`", &change("west"));
+    let inverted = model.replace("not key_w", "key_w").replace("not first", "first");
+    for (version, model, areas) in [(1, &inverted, ["west", "east"]), (2, &model, ["east", "west"])]
+    {
+        site.write("model.lus", model);
+        let links = links.replace("output,input", "output,input,version");
+        let raised = |links: String, it| links.replace(it, &format!("{it},{version}"));
+        site.write("links.csv", &["first", "second"].into_iter().fold(links, raised));
+        for (area, state) in areas.into_iter().zip(["fallen", "live"]) {
+            site.ok(&change(area));
+            let has_both = |it: &_| link_states(it) == ["live", state, "live", state];
+            eventually(&format!("both links are {state}"), || {
+                site.status_of(EAST).filter(has_both)
+            });
+        }
+    }
+    assert!(site.ok(&format!("events --dir {EAST}")).contains("in area west, version 2"));
+    site.write("links.csv", "output,input,version\nbusy_w,beyond_e,two\n");
+    site.expect(2, "links.csv:2: a version is a whole number", &change("east"));
 }
 
 #[test]
@@ -189,7 +179,7 @@ fn an_edit_that_the_outputs_area_has_taken_long_ago_does_not_hold_up_its_reader(
     let _hosts = start(&site, 1_500);
     let model = MODEL.replace("busy_w = key_w", "busy_w = key_w or beyond_w");
     site.write("model.lus", &model);
-    site.ok(&change("west"));
+    site.ok(&(change("west") + " --same-meaning busy_*"));
     site.write("model.lus", &model.replace("if beyond_e then", "if key_e then"));
     site.ok(&change("east"));
 }
@@ -207,7 +197,8 @@ fn an_inverted_link_is_refused_behind_a_relaying_area_and_behind_many_delays() {
     let places = "track,west\noccupied,west\npassing,mid\npassed,mid\nbeyond,east\ngreen,east\n";
     site.write("placement.csv", &format!("signal,controller\n{places}"));
     site.write("safe.csv", "signal,value\npassing,true\nbeyond,true\n");
-    site.write("links.csv", "output,input\noccupied,passing\npassed,beyond\n");
+    let links = "output,input\noccupied,passing\npassed,beyond\n";
+    site.write("links.csv", links);
     let areas = [("west", 1), ("mid", 2), ("east", 3)];
     site.write("hosts.toml", &areas.map(|(name, at)| host(&site, name, at, name)).concat());
     let delayed = "false -> pre (false -> pre (false -> pre (false -> pre CLEAR)))";
@@ -222,7 +213,13 @@ fn an_inverted_link_is_refused_behind_a_relaying_area_and_behind_many_delays() {
         site.write("model.lus", &model("not", read));
         ["west", "east"]
             .into_iter()
-            .for_each(|area| site.expect(2, "`green` would get values", &change(area)));
+            .for_each(|area| site.expect(2, "`occupied` to `passing`", &change(area)));
+        // The area in between passes the new meaning on, although its equation stays.
+        site.write("links.csv", "output,input,version\noccupied,passing,1\npassed,beyond,\n");
+        ["mid", "east"]
+            .into_iter()
+            .for_each(|area| site.expect(2, "`passed` to `beyond`", &change(area)));
+        site.write("links.csv", links);
     }
 }
 

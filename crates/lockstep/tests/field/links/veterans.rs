@@ -96,7 +96,7 @@ fn trial(seed: u64) {
         if step == "change" {
             plan = plan.edit(area, random);
             plan.write(&site);
-            site.migrate(&format!("{} {DECLARED}", change(area)));
+            site.migrate(&format!("{} {DECLARED} --same-meaning *", change(area)));
         } else {
             hosts[side] = None;
             hosts[side] = Some(start_host(&site, area, number));

@@ -1,7 +1,7 @@
 //! The links that have an end in one area, as its settings keep them.
 
 use crate::{Error, HostBundle};
-use field::catalogue::{self, LinkNetwork, LinkSource, Signal};
+use field::catalogue::{self, LinkNetwork, LinkOutput, LinkSource, Signal};
 use net::linking::{Notice, Railway, Trust};
 use protocol::field::{LinkLimit, Producer, TRUNK_SLACK, Trunk, TrunkOutput};
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ pub struct Links {
 pub struct Link {
     pub output: End,
     pub input: End,
+    /// The engineer raises it when the link comes to mean something else.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub version: u32,
     /// The file and line of its row.
     pub place: String,
     /// How many links in a row lead to its output with no `pre`.
@@ -50,6 +53,12 @@ pub struct Link {
 }
 
 impl Link {
+    /// Whether two plans have the same row for one input.
+    pub fn is_same(&self, other: &Self) -> bool {
+        let [one, other] = [self, other].map(|it| (&it.output.signal, &it.output.area, it.version));
+        one == other
+    }
+
     /// How old the value that its input latches gets in calm running.
     pub fn latched_age_ms(&self) -> u64 {
         self.age_ms + u64::from(self.wait) * trace::TICK_MS as u64
@@ -156,6 +165,7 @@ impl Links {
         let row = |it: &Link| LinkRow {
             output: it.output.signal.clone(),
             input: it.input.signal.clone(),
+            version: it.version,
             place: it.place.clone(),
         };
         self.by_input.values().map(row).collect()
@@ -167,6 +177,7 @@ impl Links {
 pub struct LinkRow {
     pub output: String,
     pub input: String,
+    pub version: u32,
     /// Its file and line.
     pub place: String,
 }
@@ -176,22 +187,26 @@ pub struct LinkRow {
 pub struct Pair<'a> {
     pub output: usize,
     pub input: usize,
+    pub version: u32,
     pub place: &'a str,
 }
 
-/// Reads a file with the header `output,input`.
+/// Reads a file with the header `output,input`, and perhaps `version`.
 pub fn read(path: &Path) -> Result<Vec<LinkRow>, Error> {
-    let sheet = trace::open_sheet(path, ["output", "input"], 2)?;
+    let sheet = trace::open_sheet(path, ["output", "input", "version"], 2)?;
     let is_name = |cell: &String| !cell.is_empty() && !cell.contains(' ');
-    if let Some(row) = sheet.title.iter().find(|row| row.cells.iter().all(is_name)) {
+    if let Some(row) = sheet.title.iter().find(|row| row.cells[..2].iter().all(is_name)) {
         return Err(row.above_header(path).into());
     }
-    let row = |Row { line, cells: [output, input], .. }: Row<2>| LinkRow {
-        output,
-        input,
-        place: format!("{}:{line}", path.display()),
+    let row = |Row { line, cells: [output, input, version], .. }: Row<3>| {
+        let place = format!("{}:{line}", path.display());
+        let number = if version.is_empty() { Ok(0) } else { version.parse() };
+        let cause =
+            || format!("a version is a whole number, and not `{}`", trace::excerpt(&version));
+        let version = number.map_err(|_| Error::Refused(format!("{place}: {}", cause())))?;
+        Ok(LinkRow { output, input, version, place })
     };
-    Ok(sheet.rows.into_iter().map(row).collect())
+    sheet.rows.into_iter().map(row).collect()
 }
 
 /// Refuses a name that the model lacks, ends of two types, and a second link to one input.
@@ -202,7 +217,7 @@ pub fn pairs<'a>(
 ) -> Result<Vec<Pair<'a>>, Error> {
     let (from, to) = (Side::new("output", outputs), Side::new("input", inputs));
     let mut pairs = BTreeMap::new();
-    for LinkRow { output, input, place } in rows {
+    for LinkRow { output, input, version, place } in rows {
         let refuse = |cause: String| Error::Refused(format!("{place}: {cause}"));
         let (sources, targets) =
             (from.find(output).map_err(refuse)?, to.find(input).map_err(refuse)?);
@@ -221,8 +236,9 @@ pub fn pairs<'a>(
                     "a link's ends must have the same type, but {one}, and {other}"
                 )));
             }
-            let first = *pairs.entry(input).or_insert(Pair { output, input, place });
-            if first.output != output {
+            let pair = Pair { output, input, version: *version, place };
+            let first = *pairs.entry(input).or_insert(pair);
+            if (first.output, first.version) != (output, *version) {
                 let (name, other) = (&target.name, &outputs[first.output].name);
                 return Err(refuse(format!(
                     "`{name}` has another source: the link from `{other}` at {}",
@@ -286,14 +302,17 @@ impl HostBundle {
     ) -> Option<catalogue::Links> {
         let links = &self.settings.field.links;
         let sources = BTreeMap::from_iter(inputs.iter().filter_map(|input| {
-            let End { signal: output, area, .. } =
-                links.by_input.get(&input.column.name)?.output.clone();
-            Some((input.column.name.clone(), LinkSource { output, area: area.unwrap_or_default() }))
+            let link = links.by_input.get(&input.column.name)?;
+            let End { signal: output, area, .. } = link.output.clone();
+            let source =
+                LinkSource { output, area: area.unwrap_or_default(), version: link.version };
+            Some((input.column.name.clone(), source))
         }));
         let streams =
             HashMap::<_, _>::from_iter(streams.iter().map(|it| (&it.column.name, &it.column)));
         let outputs = Vec::from_iter(links.outgoing().filter_map(|it| {
-            Some((Column::clone(streams.get(&it.output.signal)?), it.input.signal.clone()))
+            let column = Column::clone(streams.get(&it.output.signal)?);
+            Some(LinkOutput { column, input: it.input.signal.clone(), version: it.version })
         }));
         // A neighbour on a plan of release 0.5.0 believes only a host that its plan has, which may be one with no link.
         let must_vouch = links.area.is_some() && !links.by_input.is_empty();

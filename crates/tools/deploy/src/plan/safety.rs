@@ -98,6 +98,7 @@ impl Safety {
             let Link {
                 output,
                 input: _,
+                version,
                 place: _,
                 depth: _,
                 age_ms: _,
@@ -107,7 +108,8 @@ impl Safety {
             } = link;
             let End { signal, controller: _, area } = output;
             let area = area.as_ref().map(|it| format!(" in area {it}")).unwrap_or_default();
-            add(LINK, input, format!("{signal}{area}"));
+            let version = if *version > 0 { format!(", version {version}") } else { String::new() };
+            add(LINK, input, format!("{signal}{area}{version}"));
         }
         modbus.settings().into_iter().for_each(|(what, value)| add("Modbus map", &what, value));
         apart.iter().for_each(|(input, part)| add("part of a scan", input, part.to_string()));

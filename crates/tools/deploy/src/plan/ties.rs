@@ -112,6 +112,7 @@ mod tests {
                     let link = Link {
                         output,
                         input,
+                        version: 0,
                         place: String::new(),
                         depth: 0,
                         age_ms: 0,
