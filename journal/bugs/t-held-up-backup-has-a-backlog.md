@@ -14,4 +14,4 @@ Found by model-run outside testing. 0.5.0 has it too.
 
 A zone whose answers are always slower than another's gives ends that are that far apart. With delays of 0.7 to 2 s, the restored railway showed Green over a train for 1 to 2.5 s. Ends that meet in ticks, and not in time, might mend that. We have not tried it.
 
-A backup that an earlier release made in that way still has its backlog, until it is brought up to date. `a_restore_plays_no_backlog_that_an_earlier_release_has_backed_up` shows that, and is expected to fail.
+A restore now refuses such a backlog, whichever release made it, until it is told to [cut it or replay it](../declared-meanings.md#a-restores-backlog).

@@ -13,15 +13,30 @@ use service::Error::{Client, Differs};
 use service::Resumption;
 use std::collections::BTreeMap;
 
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct RestoreArgs {
+    /// What to do if a backup has over a second more of a sensor's readings than of the values that follow from them.
+    #[arg(long, value_name = "WHAT")]
+    backlog: Option<Backlog>,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy)]
+enum Backlog {
+    /// Drop those ticks, and read the sensors at once.
+    Cut,
+    /// Latch the old readings first. Their lamps stay safe meanwhile.
+    Replay,
+}
+
 /// A plan that goes on from all that `cluster` has saved, and the cluster as it has ended.
 pub fn plan(
-    launch: &LaunchArgs,
+    (launch, restore): (&LaunchArgs, RestoreArgs),
     cluster: &Cluster,
     deployment: Option<&Deployment>,
 ) -> Result<(Planned, Handover, Cluster)> {
     let stored = cluster.model()?;
     let (text, model) = launch.model.load_like(Some(&stored))?;
-    let resumption = resume(cluster, &stored, (&text, &model))?;
+    let mut resumption = resume(cluster, &stored, (&text, &model))?;
     // The resumption has compared the last model's values, and a release checked none as it ran.
     if cluster.form == Form::Released && resumption.cluster.past.editions.len() > 1 {
         let report = client::verify::verify(&resumption.cluster).map_err(crate::exit::blame)?;
@@ -32,8 +47,27 @@ pub fn plan(
     if let Some(wrong) = resumption.wrong_value() {
         tracing::warn!("{wrong}; the new plan gets the reference's state");
     }
-    let graph = launch.placement.flatten(&model, &resumption.begins(&model))?;
-    let planned = launch.plan((text, graph), deployment, Some(cluster))?;
+    let plan = |resumption: &Resumption| {
+        let graph = launch.placement.flatten(&model, &resumption.begins(&model))?;
+        launch.plan((text.clone(), graph), deployment, Some(cluster))
+    };
+    let mut planned = plan(&resumption)?;
+    // A long path gives such a lead too, and only the logs of a run show that it is lawful.
+    if let Some((input, ticks)) = resumption.backlog(&planned).filter(|_| !cluster.has_logs()) {
+        match restore.backlog {
+            Some(Backlog::Replay) => {}
+            Some(Backlog::Cut) => {
+                resumption = resumption.without_backlog(&planned, &tell).map_err(blame)?;
+                planned = plan(&resumption)?;
+            }
+            None => refuse!(
+                "{} has {ticks} more ticks of `{input}` than of a signal that is joined to it, and no sensor there would be read \
+                 until those old readings had been latched again. Give `--backlog cut` to drop those ticks, with any `set` in \
+                 them, or `--backlog replay` to keep them",
+                cluster.dir.display()
+            ),
+        }
+    }
     let handover = resumption.hand_over(&planned).map_err(blame)?;
     Ok((planned, handover, resumption.cluster))
 }

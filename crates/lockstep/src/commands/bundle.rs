@@ -26,6 +26,8 @@ pub struct Args {
     /// Go on from all that this has saved: a backup, a stopped run, or a stopped deployment's bundles.
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
+    #[command(flatten)]
+    restore: takeover::RestoreArgs,
     /// Write only this area, into the --out that has the railway's other areas.
     #[arg(long, value_name = "NAME")]
     area: Option<String>,
@@ -39,7 +41,7 @@ struct Draft {
     past: Option<(Handover, Cluster)>,
 }
 
-pub fn run(Args { launch, hosts, out, from, area }: Args) -> Result<()> {
+pub fn run(Args { launch, hosts, out, from, restore, area }: Args) -> Result<()> {
     let deployment = Deployment::load(&hosts)?;
     let is_new_railway = area.is_none() && !deployment.areas().is_empty();
     if is_new_railway && from.is_some() {
@@ -51,7 +53,7 @@ pub fn run(Args { launch, hosts, out, from, area }: Args) -> Result<()> {
     }
     let areas = launch.on(&deployment, &out).divide(area.as_deref(), earlier.as_ref())?;
     let drafts = Vec::from_par_iter(
-        areas.into_par_iter().map(|area| Draft::new(&launch, area, earlier.as_ref())),
+        areas.into_par_iter().map(|area| Draft::new((&launch, restore), area, earlier.as_ref())),
     );
     let mut drafts = drafts.into_iter().collect::<Result<Vec<_>>>()?;
     let mut listing = String::new();
@@ -119,13 +121,17 @@ fn join(railway: &Path, drafts: &mut [Draft]) -> Result<()> {
 }
 
 impl Draft {
-    fn new(launch: &LaunchArgs, area: Area, earlier: Option<&Cluster>) -> Result<Self> {
+    fn new(
+        (launch, restore): (&LaunchArgs, takeover::RestoreArgs),
+        area: Area,
+        earlier: Option<&Cluster>,
+    ) -> Result<Self> {
         let (launch, hosts) = (launch.of_area(&area), Some(&area.deployment));
         let (planned, past) = area.explain(match earlier {
             None => {
                 launch.load(None).and_then(|it| launch.plan(it, hosts, None)).map(|it| (it, None))
             }
-            Some(cluster) => takeover::plan(&launch, cluster, hosts)
+            Some(cluster) => takeover::plan((&launch, restore), cluster, hosts)
                 .map(|(planned, handover, ended)| (planned, Some((handover, ended)))),
         })?;
         if let Some((tick, _)) =

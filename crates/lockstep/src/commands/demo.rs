@@ -74,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (run_dir, at) = (dir.clone(), ticks.unwrap_or(TICKS) / 3);
     let failure = (standby && !keep_running).then(|| spawn(move || failure::strike(&run_dir, at)));
     run::run(run::Args {
+        restore: Default::default(),
         launch,
         dir: dir.clone(),
         standby,

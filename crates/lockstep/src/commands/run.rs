@@ -26,6 +26,8 @@ const LISTED: usize = 20;
 pub struct Args {
     #[command(flatten)]
     pub launch: LaunchArgs,
+    #[command(flatten)]
+    pub restore: takeover::RestoreArgs,
     /// Where the run keeps its plan and all that it saves.
     #[arg(long, value_name = "DIR")]
     pub dir: PathBuf,
@@ -141,7 +143,8 @@ fn open(args: &Args, dir: &mut RunDir, model: (ModelText, Graph)) -> Result<Host
         }
         Some((cluster, None)) => {
             tracing::info!("making a new plan for the run in {}", args.dir.display());
-            let (planned, handover, ended) = takeover::plan(launch, &cluster, None)?;
+            let (planned, handover, ended) =
+                takeover::plan((launch, args.restore), &cluster, None)?;
             let field = cluster.settings.field.clone();
             let run_options = launch.run_options(field, &planned)?;
             remote_io::check_planned(&run_options, &planned, args.standby)?;

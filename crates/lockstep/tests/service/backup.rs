@@ -172,17 +172,24 @@ fn a_backup_that_is_held_up_has_no_backlog_of_readings_beyond_its_streams() {
 }
 
 #[test]
-#[ignore = "expected to fail: journal/bugs/t-held-up-backup-has-a-backlog.md"]
-fn a_restore_plays_no_backlog_that_an_earlier_release_has_backed_up() {
+fn a_restore_plays_no_backlog_of_readings_unasked() {
     let site = Sandbox::new();
-    site.write("m.lus", "node m(x: int) returns (y: int); let y = x; tel");
-    site.ok("run m.lus --controllers 1 --random-inputs --ticks 200 --dir run");
-    site.ok("backup --dir run --out copy");
-    let mut backup = deploy::Cluster::open(&site.path("copy")).unwrap();
-    let chapter = &mut std::sync::Arc::make_mut(&mut backup.past).chapters[0];
-    (chapter.streams[0].ticks.end, chapter.closing) = (20, None);
-    backup.write_backup(&site.path("copy")).unwrap();
-    site.ok("run m.lus --controllers 1 --random-inputs --ticks 200 --dir copy");
-    let [old, new] = ["run", "copy"].map(|it| site.ok(&format!("export --dir {it} --from 100")));
-    assert_ne!(old, new);
+    site.write("m.lus", "node m(x, a: int) returns (y, b: int); let y = x; b = a; tel");
+    let run = "run m.lus --controllers 1 --random-inputs --ticks 120 --dir";
+    site.ok(&format!("{run} run"));
+    let export = |dir, what| site.ok(&format!("export --dir {dir} {what}"));
+    for choice in ["cut", "replay"] {
+        site.ok(&format!("backup --dir run --out {choice}"));
+        let mut backup = deploy::Cluster::open(&site.path(choice)).unwrap();
+        let chapter = &mut std::sync::Arc::make_mut(&mut backup.past).chapters[0];
+        (chapter.streams[0].ticks.end, chapter.closing) = (60, None);
+        backup.write_backup(&site.path(choice)).unwrap();
+        site.expect(2, "60 more ticks of `x`", &format!("{run} {choice}"));
+        site.ok(&format!("{run} {choice} --backlog {choice}"));
+        site.ok(&format!("verify --dir {choice}"));
+        assert_eq!(export("run", "y") == export(choice, "y"), choice == "replay");
+        for kept in ["y --to 59", "b"] {
+            assert_eq!(export("run", kept), export(choice, kept));
+        }
+    }
 }

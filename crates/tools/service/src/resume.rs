@@ -13,12 +13,12 @@ use crate::{Error, Tell, WrongValue};
 use client::replay::{Envelope, Replay};
 use client::timeline::Timeline;
 use deploy::past::{Chapter, Past};
-use deploy::{At, Cluster, Form, Handover, ModelText};
+use deploy::{At, Cluster, Form, Handover, InputMode, ModelText, Settings};
 use flatten::Begins;
 use machine::program::Program;
 use provision::Planned;
 use reference::Checkpoint;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use volumes::{Marks, Run, Shelf, Volume};
@@ -269,6 +269,46 @@ impl Resumption {
             kept.stop.inspect(|&ended| draft.stop(output, kept.ticks.end, ended));
         }
         Ok(draft.finish(past))
+    }
+
+    /// The sensor with the most readings that `planned` would latch again before it reads any, and their number. None if
+    /// that is no more than any backup of a running railway may have.
+    pub fn backlog(&self, planned: &Planned) -> Option<(&str, u64)> {
+        let (_, input, ticks) = self.backlogs(&planned.plan.programs).max_by_key(|it| it.2)?;
+        Some((&self.ends.inputs[input].column.name, ticks))
+    }
+
+    /// Ends all columns of each region with such a [backlog](Self::backlog) where its shortest ends.
+    pub fn without_backlog(&self, planned: &Planned, tell: Tell) -> Result<Self, Error> {
+        let (programs, inputs) = (&planned.plan.programs, self.ends.inputs.len());
+        let (regions, firsts) = (planner::regions::of(programs), self.firsts(programs));
+        let behind =
+            HashSet::<_>::from_iter(self.backlogs(programs).map(|it| regions[it.0.0][it.0.1]));
+        let mut ends = vec![None; inputs + self.ends.streams.len()];
+        for (at, program) in programs.iter().enumerate() {
+            let streams =
+                program.streams.iter().map(|it| (it.buffer as usize, inputs + it.output as usize));
+            for (buffer, column) in sensors(program).chain(streams) {
+                ends[column] = behind.contains(&regions[at][buffer]).then_some(firsts[at][buffer]);
+            }
+        }
+        Self::check_twice(cut(&self.cluster, ends)?, true, tell)
+    }
+
+    /// Each with its controller and buffer, its input, and its length. A file gives the same values in any case, and an
+    /// input that is `set` holds its value.
+    fn backlogs(&self, programs: &[Program]) -> impl Iterator<Item = ((usize, usize), usize, u64)> {
+        let (firsts, Settings { inputs, field, .. }) =
+            (self.firsts(programs), &self.cluster.settings);
+        let all = programs.iter().enumerate();
+        let all =
+            all.flat_map(|(at, it)| sensors(it).map(move |(buffer, input)| (at, buffer, input)));
+        all.filter_map(move |(at, buffer, input)| {
+            let track = &self.ends.inputs[input];
+            let is_read = matches!(inputs, InputMode::Random) || field.is_field(&track.column.name);
+            let ticks = track.end().saturating_sub(firsts[at][buffer]);
+            (is_read && ticks > 2 * LAG).then_some(((at, buffer), input, ticks))
+        })
     }
 
     /// The first row of each buffer of each controller.
