@@ -22,10 +22,6 @@ struct Area {
     /// The latest machine of each host that has been replaced, and what has shown that.
     successors: BTreeMap<u32, (Tenure, Notice)>,
     retirement: Option<Retirement>,
-    /// Whether neither the plan nor the root vouches for that incarnation.
-    is_hearsay: bool,
-    /// Another of which the same holds. Neither is then believed.
-    rival: Option<Incarnation>,
 }
 
 struct Certified {
@@ -47,13 +43,7 @@ pub enum Standing<'a> {
 
 impl Area {
     fn new(incarnation: Incarnation) -> Self {
-        Self {
-            incarnation,
-            successors: BTreeMap::new(),
-            is_hearsay: false,
-            rival: None,
-            retirement: None,
-        }
+        Self { incarnation, successors: BTreeMap::new(), retirement: None }
     }
 
     fn tenure(&self, host: u32) -> Tenure {
@@ -91,7 +81,7 @@ impl Register {
     /// None unless the lasting notices have changed.
     fn take(&mut self, notice: &Notice) -> Option<()> {
         let area = match notice {
-            // A plan of release 0.5.0 knows no root and no other area, so its linkers keep the first that they hear of.
+            // A plan of release 0.5.0 knows no root, so its linkers keep the first that they hear of.
             Notice::Root(root) => {
                 return self.root.is_none().then(|| self.root = Some(root.clone()));
             }
@@ -137,31 +127,18 @@ impl Register {
             .then(|| _ = area.successors.insert(number, (tenure, notice.clone())))
     }
 
+    /// Only a plan can vouch for one that the root has not signed, since nothing shows whether that has been abandoned.
     fn take_incarnation(&mut self, area: &str, new: &Incarnation) -> Option<()> {
-        (area != self.own_area && self.linked.contains(area)).then_some(())?;
-        let is_hearsay = new.number == 0;
-        match self.areas.get_mut(area) {
-            Some(known) if known.incarnation.number >= new.number => {
-                let is_rival =
-                    known.is_hearsay && known.rival.is_none() && known.incarnation != *new;
-                is_rival.then(|| known.rival = Some(new.clone()))
-            }
-            _ => (is_hearsay || new.is_signed_by(self.root.as_ref()?, area)).then(|| {
-                _ = self.areas.insert(area.into(), Area { is_hearsay, ..Area::new(new.clone()) })
-            }),
-        }
-    }
-
-    /// Whether a notice would be the first word of an area, with no root to vouch for it.
-    pub fn would_take_on_trust(&self, notice: &Notice) -> bool {
-        matches!(notice, Notice::Incarnation(area, it) if it.number == 0 && !self.areas.contains_key(area))
+        let known = self.areas.get(area).map_or(0, |it| it.incarnation.number);
+        let is_news = area != self.own_area && self.linked.contains(area) && new.number > known;
+        (is_news && new.is_signed_by(self.root.as_ref()?, area))
+            .then(|| _ = self.areas.insert(area.into(), Area::new(new.clone())))
     }
 
     pub fn standing(&self, key: &Key) -> Standing<'_> {
         let Some(host) = self.hosts.get(key) else { return Standing::Unknown };
         let area = &self.areas[&host.area];
         let is_present = host.incarnation == area.incarnation.number
-            && area.rival.is_none()
             && host.tenure >= area.tenure(host.number)
             && area.retirement.as_ref().is_none_or(|it| !it.hosts.contains(&host.number));
         if is_present { Standing::Speaks(&host.area) } else { Standing::Former }
@@ -174,11 +151,11 @@ impl Register {
     /// All that shuts a host out, in an order in which another register can take it.
     pub fn notices(&self) -> Vec<Notice> {
         let of_area = |(name, area): (&String, &Area)| {
-            let incarnations = [&area.incarnation].into_iter().chain(&area.rival);
-            let incarnations = incarnations.map(|it| Notice::Incarnation(name.clone(), it.clone()));
+            let incarnation = Notice::Incarnation(name.clone(), area.incarnation.clone());
             let retirement = area.retirement.clone().map(|it| Notice::Retirement(name.clone(), it));
             Vec::from_iter(
-                incarnations
+                [incarnation]
+                    .into_iter()
                     .chain(area.successors.values().map(|it| it.1.clone()))
                     .chain(retirement),
             )

@@ -179,13 +179,7 @@ impl Wire {
                     self.shut_out(from);
                 }
             }
-            Message::Notice(notice) => {
-                if !self.register.would_take_on_trust(&notice)
-                    || socket.network.peers.contains(&from)
-                {
-                    self.register.hear(&notice);
-                }
-            }
+            Message::Notice(notice) => self.register.hear(&notice),
             Message::Cell(key, mut sealed) => match self.number(key, &from) {
                 Some(host) => {
                     let cell = self.peers[host].incoming.decrypt(&mut sealed)?;

@@ -317,24 +317,3 @@ fn the_links_of_a_retired_host_return_once_its_area_is_put_back() {
     site.await_more(WEST, 10);
     await_value(&site, EAST, "aspect_e", "Green");
 }
-
-#[test]
-fn a_host_with_no_end_of_a_link_listens_for_its_area_too() {
-    let site = sandbox();
-    let idle = host(&site, "west", 3, "") + "recorders = false\n";
-    site.write(
-        "hosts.toml",
-        &(host(&site, "west", 1, "west") + &host(&site, "east", 2, "east") + &idle),
-    );
-    site.ok(&format!("bundle {FILES} {DECLARED} --hosts hosts.toml --out bundles"));
-    let _hosts =
-        [("west", 1), ("east", 2), ("west", 3)].map(|(area, at)| start_host(&site, area, at));
-    site.ok("begin --bundles bundles");
-    await_value(&site, EAST, "aspect_e", "Green");
-    // To bind the port would keep the linker from it.
-    let address: std::net::Ipv4Addr = format!("{}.3", site.subnet()).parse().unwrap();
-    let socket = format!("{:08X}:{:04X} ", u32::from_ne_bytes(address.octets()), 7400);
-    eventually("its linker has the base port", || {
-        std::fs::read_to_string("/proc/net/udp").unwrap().contains(&socket).then_some(())
-    });
-}

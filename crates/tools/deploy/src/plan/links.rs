@@ -314,9 +314,7 @@ impl HostBundle {
             let column = Column::clone(streams.get(&it.output.signal)?);
             Some(LinkOutput { column, input: it.input.signal.clone(), version: it.version })
         }));
-        // A neighbour on a plan of release 0.5.0 believes only a host that its plan has, which may be one with no link.
-        let must_vouch = links.area.is_some() && !links.by_input.is_empty();
-        if sources.is_empty() && outputs.is_empty() && !must_vouch {
+        if sources.is_empty() && outputs.is_empty() {
             return None;
         }
         let area = links.area.clone().unwrap_or_default();

@@ -105,37 +105,25 @@ fn another_area_stops_hearing_a_host_that_has_been_replaced_or_retired() {
     }
 }
 
+/// Release 0.5.0 made such areas, and a restored one looks like the one that it has replaced.
 #[test]
-fn a_plan_of_the_last_release_believes_an_area_at_its_listed_hosts_until_it_hears_a_rival() {
+fn an_area_that_no_root_has_signed_is_believed_only_under_a_plan_that_names_it() {
     let mut keys = Keys::new();
-    let [east, west, other] = ["east", "west", "west"].map(|it| keys.bundle(it, 1));
+    let [east, west] = ["east", "west"].map(|it| admit(&keys.bundle(it, 1), 0));
+    let mut named = Railway::of(&keys.root);
+    named.add(&Railway::default().only("east", &east));
+    named.add(&Railway::default().only("west", &west));
     keys.railway = Railway::default();
-    let mut listed = keys.start("west", admit(&west, 0), &[]);
-    let mut reader = keys.start("east", admit(&east, 0), &[&listed]);
-    let mut rival = keys.start("west", admit(&other, 0), &[&reader]);
-    assert!((0..100).all(|_| exchange(&mut [&mut reader, &mut rival]).is_empty()));
-    exchange(&mut [&mut reader]);
-    listed.network.peers.clone_from(&rival.network.peers);
-    listed.wire.follow(Some(&listed.network)).unwrap();
-    assert_settles(&mut [&mut reader, &mut listed], &[(1, "west")]);
-    assert_settles(&mut [&mut reader, &mut listed, &mut rival], &[]);
-}
-
-#[test]
-#[ignore = "expected to fail: journal/bugs/k123-abandoned-area-feeds-links.md"]
-fn nor_does_it_believe_the_listed_hosts_of_an_area_that_the_last_release_has_restored() {
-    let mut keys = Keys::new();
-    let [east, west, restored] = ["east", "west", "west"].map(|it| keys.bundle(it, 1));
-    keys.railway = Railway::default();
-    let mut old = keys.start("west", admit(&west, 0), &[]);
-    let mut reader = keys.start("east", admit(&east, 0), &[&old]);
-    let mut new = keys.start("west", admit(&restored, 0), &[&reader]);
-    (0..100).for_each(|_| _ = exchange(&mut [&mut reader, &mut new]));
-    exchange(&mut [&mut reader]);
-    // The restored machine is off when the old one boots.
-    old.network.peers.clone_from(&new.network.peers);
+    let mut old = keys.start("west", west.clone(), &[]);
+    let mut reader = keys.start("east", east.clone(), &[&old]);
+    old.network.peers.insert(reader.wire.peers[0].address.clone());
     old.wire.follow(Some(&old.network)).unwrap();
     (0..200).for_each(|_| assert_eq!(exchange(&mut [&mut reader, &mut old]), []));
+
+    keys.railway = named;
+    let mut reader = keys.start("east", east, &[]);
+    let mut source = keys.start("west", west, &[&reader]);
+    assert_settles(&mut [&mut reader, &mut source], &[(1, "west")]);
 }
 
 #[test]
