@@ -213,7 +213,11 @@ fn of_field(out: &mut Families, survey: &Survey, ages_ms: &BTreeMap<usize, u32>)
     let (substitutes, falls) = (survey.counts(|it| it.substitutes), survey.counts(|it| it.falls));
     let help = "Safe values latched in place of a reading.";
     out.add((Counter, "substitutes", "controller"), help, substitutes)?;
-    out.add((Counter, "lamp_falls", "controller"), "Live lamps that fell to a safe value.", falls)?;
+    out.add(
+        (Counter, "lamp_falls", "controller"),
+        "Live outputs that fell to a safe value, or went stale.",
+        falls,
+    )?;
     let lacks =
         (0..survey.health.len()).map(|node| (survey.name(node), survey.lacks(node).inputs.into()));
     out.add((Gauge, "unread_inputs", "node"), "Field inputs with no good reading.", lacks)?;
