@@ -109,6 +109,7 @@ outdated, with the test that keeps its scenario.
 | [held-trains](held-trains.md) | How does a silent standby learn that it may forget a train? |
 | [counted-trains](counted-trains.md) | How is each train latched once, with no clocks compared? |
 | [timed-scans](timed-scans.md) | What replaced the guesses at a line's age, and at the trains of a move? |
+| [declared-meanings](declared-meanings.md) | Why has a link a version, and why does a restore ask about a backlog? |
 | [links-by-ticks](links-by-ticks.md) | Why does a link need no second source? |
 | [waking-drivers](waking-drivers.md) | What does a driver save if the medium wakes it? (unfinished) |
 | [commands-now-or-never](commands-now-or-never.md) | How is a command kept from outliving its client? |

@@ -43,6 +43,15 @@ Through a tunnel, a pulled cable lit an old Green at 12 of 12 pulls, since [the 
 - Open: with `MODBUS_SEEDS=2000`, seed 646 of `one_unit_that_keeps_dying…` leaves a sound unit unfed for 509 ms. The device has five units, no inputs and a `connect_wait_ms` of 150.
   We guess that the dead unit's time-out is the only request while the others wait for late lamps, so that the connection is taken for silent. That costs a needless fall, and no wrong value.
 
+## An ending gateway left a Green
+
+Two gateways exited 0 on SIGTERM with a Green still lit, in one of three runs of `no_head_shows_two_aspects_or_stays_lit_if_a_write_is_held_back…`. There were three causes: a lead that had lapsed for a moment, a Green
+that had gone unacknowledged, and one that was lost with its connection. The first fixes noted each way in which an answer can be lost, in three fields. Now one field is set when a lit write *leaves*, and cleared by
+an acknowledged write that left a lease, a time-out and a delivery later. No path of an answer can miss that. The cost is that a gateway with a lamp lit always repeats Red for that long before it ends, which is 160 ms with usual times.
+
+A write that is lost with its connection was sent again and counted as no failure, unless the connection before had failed too. With `idle_ms`, the read before each lit write was answered, and so cleared that count: the
+gateway sent Greens for ever to a device that carried each out late. Such a write now counts as failed, and one of a failing block is not repeated.
+
 ## Unfinished
 
 - A direct route still needs `vmsplice`, so under Podman only a device with `idle_ms` works.

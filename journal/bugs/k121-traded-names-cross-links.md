@@ -21,8 +21,10 @@ Our first guard for that used the carry's proof, to see that a linked output had
 Outside testing then traded two links that one junction signal reads, so that neither input lost a reader. An output that is now computed as another linked output was is refused too, if a reader is edited with it.
 
 An edit may also invert a link's meaning at both ends, and keep all its readers. To refuse every edit that touches both ends would refuse each edit of a node that all signals share. To compare safe values would miss
-an engineer who forgets to invert that too, and the output's area does not store it. So `change` [tries the mixed models](../../docs/internals/links.md#edits-that-touch-both-ends) on random inputs. That is a search and no proof.
+an engineer who forgets to invert that too, and the output's area does not store it. So `change` tried the mixed models on random inputs. That is a search and no proof.
 The first trial ran only for an edited output with an edited reader within three `pre`s, and mixed all links at once. Outside testing passed it through a relaying area and behind four `pre`s. It now runs at every edit, on the models that the areas really have. On the generated line of 640 controllers in 16 areas it added 3 to 4 s to a change, on three busy cores, and passed three edits of shared constants.
+
+[A version](../declared-meanings.md) has since replaced all three guards.
 
 ## Cost
 
@@ -30,4 +32,4 @@ Renaming a link's input now needs a change of both areas, and the link is down b
 
 ## Test
 
-`links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_either_order` and `a_link_whose_meaning_is_inverted_at_both_ends_is_not_read_in_the_old_way`
+`links_whose_outputs_trade_names_are_down_until_both_areas_have_changed_in_either_order` and `a_link_whose_meaning_is_inverted_at_both_ends_is_down_between_the_changes_or_else_refused`

@@ -16,7 +16,7 @@ Each `bundle` of an area is [a signed, numbered incarnation](../who-speaks-for-a
 
 The number is part of each link's hash. So a standby that still believes the old machines cannot pass their values on to a home that knows better, and the linker's rules needed no change.
 
-Two deployments that 0.5.0 made have no numbers. We first kept whichever was heard first, and model-run outside testing booted the abandoned one first. Such an area is now believed only from an address in the reader's plan, and not at all once a rival is heard. A reader that was never changed after a restore under 0.5.0 still believes the old machines while it hears only them. So `nor_does_it_believe_the_listed_hosts_of_an_area_that_the_last_release_has_restored` is expected to fail.
+Two deployments that 0.5.0 made have no numbers. We first kept whichever was heard first, and model-run outside testing booted the abandoned one first. We then believed such an area only from an address in the reader's plan, which still let the old machines in. Now [only a plan can vouch for it](../declared-meanings.md#data-of-050).
 
 ## Cost
 

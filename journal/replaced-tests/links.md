@@ -29,3 +29,9 @@ The test demands that refusal, bundles the reader first, and makes its old check
 
 `scripts/check-areas` dated a link's latch by the reader's stamp of the same tick, which [may be later than the latch](../bugs/r-checks-under-overload.md). It now takes the last stamp that the log has before the latch, which is about one tick earlier.
 It also judges the rows that have no stamp of their own, and fails itself unless it would find a value that is stored 60 ms after its end. Its limits, faults and seeds are the same.
+
+With [versions](../declared-meanings.md), `a_link_whose_meaning_is_inverted_at_both_ends_is_down_between_the_changes_or_else_refused` replaces the two tests of inverted links, one of which was expected to fail.
+The refusals name the link, where they named its reader. An edit that adds a condition at each end passed, and is now refused too. Five tests that edit a linked output give `--same-meaning`.
+
+`an_area_that_no_root_has_signed_is_believed_only_under_a_plan_that_names_it` replaces the two tests of hearsay, one of which was expected to fail. `a_host_with_no_end_of_a_link_listens_for_its_area_too` went with its code.
+`a_restore_plays_no_backlog_of_readings_unasked` replaces the test of a backlog that was expected to fail. No second reader has checked these three changes.
