@@ -382,7 +382,8 @@ fn every_backup_can_be_restored_while_each_zone_in_turn_is_slow() {
     });
     for copy in 0..BACKUPS {
         it.ok(&format!("verify --dir copy-{copy}"));
-        it.ok(&format!("bundle {OLD} --hosts hosts.toml --from copy-{copy} --out new-{copy}"));
+        let from = format!("--from copy-{copy} --backlog replay");
+        it.ok(&format!("bundle {OLD} --hosts hosts.toml {from} --out new-{copy}"));
     }
 }
 
