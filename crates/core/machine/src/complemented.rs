@@ -31,7 +31,7 @@ impl Arithmetic for Complemented {
 
     #[inline(always)]
     fn compute(op: Op, a: u64, b: u64, c: impl FnOnce() -> u64, tables: &Tables) -> Option<u64> {
-        let c = if op == Op::Select { c() } else { ZERO };
+        let c = if matches!(op, Op::Select) { c() } else { ZERO };
         let word = Self::by_other_means(op, a, b, c, tables)?;
         (Plain::compute(op, plain(a), !b, || !c, tables) == Some(!word)).then_some(word)
     }

@@ -63,6 +63,43 @@ impl Registers {
         }
     }
 
+    /// Sets so many registers from `first` on. `column` says where each value lies in `row`.
+    #[inline(always)]
+    fn load(
+        &mut self,
+        (first, count): (usize, usize),
+        row: Row,
+        column: impl Fn(usize) -> usize + Copy,
+    ) {
+        for (at, register) in self.bits[first..][..count].iter_mut().enumerate() {
+            let Some(bits) = row.plain(column(at)) else {
+                return self.load_any((first, count), row, column);
+            };
+            *register = processor::stored(Own::code(bits));
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn load_any(
+        &mut self,
+        (first, count): (usize, usize),
+        row: Row,
+        column: impl Fn(usize) -> usize,
+    ) {
+        (0..count).for_each(|at| self.set(first + at, row.get(column(at))));
+    }
+
+    /// Fills a row from these registers.
+    #[inline(always)]
+    fn store(&self, registers: &[u32], mut row: RowMut) {
+        if self.faulty {
+            core::hint::cold_path();
+            return row.fill(registers.iter().map(|&it| self.get(it)));
+        }
+        row.fill(registers.iter().map(|&it| Value::defined(Own::code(self.bits[it as usize]))));
+    }
+
     #[inline(always)]
     fn get(&self, register: u32) -> Value {
         let fault = if self.faulty { self.faults[register as usize] } else { 0 };
@@ -195,19 +232,24 @@ impl Tape {
             core::hint::cold_path();
             self.registers.faults.fill(0);
         }
-        let kept = self.kept.row(routine.kept.range()).values().enumerate();
-        kept.for_each(|(register, value)| self.registers.set(register, value));
+        let kept = self.kept.row(routine.kept.range());
+        self.registers.load((0, kept.width()), kept, |at| at);
         routine.kept.len()
     }
 
-    #[inline(always)]
     pub fn load(&mut self, register: usize, value: Value) {
         self.registers.set(register, value);
     }
 
+    /// The same for some columns of a row.
+    #[inline(always)]
+    pub fn load_columns(&mut self, first: usize, row: Row, columns: &[u32]) {
+        self.registers.load((first, columns.len()), row, |at| columns[at] as usize);
+    }
+
     /// Runs the code, fills `row` and updates the state.
     #[inline(always)]
-    pub fn finish(&mut self, routine: &Routine, mut row: RowMut) {
+    pub fn finish(&mut self, routine: &Routine, row: RowMut) {
         let Registers { tables, bits, faulty, .. } = &mut self.registers;
         let steps = (routine.steps.of(&self.steps), routine.terms.of(&self.terms));
         let code = routine.code.of(&self.code);
@@ -218,10 +260,9 @@ impl Tape {
         {
             self.registers.run(&code[first_undone(code, at)..]);
         }
-        let mut results =
-            routine.results.of(&self.results).iter().map(|&it| self.registers.get(it));
-        row.fill(&mut results);
-        self.kept.row_mut(routine.state()).fill(results);
+        let (columns, states) = routine.results.of(&self.results).split_at(row.as_row().width());
+        self.registers.store(columns, row);
+        self.registers.store(states, self.kept.row_mut(routine.state()));
     }
 }
 

@@ -67,6 +67,14 @@ impl Words {
         Row { first: places.start, words: &self.words[places], faults: &self.faults }
     }
 
+    /// A row that follows `N` words which are no values.
+    #[inline(always)]
+    pub fn headed_row<const N: usize>(&self, place: usize, width: usize) -> (&[u64; N], Row<'_>) {
+        let all = &self.words[place..place + N + width];
+        let (head, words) = all.split_first_chunk().expect("it has as many");
+        (head, Row { first: place + N, words, faults: &self.faults })
+    }
+
     #[inline(always)]
     pub fn row_mut(&mut self, places: Range<usize>) -> RowMut<'_> {
         RowMut { first: places.start, words: &mut self.words[places], faults: &mut self.faults }
@@ -109,6 +117,12 @@ impl<'a> Row<'a> {
             ESCAPE => self.faults.get(self.first, column),
             bits => Value::defined(bits),
         }
+    }
+
+    /// The bits of a value, unless it is undefined or has those of the escape.
+    #[inline(always)]
+    pub(crate) fn plain(self, column: usize) -> Option<u64> {
+        Some(self.words[column]).filter(|&it| it != ESCAPE)
     }
 
     #[inline(always)]

@@ -54,8 +54,12 @@ const WORD: usize = size_of::<u64>();
 
 /// Writes a varint of two bytes or more at the front of `bytes`, and returns its length. It may change the bytes after.
 #[inline(never)]
-fn put_long(bytes: &mut [u8], mut wire: u64) -> usize {
+fn put_long(bytes: &mut [u8], wire: u64) -> usize {
     if let Some(word) = bytes.first_chunk_mut::<WORD>().filter(|_| wire >> (7 * WORD) == 0) {
+        if wire >> 14 == 0 {
+            *word = ((wire + (wire & !0x7f)) | u64::from(MORE)).to_le_bytes();
+            return 2;
+        }
         let spread = |bits: u64, low: u64, by: u32| bits & low | (bits & !low) << by;
         let bits = spread(wire, 0x0fff_ffff, 4);
         let bits = spread(spread(bits, 0x3fff_0000_3fff, 2), 0x007f_007f_007f_007f, 1);
@@ -63,6 +67,11 @@ fn put_long(bytes: &mut [u8], mut wire: u64) -> usize {
         *word = (bits | MARKS & !(u64::MAX << last)).to_le_bytes();
         return last as usize / 8 + 1;
     }
+    put_bytewise(bytes, wire)
+}
+
+#[inline(never)]
+fn put_bytewise(bytes: &mut [u8], mut wire: u64) -> usize {
     let mut length = 0;
     while wire >= MORE.into() {
         (bytes[length], length, wire) = (wire as u8 | MORE, length + 1, wire >> 7);
@@ -164,6 +173,78 @@ impl Pen<'_> {
     #[inline(always)]
     pub fn written(&self) -> &[u8] {
         &self.bytes[..self.at]
+    }
+}
+
+/// Room for a cell or an entry. It checks its place only when it is read, and panics then if it has overflowed. As with a
+/// [`Pen`], the bytes after that place may change too.
+#[derive(Clone, Debug)]
+#[repr(C)]
+pub struct Sheet {
+    pub at: usize,
+    bytes: [u8; Self::ROOM + Self::LONGEST_FIELD],
+}
+
+impl Default for Sheet {
+    fn default() -> Self {
+        Self { at: 0, bytes: [0; _] }
+    }
+}
+
+impl Sheet {
+    const ROOM: usize = crate::MAX_PAYLOAD.next_power_of_two();
+    const LONGEST_FIELD: usize = 32;
+
+    #[inline(always)]
+    pub fn written(&self) -> &[u8] {
+        &self.bytes[..Self::ROOM][..self.at]
+    }
+
+    /// Asks the cache for as much as is usually written.
+    #[inline(always)]
+    pub fn warm(&self) {
+        (0..3).for_each(|line| crate::cache::warm_at(&self.bytes, 64 * line));
+    }
+
+    /// A field at an earlier place.
+    #[inline(always)]
+    pub fn field<const N: usize>(&mut self, at: usize) -> &mut [u8; N] {
+        const { assert!(N <= Self::LONGEST_FIELD) };
+        self.bytes[at % Self::ROOM..].first_chunk_mut().expect("there is room after any place")
+    }
+
+    /// Puts the first `length` of these bytes. That is quickest if more follow them.
+    #[inline(always)]
+    pub fn put_front(&mut self, bytes: &[u8], length: usize) {
+        match bytes.first_chunk::<{ Self::LONGEST_FIELD }>().filter(|it| length <= it.len()) {
+            Some(&all) => *self.field(self.at) = all,
+            None => self.bytes[self.at..][..length].copy_from_slice(&bytes[..length]),
+        }
+        self.at = self.at.wrapping_add(length);
+    }
+}
+
+impl Put for Sheet {
+    #[inline(always)]
+    fn put_byte(&mut self, byte: u8) {
+        self.put_array([byte]);
+    }
+
+    #[inline(always)]
+    fn put_array<const N: usize>(&mut self, bytes: [u8; N]) {
+        *self.field(self.at) = bytes;
+        self.at = self.at.wrapping_add(N);
+    }
+
+    #[inline(always)]
+    fn put(&mut self, number: impl Number) {
+        match number.to_wire() {
+            wire if wire < MORE.into() => self.put_byte(wire as u8),
+            wire => {
+                let length = put_long(self.field::<MAX_VARINT>(self.at), wire);
+                self.at = self.at.wrapping_add(length);
+            }
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use crate::entry::LogAges;
 use crate::entry::{Encoder, MAX_RECORD, Record};
 use crate::gate::Tips;
 use crate::ring::Tick;
+use alloc::boxed::Box;
 use core::time::Duration;
 use port::bytes::MAX_VARINT;
 use quorum::{MAX_ENTRY, Writer};
@@ -17,7 +18,7 @@ pub struct Appender {
     /// How many safe values have been latched in place of a reading.
     pub substitutes: u64,
     /// The entry being filled. The writer always has room for it.
-    open: Encoder,
+    open: Box<Encoder>,
     /// Whether inputs are dated, for a standby.
     pub dates_inputs: bool,
     /// The earliest reading among the open entry's inputs that are not dated yet.
@@ -40,7 +41,7 @@ impl Appender {
             ages: LogAges::new(dial),
             tips: Tips::new(),
             substitutes: 0,
-            open: Encoder::with_capacity(MAX_ENTRY),
+            open: Box::default(),
             dates_inputs: false,
             undated: None,
             replay_from: 0,
@@ -55,7 +56,7 @@ impl Appender {
     pub fn warm(&self) {
         self.writer.warm();
         self.tips.warm();
-        (0..2).for_each(|line| port::cache::warm_at(self.open.bytes(), 64 * line));
+        self.open.warm();
     }
 
     /// Call it once the writer has started, and before the first record.
@@ -96,34 +97,41 @@ impl Appender {
     /// Begins a new entry, if the next `bytes` fit one but not the one that is open.
     pub fn keep_together(&mut self, bytes: usize) {
         let room = MAX_ENTRY - MAX_RECORD;
-        if bytes <= room && self.open.bytes().len() + bytes > room {
+        if bytes <= room && self.open.length() + bytes > room {
             self.flush();
         }
     }
 
     /// Adds a record, and returns the index of its entry.
-    #[inline]
+    #[cold]
+    #[inline(never)]
     pub fn record(&mut self, record: Record) -> u64 {
+        self.push(record)
+    }
+
+    #[inline(always)]
+    fn push(&mut self, record: Record) -> u64 {
         let index = self.next_index();
         self.open.push(record);
         self.flush_if_full();
         index
     }
 
-    #[inline]
+    #[inline(always)]
     fn flush_if_full(&mut self) {
-        if self.open.bytes().len() + MAX_RECORD > MAX_ENTRY {
+        if self.open.length() > MAX_ENTRY - MAX_RECORD {
+            core::hint::cold_path();
             self.flush();
         }
     }
 
     /// The same for an input, which was read no earlier than `read`.
-    #[inline]
+    #[inline(always)]
     pub fn input(&mut self, input: Record, read: Stamp) -> u64 {
         if self.dates_inputs {
             self.undated = Some(self.undated.map_or(read, |it| it.min(read)));
         }
-        self.record(input)
+        self.push(input)
     }
 
     /// Dates the inputs so far, apart from later ones. Returns the open entry's [time](Encoder::time).
@@ -135,10 +143,17 @@ impl Appender {
     }
 
     /// After an input of unknown age, the rest of its entry has no date either.
-    #[inline]
+    #[inline(always)]
     fn put_date(&mut self) {
+        if self.undated.is_some() {
+            self.put_read();
+        }
+    }
+
+    #[inline(never)]
+    fn put_read(&mut self) {
         if let Some(time) = self.undated.and_then(|it| self.ages.code(it))
-            && self.open.bytes().len() + MAX_VARINT <= MAX_ENTRY
+            && self.open.length() + MAX_VARINT <= MAX_ENTRY
         {
             self.undated = None;
             self.open.push(Record::Read(time));
@@ -151,10 +166,10 @@ impl Appender {
     }
 
     /// The same for an output, whose readings were taken no earlier than `born`.
-    #[inline]
-    pub fn output(&mut self, output: Record, born: Stamp) -> u64 {
+    #[inline(always)]
+    pub fn output(&mut self, (output, tick, bits): (u32, u64, u64), born: Stamp) -> u64 {
         self.ages.date(born, &mut self.open);
-        self.record(output)
+        self.push(Record::Output { output, tick, bits })
     }
 
     /// Whether an entry has been committed that is later than the first call with this `sign`. No successor had been
@@ -186,7 +201,7 @@ impl Appender {
         }
         let mut first = true;
         while !batch.is_empty() {
-            let fits = batch.len().min(Self::MAX_PIECE - self.open.bytes().len());
+            let fits = batch.len().min(Self::MAX_PIECE - self.open.length());
             let bytes = batch.split_off(..fits).expect("it has as many");
             self.open.push(Record::Rows { first, last: batch.is_empty(), bytes });
             self.flush();
@@ -204,13 +219,13 @@ impl Appender {
         index
     }
 
-    #[inline]
+    #[inline(never)]
     pub fn flush(&mut self) {
-        if !self.open.bytes().is_empty() {
+        if self.open.length() > 0 {
             self.put_date();
             self.undated = None;
             self.writer.append(self.open.bytes(), self.replay_from);
-            self.bytes += self.open.bytes().len() as u64;
+            self.bytes += self.open.length() as u64;
             self.open.clear();
             self.count_room();
         }

@@ -10,8 +10,7 @@ pub use ages::Births;
 pub(crate) use ages::{Leap, LogAges};
 
 use crate::age::{Code, Echo};
-use alloc::vec::Vec;
-use port::bytes::{MAX_VARINT, Number, Put, Take};
+use port::bytes::{MAX_VARINT, Number, Put, Sheet, Take};
 use serde::{Deserialize, Serialize};
 
 /// The most bytes that a record other than a piece or a ledger takes.
@@ -127,19 +126,28 @@ struct Previous {
 
 /// Builds one entry.
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub struct Encoder {
-    bytes: Vec<u8>,
     previous: Previous,
     born: Option<Code>,
+    bytes: Sheet,
 }
 
 impl Encoder {
-    pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    #[inline(always)]
+    pub fn bytes(&self) -> &[u8] {
+        self.bytes.written()
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+    #[inline(always)]
+    pub(crate) fn warm(&self) {
+        port::cache::warm_at(core::slice::from_ref(self), 0);
+        self.bytes.warm();
+    }
+
+    #[inline(always)]
+    pub(crate) fn length(&self) -> usize {
+        self.bytes.at
     }
 
     /// What the last [`Record::Born`] says.
@@ -156,11 +164,12 @@ impl Encoder {
 
     #[inline]
     pub fn clear(&mut self) {
-        self.bytes.clear();
+        self.bytes.at = 0;
         (self.previous, self.born) = Default::default();
     }
 
-    #[inline]
+    /// A caller that names the kind of record gets only that kind's code.
+    #[inline(always)]
     pub fn push(&mut self, record: Record) {
         match record {
             Record::Input { input, tick, bits, set, is_substitute } => {
@@ -202,7 +211,7 @@ impl Encoder {
                 self.bytes.put(LEDGER << KIND_BITS | BORN);
                 self.bytes.put(input);
                 self.bytes.put(change.len());
-                self.bytes.extend_from_slice(change);
+                self.bytes.put_front(change, change.len());
             }
             Record::Refusal(command) => {
                 self.bytes.put(REFUSAL << KIND_BITS | BORN);
@@ -215,12 +224,12 @@ impl Encoder {
                 let of_rows = if matches!(record, Record::Rows { .. }) { OF_ROWS } else { 0 };
                 let flags = i64::from(first) | i64::from(last) << 1 | of_rows;
                 self.bytes.put(flags << KIND_BITS | PIECE);
-                self.bytes.extend_from_slice(bytes);
+                self.bytes.put_front(bytes, bytes.len());
             }
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn head(&mut self, kind: i64, column: u32, tick: u64) {
         let previous = core::mem::replace(self.previous.column(kind), column);
         self.bytes.put((i64::from(column) - i64::from(previous)) << KIND_BITS | kind);
@@ -230,6 +239,7 @@ impl Encoder {
 }
 
 impl Previous {
+    #[inline(always)]
     fn column(&mut self, kind: i64) -> &mut u32 {
         if matches!(kind, INPUT | SET | SUBSTITUTE) { &mut self.input } else { &mut self.output }
     }

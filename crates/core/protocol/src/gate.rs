@@ -20,8 +20,9 @@ use quorum::{Position, Proof, Receipt, SEATS, Tip, TipName, Writer};
 const NAMED_TIPS: usize = 4;
 /// More than a log has under way at the full rate.
 const KEPT_TIPS: usize = 32;
-/// What a cell keeps free for its annex.
-const ANNEX_BYTES: usize = annex::room(Arrival::BYTES + Proof::USUAL_BYTES);
+/// What a cell keeps free for a proof in its annex.
+pub(crate) const PROOF_BYTES: usize = Proof::USUAL_BYTES;
+const ANNEX_BYTES: usize = annex::room(Arrival::BYTES + PROOF_BYTES);
 /// What a cell without instalments has in their place.
 pub(crate) const COUNTS_BYTES: usize = 1;
 /// What comes before the first instalment, at the most.
@@ -62,7 +63,17 @@ impl Tips {
         }
     }
 
-    /// Ends a payload with as many instalments as leave it within `room` bytes, and returns the tips that they wait for.
+    /// Those that a link cell may name.
+    #[inline(always)]
+    pub fn named(&self) -> Named {
+        let mut named = Named { count: self.0.len().min(NAMED_TIPS), ..Named::default() };
+        for (at, tip) in self.0[..named.count].iter().enumerate() {
+            (named.positions[at], named.names[at]) = (tip.position, tip.name);
+        }
+        named
+    }
+
+    /// Ends an output cell with as many instalments as leave it within `room` bytes.
     /// The first value that is not committed `needs` a log of that length. `put` adds the values that need more than one length
     /// and no more than another, and says whether any are left. `out` has room for one instalment too many.
     #[inline(always)]
@@ -95,6 +106,34 @@ impl Tips {
             first: tips[0].position,
             last: tips[tips.len() - 1].position.length,
         })
+    }
+}
+
+/// The oldest tips that are not committed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Named {
+    count: usize,
+    positions: [Position; NAMED_TIPS],
+    names: [TipName; NAMED_TIPS],
+}
+
+impl Named {
+    #[inline(always)]
+    pub fn names(&self) -> &[TipName] {
+        &self.names[..self.count]
+    }
+
+    /// How many of them must be committed for a log of this length. None if all are too few.
+    #[inline(always)]
+    pub fn level(&self, needs: u64) -> Option<usize> {
+        let level = self.positions[..self.count].iter().position(|it| it.length >= needs)?;
+        Some(level + 1)
+    }
+
+    /// For a cell whose rows have this [level](Self::level) or more.
+    #[inline(always)]
+    pub fn awaited(&self, level: usize) -> Awaited {
+        Awaited { first: self.positions[level - 1], last: self.positions[self.count - 1].length }
     }
 }
 

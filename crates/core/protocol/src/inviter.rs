@@ -6,7 +6,7 @@
 //! Neighbours date rows by the clock in an invitation, so from the first one on it must notice a freeze as a leader would.
 //! Each *visit* therefore has a dial of its own, and begins with the clocks of the recorders that have just called.
 
-use crate::age::{Dial, Peer};
+use crate::age::{Dial, Peer, Stamp};
 use crate::appender::Appender;
 use crate::routes::{Neighbour, RouteWiring};
 use alloc::boxed::Box;
@@ -92,7 +92,7 @@ impl Inviter {
                         && !guest.goes_on(code)
                     {
                         *guest = Peer::default();
-                        guest.hear(code, dial, (None, clock()), &clock);
+                        guest.hear(code, dial, (None, Stamp::at(clock())), &clock);
                     }
                 }
             }

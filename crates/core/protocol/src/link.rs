@@ -1,48 +1,36 @@
 //! The cells between two controllers.
 //!
 //! ```text
-//!   | clock | ack | ack | first, rows, values.., digest, stamps | first, rows, .. | instalments | pongs, if pinged
-//!     for the reader's exports            of the writer's exports
+//!   cell | clock | ack | ack | run | run | names of tips, echo, pongs, flags |
+//!   run  | head | length, row | length, row | .. | mark | mark | stamps | stamps |
 //! ```
 //!
-//! The runs hold committed rows. Each [instalment](crate::gate) has one more run of each export.
+//! A cell acknowledges the reader's exports, and has a run for each of the writer's. A run holds the rows that the reader lacks,
+//! committed or not. Its marks say where the [gate](crate::gate) lets the reader stop.
 //!
-//! `first` also tells whether the writer has forgotten rows that the reader asks for. In one history
-//! that happens only with an old acknowledgement, and the reader then has those rows.
-//!
-//! Every run has a reserved share that holds `RESERVED_ROWS` of the longest values. Most values are
-//! short, and the room that they leave goes to catching up.
+//! Every run has a reserved share that holds a few of the longest rows. Most values are short, and the room that they leave
+//! goes to catching up.
 
 pub(crate) mod ages;
-mod encoding;
+mod format;
 mod receivers;
 mod senders;
 
+pub(crate) use format::Ending;
 pub use receivers::Receivers;
 pub use senders::Senders;
 
 use crate::rows::longest_row;
-use ages::STAMPS_BYTES;
 use alloc::vec::Vec;
-use port::bytes::MAX_VARINT;
 use serde::{Deserialize, Serialize};
 
-const RESERVED_ROWS: usize = 4;
-/// The count of a run's rows is one byte. This count stands for no rows, and the stamps of earlier ones.
-const ONLY_STAMPS: u8 = u8::MAX;
-/// Of a digest. Rows of another history fail every later check too, each by other bits.
-const CHECK_BYTES: usize = size_of::<u32>();
-pub const ACK_BYTES: usize = 4 * MAX_VARINT;
+/// What a cell reserves. Stored plans have cells of these sizes, so the format must make do with them.
+pub const CLOCK_BYTES: usize = 7;
+pub const ACK_BYTES: usize = 40;
 
 #[inline]
 pub fn reserved_bytes(width: usize) -> usize {
-    MAX_VARINT + 1 + RESERVED_ROWS * longest_row(width) + trailer_bytes(width)
-}
-
-/// A row without values has no age, and is the same in every history.
-#[inline(always)]
-fn trailer_bytes(width: usize) -> usize {
-    if width == 0 { 0 } else { CHECK_BYTES + STAMPS_BYTES }
+    if width == 0 { 11 } else { 55 + 4 * longest_row(width) }
 }
 
 /// All of one controller's cells to and from other controllers.

@@ -10,12 +10,9 @@
 //! ```text
 //!   tick k      | ring 0 | ring 1    | ring 4 |
 //!   tick k + 1  | ring 0 | ring 1    | ring 4 |
-//!                       /             \
-//!                      | label | values | sums |
+//!                       /       \
+//!                      | label | values |
 //! ```
-//!
-//! The [sums](crate::engine::RowDigest) are those of the row's exports. A table has more lines than its rings have rows, so
-//! the sums of the last row that was forgotten are still there.
 
 use crate::age::{Stamp, Stamps, WORTH_TELLING_MS};
 use alloc::boxed::Box;
@@ -29,8 +26,8 @@ use port::cache::warm_at;
 /// A tick index. Signed, because a reader with a delay starts below zero.
 pub type Tick = i64;
 
-/// A label outlasts its row until a ring has taken as many more as its capacity, rounded up to a multiple of this.
-const LABELS_STEP: u32 = 8;
+/// A label outlasts its row until its line is used again.
+const LEAST_LINES: u32 = 8;
 /// Delays, tethers and rows that lack an acknowledgement usually reach so far back.
 const WARMED_ROWS: Tick = 3;
 
@@ -76,9 +73,11 @@ impl Label {
 
     #[inline(always)]
     fn at(words: &[u64], place: usize) -> Self {
-        let [needs, same_tick, oldest, youngest] = words[place..place + Self::WORDS] else {
-            unreachable!()
-        };
+        Self::from_words(*words[place..place + Self::WORDS].first_chunk().expect("it has as many"))
+    }
+
+    #[inline(always)]
+    fn from_words([needs, same_tick, oldest, youngest]: [u64; Self::WORDS]) -> Self {
         let stamps =
             Stamps { same_tick: Stamp::from_word(same_tick), oldest: Stamp::from_word(oldest) };
         Self { stamps, youngest: Stamp::from_word(youngest), needs }
@@ -151,8 +150,7 @@ impl Ring {
     fn label_place(&self, tick: Tick) -> Option<usize> {
         let back =
             self.head.wrapping_add(self.recalled()).wrapping_sub(tick).wrapping_sub(1) as u64;
-        let labels = u64::from(self.capacity).next_multiple_of(LABELS_STEP.into());
-        (tick >= 0 && back < labels).then(|| self.place(tick))
+        (tick >= 0 && back <= self.mask.into()).then(|| self.place(tick))
     }
 
     #[inline(always)]
@@ -194,23 +192,29 @@ impl<'a> Rows<'a> {
         Label::at(self.words, self.kept_place(tick))
     }
 
+    #[inline(always)]
+    pub fn labelled(self, tick: Tick) -> (Label, Row<'a>) {
+        let (label, row) = self.words.headed_row(self.kept_place(tick), self.width());
+        (Label::from_words(*label), row)
+    }
+
     /// That of any row, even a forgotten one.
     #[inline(always)]
     pub fn any_label(self, tick: Tick) -> Label {
         self.label_place(tick).map_or(Label::UNKNOWN, |place| Label::at(self.words, place))
     }
 
-    /// One of the sums of a row that is kept, or of the last that was forgotten.
+    /// What a kept row [needs](Label::needs).
     #[inline(always)]
-    pub fn sum(self, tick: Tick, number: u32) -> u64 {
-        self.words[self.values(self.place(tick)).end + number as usize]
+    pub fn needs(self, tick: Tick) -> u64 {
+        self.words[self.place(tick)]
     }
 
     /// The first row that needs more than `committed` entries of the log, or is not there yet.
     #[inline(always)]
     pub fn committed_end(self, committed: u64) -> Tick {
         let mut end = self.head;
-        while end > self.tail && self.words[self.place(end - 1)] > committed {
+        while end > self.tail && self.needs(end - 1) > committed {
             end -= 1;
         }
         if end == self.head { end.wrapping_add(self.recalled()) } else { end }
@@ -227,15 +231,12 @@ impl Deref for Rows<'_> {
 }
 
 impl Rings {
-    /// One ring for each width, number of sums and capacity.
-    pub fn new(shapes: impl Iterator<Item = [u32; 3]>) -> Self {
+    /// One ring for each width and capacity.
+    pub fn new(shapes: impl Iterator<Item = [u32; 2]>) -> Self {
         let (mut rings, mut tables) = (Vec::new(), BTreeMap::<u32, Vec<_>>::new());
-        for [width, sums, capacity] in shapes {
-            let lines = (capacity + sums.min(1)).next_power_of_two().max(LABELS_STEP);
-            tables
-                .entry(lines)
-                .or_default()
-                .push((rings.len(), Label::WORDS as u32 + width + sums));
+        for [width, capacity] in shapes {
+            let lines = capacity.next_power_of_two().max(LEAST_LINES);
+            tables.entry(lines).or_default().push((rings.len(), Label::WORDS as u32 + width));
             let (start, stride, mask) = (0, 0, lines - 1);
             rings.push(Ring {
                 tail: 0,
@@ -303,12 +304,12 @@ impl Rings {
     /// For a row that has just been [pushed](Self::push).
     #[inline(always)]
     pub fn restamp(&mut self, ring: usize, tick: Tick, stamps: Stamps, youngest: Stamp) {
-        Label { stamps, youngest, needs: 0 }
-            .put(&mut self.words, self.rings[ring].kept_place(tick));
+        Label { stamps, youngest, needs: 0 }.put(&mut self.words, self.rings[ring].place(tick));
     }
 
     /// Gives any row these stamps, if they are much better than its own.
-    #[inline(always)]
+    #[cold]
+    #[inline(never)]
     pub fn stamp_late(&mut self, ring: usize, tick: Tick, stamps: Stamps) {
         let Some(place) = self.rings[ring].label_place(tick) else { return };
         let known = Label::at(&self.words, place);
@@ -316,7 +317,6 @@ impl Rings {
         if betters(stamps.same_tick, known.stamps.same_tick)
             || betters(stamps.oldest, known.stamps.oldest)
         {
-            core::hint::cold_path();
             Label { stamps: known.stamps.or_later(stamps), ..known }.put(&mut self.words, place);
             self.late_stamps += 1;
             self.pasts[ring].late_stamps = self.late_stamps;
@@ -330,12 +330,6 @@ impl Rings {
                 Label { needs, ..Label::UNKNOWN }.put(&mut self.words, place);
             }
         }
-    }
-
-    #[inline(always)]
-    pub fn set_sum(&mut self, ring: usize, (tick, number): (Tick, u32), sum: u64) {
-        let ring = &self.rings[ring];
-        self.words[ring.values(ring.place(tick)).end + number as usize] = sum;
     }
 
     /// Adds a committed row of unknown age, for the caller to fill.
@@ -354,7 +348,7 @@ impl Rings {
             ring.recalled -= 1;
             label.stamps = label.stamps.or_later(Label::at(&self.words, place).stamps);
         }
-        ring.head += 1;
+        ring.head = ring.head.wrapping_add(1);
         label.put(&mut self.words, place);
         self.words.row_mut(ring.values(place))
     }
@@ -405,8 +399,7 @@ mod tests {
     #[test]
     fn full_rings_that_share_a_table_keep_their_own_rows() {
         let shapes = [(2, 3), (0, 3), (3, 8), (1, 9), (5, 1), (4, 16)];
-        let mut rings =
-            Rings::new(shapes.into_iter().map(|(width, rows)| [width, width % 2, rows]));
+        let mut rings = Rings::new(shapes.into_iter().map(|(width, rows)| [width, rows]));
         let row = |ring: usize, tick: Tick| {
             let value = |column| Value::defined(tick as u64 * 100 + ring as u64 * 10 + column);
             (0..u64::from(shapes[ring].0)).map(value).collect::<Vec<_>>()

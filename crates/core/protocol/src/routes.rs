@@ -14,6 +14,7 @@
 
 use crate::age::Code;
 use crate::health::Moved;
+use crate::link::Ending;
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -53,8 +54,8 @@ impl Ping {
     }
 
     pub fn is_answered_by(self, link_cell: &[u8], instance: Instance) -> bool {
-        let pongs = link_cell.last_chunk::<{ size_of::<Pongs>() }>();
-        pongs.is_some_and(|it| it.as_chunks().0[instance as usize] == self.0.to_le_bytes())
+        let pongs = Ending::of(link_cell).and_then(|it| it.pongs);
+        pongs.is_some_and(|it| it[instance as usize] == self.0.to_le_bytes())
     }
 
     fn take(mut announcement: &[u8]) -> Option<Self> {

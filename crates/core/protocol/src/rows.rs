@@ -18,7 +18,7 @@ const BITS_PER_BYTE: usize = 7;
 
 /// The most bytes that a row takes.
 #[inline]
-pub fn longest_row(width: usize) -> usize {
+pub const fn longest_row(width: usize) -> usize {
     let masks = if width < WIDE { 0 } else { width / BITS_PER_BYTE + width.div_ceil(GROUP) };
     masks + width * MAX_VALUE
 }

@@ -1,6 +1,6 @@
 //! The engine and its links, which a controller has only while it is its log's writer.
 
-use crate::age::{Bridge, Dial};
+use crate::age::{Bridge, Dial, Stamp};
 use crate::appender::Appender;
 use crate::engine::{Engine, RowLog};
 use crate::health::Speedometer;
@@ -101,7 +101,7 @@ impl Running {
         clock: impl Fn() -> Duration,
     ) {
         self.ages.begin_trigger(now);
-        self.engine.slips = log.ages.slips();
+        self.engine.slips = log.ages.slips(Stamp::at(now));
         let mut rows_left = self.sample(port, &clock);
         self.engine.begin_trigger(log, count, now);
         // In a replay, a cell holds more rows than a mirror does.
@@ -115,7 +115,7 @@ impl Running {
         for guest in port.guests() {
             self.receivers.hear_guest(guest, (&mut self.ages, &mut log.ages), &clock);
         }
-        self.ages.follow(&mut log.ages);
+        self.ages.follow(&mut log.ages, self.engine.rings());
         self.senders.acknowledge(&mut self.engine);
         log.call_roll(clock);
     }

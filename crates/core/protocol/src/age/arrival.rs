@@ -38,23 +38,52 @@ impl Arrival {
         now.saturating_sub(Duration::from_micros(ago[0].max(ago[1]).max(0) as u64))
     }
 
-    /// Whether the sample has been in its cell for longer than an echo is trusted.
-    #[inline]
-    pub fn has_waited(self, now: Duration) -> bool {
-        let ago_ms = |reading| i64::from((now.as_micros() as u32).wrapping_sub(reading) / 1_000);
-        // A sample that has come since `now` seems to have waited for nearly the whole range.
-        let waits = RECENT_MS..i64::from(u32::MAX / 1_000) - RECENT_MS;
-        self.0.into_iter().all(|reading| waits.contains(&ago_ms(reading)))
+    /// None unless both readings lie between the `last` trigger and `now`.
+    pub fn time(self, last: Stamp, now: Duration) -> Option<Duration> {
+        let interval = Interval::new(last, now);
+        interval.wait_us(self).map(|wait| now - Duration::from_micros(wait))
+    }
+}
+
+/// From one trigger to the next, which samples what has arrived in between.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Interval {
+    end_us: u64,
+    /// A sample of this interval has waited for less than this.
+    length_us: u64,
+}
+
+impl Interval {
+    #[inline(always)]
+    pub fn new(Stamp(last): Stamp, now: Duration) -> Self {
+        let end_us = now.as_secs().wrapping_mul(1_000_000).wrapping_add(now.subsec_micros().into());
+        let start_us = u64::try_from(last).unwrap_or(u64::MAX).saturating_mul(1_000);
+        Self { end_us, length_us: end_us.wrapping_add(1).saturating_sub(start_us) }
     }
 
-    /// None unless both readings lie between the `last` trigger and `now`.
-    #[inline]
-    pub fn time(self, last: Stamp, now: Duration) -> Option<Duration> {
-        let [one, other] = self.0.map(|reading| {
-            let ago = (now.as_micros() as u32).wrapping_sub(reading);
-            now.checked_sub(Duration::from_micros(ago.into())).filter(|&it| Stamp::at(it) >= last)
-        });
-        Some(one?.max(other?)).filter(|_| last != Stamp::UNKNOWN)
+    #[inline(always)]
+    fn waits_us(self, arrival: Arrival) -> [u32; 2] {
+        arrival.0.map(|reading| (self.end_us as u32).wrapping_sub(reading))
+    }
+
+    #[inline(always)]
+    fn wait_us(self, arrival: Arrival) -> Option<u64> {
+        let [one, other] = self.waits_us(arrival).map(u64::from);
+        (one.max(other) < self.length_us).then_some(one.min(other))
+    }
+
+    /// None unless both readings lie within it.
+    #[inline(always)]
+    pub fn stamp(self, arrival: Arrival) -> Option<Stamp> {
+        Some(Stamp((self.end_us.wrapping_sub(self.wait_us(arrival)?) / 1_000) as i64))
+    }
+
+    /// Whether a sample has been in its cell for longer than an echo is trusted.
+    #[inline(always)]
+    pub fn has_waited(self, arrival: Arrival) -> bool {
+        const RECENT_US: u32 = RECENT_MS as u32 * 1_000;
+        // A sample that has come since the end seems to have waited for nearly the whole range.
+        self.waits_us(arrival).iter().all(|wait| (RECENT_US..u32::MAX - RECENT_US).contains(wait))
     }
 }
 

@@ -51,14 +51,20 @@ impl Dial {
 
     #[inline]
     pub fn at(self, time: core::time::Duration) -> Code {
-        self.zero + Stamp::at(time).0
+        self.reading(Stamp::at(time))
+    }
+
+    /// For a stamp that is known.
+    #[inline(always)]
+    pub(crate) fn reading(self, stamp: Stamp) -> Code {
+        self.zero.wrapping_add(stamp.0)
     }
 
     /// What a code from another node means here.
     #[inline]
     pub(crate) fn stamp(self, code: Code, now: Stamp) -> Stamp {
         let stamp = code.wrapping_sub(self.zero);
-        match (now.0 - HORIZON_MS..now.0 + LATE_MS).contains(&stamp) {
+        match (-HORIZON_MS..LATE_MS).contains(&stamp.wrapping_sub(now.0)) {
             true => Stamp(stamp).min(now),
             false => Stamp::UNKNOWN,
         }

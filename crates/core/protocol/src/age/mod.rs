@@ -11,11 +11,13 @@ mod slips;
 mod thaw;
 
 pub use arrival::Arrival;
+pub(crate) use arrival::Interval;
 pub(crate) use bridge::Bridge;
 pub(crate) use echo::HORIZON_MS;
 pub use echo::{Code, Dial, Echo, MAX_DRIFT_PPM, RECENT_MS, elapsed_ms};
 pub(crate) use peer::{Peer, RollCall};
-pub use slips::Slips;
+pub(crate) use slips::Recent;
+pub use slips::{Allowance, Slips};
 pub use thaw::Lead;
 pub(crate) use thaw::Leads;
 

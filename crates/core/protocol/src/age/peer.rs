@@ -13,32 +13,40 @@ const UNDER_WAY: usize = 4;
 const LITTLE_DOUBT_MS: i64 = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
 pub(crate) struct Peer {
     pub lead: Lead,
     /// The echo by which times may be translated.
     pub echo: Option<Echo>,
     /// The best that has been heard.
     heard: Option<Echo>,
-    /// Earlier ones, each with the time of the roll call that it waits for. Later samples do not keep them waiting.
-    waiting: [Option<(Echo, Stamp)>; UNDER_WAY],
     /// The roll call that vouches for its echo, and whose bound its slips include.
     vouched: Option<Answer>,
+    /// Earlier echoes, each with the time of the roll call that it waits for. Later samples do not keep them waiting.
+    waiting: [Option<(Echo, Stamp)>; UNDER_WAY],
+}
+
+#[cold]
+#[inline(never)]
+fn read(clock: &dyn Fn() -> Duration) -> Stamp {
+    Stamp::at(clock())
 }
 
 impl Peer {
     /// Takes a sample at a trigger that began at `now`, and that `arrived` then or earlier. Returns whether the clock [has leapt](Lead::has_leapt).
-    #[inline]
+    #[inline(never)]
     pub fn hear(
         &mut self,
         code: Code,
         dial: Dial,
-        (arrived, now): (Option<Duration>, Duration),
-        clock: impl Fn() -> Duration,
+        (arrived, now): (Option<Stamp>, Stamp),
+        clock: &dyn Fn() -> Duration,
     ) -> bool {
-        let (now, clock) = (arrived.unwrap_or(now), || arrived.unwrap_or_else(&clock));
-        Echo::hear(&mut self.heard, code, dial.at(now), || dial.at(clock()));
-        let has_leapt = self.lead.has_leapt(code, now, clock);
+        let (now, clock) = (arrived.unwrap_or(now), || arrived.unwrap_or_else(|| read(clock)));
+        Echo::hear(&mut self.heard, code, dial.reading(now), || dial.reading(clock()));
+        let has_leapt = self.lead.has_leapt_at(code, now, clock);
         if self.lead.is_new() {
+            core::hint::cold_path();
             self.waiting.iter_mut().for_each(|it| _ = it.take_if(|it| Some(it.0) != self.heard));
         }
         has_leapt
@@ -51,8 +59,23 @@ impl Peer {
     }
 
     /// Takes up the best echo that the roll calls allow. Returns whether that is a new one.
-    #[inline]
+    #[inline(always)]
     pub fn believe(&mut self, calls: &mut RollCall) -> bool {
+        let is_explained = |unexplained| {
+            calls.answer.is_some_and(|answer| {
+                unexplained <= answer.made
+                    && self.vouched.is_some_and(|it| !answer.betters(it, unexplained))
+            })
+        };
+        if self.lead.unexplained.is_none_or(is_explained) {
+            return core::mem::replace(&mut self.echo, self.heard) != self.heard;
+        }
+        self.wait_for_calls(calls)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn wait_for_calls(&mut self, calls: &mut RollCall) -> bool {
         let (last, answered) = (self.echo, calls.answered());
         if let Some((answer, unexplained)) = calls.answer.zip(self.lead.unexplained)
             && self.vouched.is_none_or(|it| answer.betters(it, unexplained))
@@ -142,8 +165,14 @@ impl RollCall {
 
     /// Takes the length of each recorder's receipt. One recorder whose clock is known is enough. Returns whether
     /// two have answered, but none of those.
-    #[inline]
+    #[inline(always)]
     pub fn close(&mut self, receipts: [u64; SEATS], recorders: &[Peer; SEATS]) -> bool {
+        self.open.iter().any(Option::is_some) && self.close_open(receipts, recorders)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn close_open(&mut self, receipts: [u64; SEATS], recorders: &[Peer; SEATS]) -> bool {
         let last = self.answered();
         let answers = self.open.iter_mut().filter_map(|call| {
             let (entry, made) = (*call)?;

@@ -6,6 +6,9 @@ use super::echo::RECENT_MS;
 const KEPT: usize = 4;
 /// About the age of a reading in calm running.
 const USUAL_AGE_MS: i64 = 1_000;
+/// A younger reading counts as so old, if that adds no more than the little slips that drift brings.
+const RECENT_AGE_MS: i64 = 400;
+const LITTLE_MS: i64 = 3;
 /// The kept slips are not spent on older readings, for which the backlog gives a good bound.
 const OLD_MS: i64 = 3_000;
 /// The backlog falls by a millisecond in so many, which is faster than drift brings slips.
@@ -31,6 +34,7 @@ struct Slip {
 
 impl Slips {
     /// Another node may go on dating rows by an echo from before the freeze, but no further than [`RECENT_MS`].
+    #[inline(never)]
     pub(super) fn add(&mut self, ms: i64, Stamp(found): Stamp) {
         let last = self.kept[KEPT - 1].until;
         let until = last.max(found + RECENT_MS);
@@ -58,17 +62,72 @@ impl Slips {
     }
 
     /// For how long the clock may have stood still since `stamp`.
-    #[inline]
+    #[inline(never)]
     pub fn since(&self, Stamp(stamp): Stamp) -> i64 {
-        let kept = self.kept.iter().rev().take_while(|it| stamp <= it.until).map(|it| it.ms);
+        let kept = self.kept.iter().map(|it| if stamp <= it.until { it.ms } else { 0 });
         let leaked = self.kept[KEPT - 1].until.saturating_sub(stamp).max(0);
         kept.sum::<i64>().min(self.backlog.saturating_add(leaked) / LEAK)
     }
 
     /// The same, by several other clocks, each of which may have shown the same freezes.
-    #[inline]
+    #[inline(never)]
     pub fn most_since<'a>(all: impl IntoIterator<Item = &'a Self>, stamp: Stamp) -> i64 {
         all.into_iter().map(|it| it.since(stamp)).max().unwrap_or(0)
+    }
+}
+
+/// The slips of some clocks, as of one trigger. As a rule, all recent readings get one bound, which is worked out once.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Allowance<const N: usize> {
+    recent: Recent,
+    slips: [Slips; N],
+}
+
+/// A bound for all stamps from some time on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Recent {
+    from: Stamp,
+    ms: i64,
+}
+
+impl Recent {
+    /// It covers no stamp.
+    pub const NONE: Self = Self { from: Stamp(i64::MAX), ms: 0 };
+
+    /// `since` is [`Slips::since`], by one clock or several.
+    #[inline(always)]
+    pub fn new(now: Stamp, since: impl FnOnce(Stamp) -> i64) -> Self {
+        let from = now.earlier_by(RECENT_AGE_MS);
+        Some(Self { from, ms: since(from) }).filter(|it| it.ms <= LITTLE_MS).unwrap_or(Self::NONE)
+    }
+
+    #[inline(always)]
+    pub fn or(self, stamp: Stamp, since: impl FnOnce(Stamp) -> i64) -> i64 {
+        if stamp >= self.from {
+            return self.ms;
+        }
+        core::hint::cold_path();
+        since(stamp)
+    }
+}
+
+impl<const N: usize> Default for Allowance<N> {
+    fn default() -> Self {
+        Self::new(Recent::NONE, [Slips::default(); N])
+    }
+}
+
+impl<const N: usize> Allowance<N> {
+    #[inline(always)]
+    pub(crate) fn new(recent: Recent, slips: [Slips; N]) -> Self {
+        Self { recent, slips }
+    }
+
+    /// A time that is no later than `stamp`, whatever freezes there have been since.
+    #[inline(always)]
+    pub fn applied_to(&self, stamp: Stamp) -> Stamp {
+        stamp.earlier_by(self.recent.or(stamp, |it| Slips::most_since(&self.slips, it)))
     }
 }
 

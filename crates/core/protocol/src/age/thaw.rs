@@ -81,11 +81,21 @@ impl Lead {
     /// `clock` again before it believes a gain.
     #[inline]
     pub fn has_leapt(&mut self, code: Code, now: Duration, clock: impl Fn() -> Duration) -> bool {
+        self.has_leapt_at(code, Stamp::at(now), || Stamp::at(clock()))
+    }
+
+    #[inline(always)]
+    pub(super) fn has_leapt_at(
+        &mut self,
+        code: Code,
+        now: Stamp,
+        clock: impl Fn() -> Stamp,
+    ) -> bool {
         if core::mem::replace(&mut self.last, code) == code {
             return false;
         }
-        let is_gain = code.wrapping_sub(Stamp::at(now).0) > self.most;
-        let Stamp(own) = Stamp::at(if is_gain { clock() } else { now });
+        let is_gain = code.wrapping_sub(now.0) > self.most;
+        let Stamp(own) = if is_gain { clock() } else { now };
         let (ahead, drift) = (code.wrapping_sub(own), (own - self.at) / PARTING_MS);
         let gain = ahead.wrapping_sub(self.most);
         let earlier = if (-HORIZON_MS..LONGEST_MS).contains(&gain) { self.samples } else { 0 };

@@ -2,7 +2,7 @@
 //! buffer on the way had been emptied.
 
 use super::{Engine, Source};
-use crate::age::{Bridge, Stamp};
+use crate::age::Bridge;
 use crate::entry::Record;
 use crate::ring::Tick;
 use alloc::collections::BTreeMap;
@@ -46,7 +46,7 @@ impl Engine {
         {
             for &buffer in &self.makers {
                 if let Source::Stage(stage) = &mut self.sources[buffer] {
-                    stage.stamp_late(buffer, &self.stages, &mut self.rings, Stamp::at(self.now));
+                    stage.stamp_late(buffer, &self.stages, &mut self.rings, self.stamp);
                 }
             }
         }

@@ -2,20 +2,31 @@
 //!
 //! A tick names a row only while the run has one history. So a run of rows comes with the digest up
 //! to its end, and snapshots have each link's. A digest is a sum over rows, and a producer keeps it with each row.
+//!
+//! It keeps the row's bytes there too, so a row is encoded once, however many cells show it and however often.
+//!
+//! ```text
+//!   tick k      | sum, length, row | sum, length, row | ..      one slot for each choice of columns
+//!   tick k + 1  | sum, length, row | sum, length, row | ..
+//! ```
 
 use super::{Engine, Mirror, Source};
 use crate::ring::{Rings, Rows, Tick};
+use crate::rows::{longest_row, put_row};
 use alloc::boxed::Box;
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec;
 use alloc::vec::Vec;
-use machine::program::Program;
+use machine::program::{MAX_EXPORT_WIDTH, Program};
 use machine::{Span, Value};
-use port::bytes::{Put, Take};
-use port::cache::warm;
+use port::bytes::{Pen, Put, Take};
+use port::cache::{warm, warm_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What a snapshot takes for one digest, beside its tick.
 pub const DIGEST_BYTES: usize = size_of::<u64>();
+
+const _: () = assert!(longest_row(MAX_EXPORT_WIDTH) <= u8::MAX as usize);
 
 /// Of all rows below `end`, since the plan began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,14 +61,20 @@ impl RowDigest {
 pub struct Choices {
     choices: Box<[Choice]>,
     columns: Box<[u32]>,
+    slots: Box<[u8]>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Choice {
     pub buffer: u32,
     columns: Span,
-    /// Its number among the sums of its buffer's rows. Rows without values need none.
-    sum: u32,
+    /// Where its slot of the first line starts, the length of a line, and the number of the last line. There are more lines
+    /// than its buffer has rows, so the sum of the last row that was forgotten is still there. Rows without values have no slots.
+    start: u32,
+    stride: u32,
+    mask: u32,
+    /// Of a slot.
+    bytes: u32,
 }
 
 impl Choice {
@@ -66,10 +83,9 @@ impl Choice {
         self.columns.len()
     }
 
-    /// Of the rows below `end`, which is among those that its buffer keeps, or follows them.
     #[inline(always)]
-    pub fn sum(&self, rows: Rows, end: Tick) -> u64 {
-        rows.sum(end.wrapping_sub(1), self.sum)
+    fn place(&self, tick: Tick) -> usize {
+        (tick as u32 & self.mask) as usize * self.stride as usize + self.start as usize
     }
 }
 
@@ -79,19 +95,27 @@ impl Choices {
         let (mut choices, mut columns, mut summed) = (Vec::new(), Vec::new(), Vec::new());
         for (buffer, it) in (0..).zip(&program.buffers) {
             let mut all = BTreeSet::from_iter(it.exports.iter().map(|it| &it.columns[..]));
-            choices.extend(all.take(&[][..]).map(|_| Choice {
-                buffer,
-                columns: Span::default(),
-                sum: 0,
-            }));
-            let choice = |(sum, own): (u32, &[u32])| Choice {
+            choices.extend(all.take(&[][..]).map(|_| Choice { buffer, ..Choice::default() }));
+            let choice = |own: &[u32]| Choice {
                 buffer,
                 columns: Span::push(&mut columns, own.iter().copied()),
-                sum,
+                mask: (it.capacity + 1).next_power_of_two() - 1,
+                bytes: (DIGEST_BYTES + 1 + longest_row(own.len())) as u32,
+                ..Choice::default()
             };
-            summed.push(Span::push(&mut choices, (0..).zip(all).map(choice)));
+            summed.push(Span::push(&mut choices, all.into_iter().map(choice)));
         }
-        (Self { choices: choices.into(), columns: columns.into() }, summed)
+        let (mut tables, mut end) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        choices.iter_mut().for_each(|it| tables.entry(it.mask).or_default().push(it));
+        for (mask, table) in tables {
+            let (stride, mut start) = (table.iter().map(|it| it.bytes).sum(), end);
+            for choice in table {
+                (choice.start, choice.stride, start) = (start, stride, start + choice.bytes);
+            }
+            end += (mask + 1) * stride;
+        }
+        let slots = vec![0; end as usize + DIGEST_BYTES].into();
+        (Self { choices: choices.into(), columns: columns.into(), slots }, summed)
     }
 
     /// That of an export.
@@ -109,9 +133,25 @@ impl Choices {
     }
 
     #[inline]
-    pub fn warm(&self) {
-        warm(&self.choices);
+    pub fn warm(&self, rings: &Rings) {
         warm(&self.columns);
+        for choice in &self.choices {
+            let head = rings[choice.buffer as usize].head();
+            (0..2).for_each(|back| warm_at(&self.slots, choice.place(head.wrapping_sub(back))));
+        }
+    }
+
+    /// Of the rows below `end`, which is among those that its buffer keeps, or follows them.
+    #[inline(always)]
+    pub fn sum(&self, choice: &Choice, end: Tick) -> u64 {
+        let slot = &self.slots[choice.place(end.wrapping_sub(1))..];
+        u64::from_le_bytes(*slot.first_chunk().expect("a slot has a sum"))
+    }
+
+    /// A row's length and its bytes, and then others. A wide row may need the one before, unless that was forgotten when it was made.
+    #[inline(always)]
+    pub fn encoded(&self, choice: &Choice, tick: Tick) -> &[u8] {
+        &self.slots[choice.place(tick) + DIGEST_BYTES..]
     }
 
     #[inline(always)]
@@ -120,34 +160,38 @@ impl Choices {
         hash(tick, self.columns(choice).iter().map(|&column| row.get(column as usize)))
     }
 
-    /// For a buffer that has these choices, and has just got a row.
+    /// For a buffer that has these choices, and has got this row after all earlier ones.
     #[inline(never)]
-    pub(super) fn sum_last_row(&self, choices: Span, rings: &mut Rings) {
+    pub(super) fn add_row(&mut self, choices: Span, rows: Rows, tick: Tick) {
         for choice in choices.of(&self.choices) {
-            let rows = rings.rows(choice.buffer as usize);
-            let tick = rows.head() - 1;
-            let sum = choice.sum(rows, tick).wrapping_add(self.hash(choice, rows, tick));
-            rings.set_sum(choice.buffer as usize, (tick, choice.sum), sum);
+            let sum = self.sum(choice, tick).wrapping_add(self.hash(choice, rows, tick));
+            let slot = &mut self.slots[choice.place(tick)..][..choice.bytes as usize];
+            let ([digest @ .., length], bytes) =
+                slot.split_first_chunk_mut::<{ DIGEST_BYTES + 1 }>().expect("a slot has a sum");
+            let (mut out, columns) = (Pen { bytes, at: 0 }, choice.columns.of(&self.columns));
+            let before = || (tick > rows.tail()).then(|| rows.row(tick - 1));
+            put_row(&mut out, (columns.len(), |at| columns[at] as usize), rows.row(tick), before);
+            (*digest, *length) = (sum.to_le_bytes(), out.at as u8);
         }
     }
 
     /// For a snapshot: a buffer's digests up to its head.
-    pub(super) fn put(&self, choices: Span, out: &mut Vec<u8>, rings: &Rings) {
-        for choice in choices.of(&self.choices) {
-            let rows = rings.rows(choice.buffer as usize);
-            out.put_array(choice.sum(rows, rows.head()).to_le_bytes());
-        }
+    pub(super) fn put(&self, choices: Span, out: &mut Vec<u8>, head: Tick) {
+        choices
+            .of(&self.choices)
+            .iter()
+            .for_each(|it| out.put_array(self.sum(it, head).to_le_bytes()));
     }
 
-    pub(super) fn take(&self, choices: Span, bytes: &mut &[u8], rings: &mut Rings) -> Option<()> {
+    pub(super) fn take(&mut self, choices: Span, bytes: &mut &[u8], rows: Rows) -> Option<()> {
+        let kept = rows.tail()..rows.head();
         for choice in choices.of(&self.choices) {
-            let (buffer, mut sum) = (choice.buffer as usize, take_sum(bytes)?);
-            for tick in (rings[buffer].tail()..rings[buffer].head()).rev() {
-                rings.set_sum(buffer, (tick, choice.sum), sum);
-                sum = sum.wrapping_sub(self.hash(choice, rings.rows(buffer), tick));
-            }
-            rings.set_sum(buffer, (rings[buffer].tail() - 1, choice.sum), sum);
+            let hashes = kept.clone().map(|tick| self.hash(choice, rows, tick));
+            let sum = hashes.fold(take_sum(bytes)?, u64::wrapping_sub);
+            self.slots[choice.place(kept.start - 1)..][..DIGEST_BYTES]
+                .copy_from_slice(&sum.to_le_bytes());
         }
+        kept.for_each(|tick| self.add_row(choices, rows, tick));
         Some(())
     }
 }
@@ -180,11 +224,7 @@ impl Engine {
 
     /// The sum of a choice's rows below `end`, which is among the rows that its buffer keeps, or follows them.
     pub fn exported_sum(&self, choice: &Choice, end: Tick) -> u64 {
-        if choice.width() == 0 {
-            0
-        } else {
-            choice.sum(self.rings.rows(choice.buffer as usize), end)
-        }
+        if choice.width() == 0 { 0 } else { self.choices.sum(choice, end) }
     }
 
     /// Of all the rows that a mirror has had, in this boot or before the snapshot that it began from.

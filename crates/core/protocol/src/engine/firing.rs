@@ -12,13 +12,12 @@ const MAX_SWEEPS: usize = 256;
 const NO_ROW: (usize, Tick) = (0, Tick::MIN);
 const NEXT_TRIGGER: (usize, Tick) = (0, Tick::MAX);
 
-/// What, apart from its pace, keeps a sensor or stage from making its next row.
+/// What, apart from its pace and its reads, keeps a sensor or stage from making its next row.
 #[derive(Clone, Copy)]
 pub enum Obstacle {
     Plain(Wait),
     /// The buffer of a shadow's home.
     Differs(usize),
-    Row(usize, Tick),
     Window,
     /// The buffer of another output of its trunk.
     Tie(usize),
@@ -33,12 +32,11 @@ impl Engine {
             self.pass_on_late_stamps();
         }
         for sweep in 0..MAX_SWEEPS {
-            let mut fired = self.latch_scans(log);
+            let mut fired = self.may_scan(sweep == 0) && self.latch_scans(log);
             for maker in 0..self.makers.len() {
                 let buffer = self.makers[maker];
                 let (from, row) = self.flows[buffer].awaited;
                 if sweep == 0 || row < self.rings[from].head() {
-                    self.flows[buffer].awaited = NO_ROW;
                     fired |= self.run_buffer(buffer, log);
                 }
             }
@@ -50,44 +48,70 @@ impl Engine {
         true
     }
 
-    /// Makes as many rows of one buffer as it can, and logs its streams.
+    /// Makes as many rows of one buffer as it can, logs its streams, and notes what it then awaits.
     #[inline(always)]
     fn run_buffer(&mut self, buffer: usize, log: &mut Appender) -> bool {
-        let (mut moved, is_saved) = (false, !self.flows[buffer].streams.is_empty());
-        loop {
-            moved |= is_saved && self.log_streams(buffer, log);
-            let has_made = match &self.sources[buffer] {
-                Source::Sensor(sensor) => {
-                    let is_due = !sensor.is_scanned()
-                        && self.may_make_row(buffer, log)
-                        && !self.is_too_early(buffer);
-                    is_due.then(|| self.latch(buffer, log)).is_some()
+        let mut moved = self.flows[buffer].owes_streams && self.log_streams(buffer, log);
+        let (supplied, lacked) = match &self.sources[buffer] {
+            Source::Stage(stage) => stage.supply(&self.stages, &self.rings),
+            Source::Sensor(sensor) if !sensor.is_scanned() => (Tick::MAX, NO_ROW),
+            _ => (Tick::MIN, NEXT_TRIGGER),
+        };
+        self.flows[buffer].awaited = loop {
+            let tick = self.rings[buffer].head();
+            if tick >= supplied {
+                break lacked;
+            }
+            if !self.flows[buffer].may_fire(tick, &self.pacing) || self.rests(buffer) {
+                break NEXT_TRIGGER;
+            }
+            if !self.is_clear(buffer, log) {
+                break NO_ROW;
+            }
+            let has_made = match &mut self.sources[buffer] {
+                Source::Stage(stage) => {
+                    let has_made =
+                        stage.fire(buffer, &mut self.stages, &mut self.rings, self.stamp);
+                    if has_made && !self.flows[buffer].was_made(tick) {
+                        stage.cadence.iter_mut().for_each(|it| it.fire());
+                    }
+                    has_made.then(|| self.finish_row(buffer, tick)).is_some()
                 }
-                _ => !self.rests(buffer) && self.may_make_row(buffer, log) && self.fire(buffer),
+                _ => self.latch_alone(buffer, log),
             };
             if !has_made {
-                return moved;
+                break NO_ROW;
             }
             moved = true;
-        }
+            if self.flows[buffer].owes_streams {
+                self.log_streams(buffer, log);
+            }
+        };
+        moved
     }
 
-    #[inline(never)]
+    /// For a sensor.
+    #[inline(always)]
     pub(super) fn may_make_row(&mut self, buffer: usize, log: &Appender) -> bool {
-        let flow = &mut self.flows[buffer];
-        if !flow.may_fire(self.rings[buffer].head(), &self.pacing) {
-            if let Source::Stage(_) = self.sources[buffer] {
-                flow.awaited = NEXT_TRIGGER;
-            }
-            return false;
-        }
+        self.flows[buffer].may_fire(self.rings[buffer].head(), &self.pacing)
+            && self.is_clear(buffer, log)
+    }
+
+    /// Whether the next row meets no [`Obstacle`]. Call it before each row.
+    #[inline(never)]
+    fn is_clear(&mut self, buffer: usize, log: &Appender) -> bool {
         if self.rings[buffer].is_full() {
             self.forget_unneeded(buffer);
         }
-        let obstacle = self.obstacle(buffer, log);
-        self.flows[buffer].awaited =
-            if let Some(Obstacle::Row(from, row)) = obstacle { (from, row) } else { NO_ROW };
-        obstacle.is_none()
+        let is_closed = self.look_at_windows(buffer);
+        self.own_obstacle(buffer, log).is_none() && self.lack_of_room(buffer, is_closed).is_none()
+    }
+
+    /// Latches a sensor, unless it belongs to a scan or had better wait.
+    #[inline(never)]
+    fn latch_alone(&mut self, buffer: usize, log: &mut Appender) -> bool {
+        let is_due = !self.sensor(buffer).0.is_scanned() && !self.is_too_early(buffer);
+        is_due.then(|| self.latch(buffer, log)).is_some()
     }
 
     /// Makes a sensor's next row.
@@ -104,78 +128,62 @@ impl Engine {
         let lag_ms = sensor.lag_ms.filter(|_| sensor.backlog.is_empty()).unwrap_or(0);
         let stamps = Stamps::lagging(read_at.map_or(Stamp::UNKNOWN, Stamp::at), lag_ms);
         let is_level = self.flows[buffer].keeps_level && sensor.backlog.is_empty();
-        let youngest = if is_level { Stamp::at(self.now) } else { Stamp::UNKNOWN };
+        let youngest = if is_level { self.stamp } else { Stamp::UNKNOWN };
         let value = sensor.latch((head, stamps.oldest), command, log);
         self.rings
             .push_labelled(buffer, Label { stamps, youngest, needs: sensor.needs() })
             .set(0, value);
+        self.flows[buffer].awaited = NO_ROW;
         self.finish_row(buffer, head);
-    }
-
-    /// Makes a stage's next row. Returns false if a shadow has been found to differ from its home.
-    #[inline(always)]
-    fn fire(&mut self, buffer: usize) -> bool {
-        let head = self.rings[buffer].head();
-        let Source::Stage(stage) = &mut self.sources[buffer] else {
-            unreachable!("it is a stage's")
-        };
-        if !stage.fire(buffer, &mut self.stages, &mut self.rings, Stamp::at(self.now)) {
-            return false;
-        }
-        let is_new = !self.flows[buffer].was_made(head);
-        stage.cadence.iter_mut().filter(|_| is_new).for_each(|it| it.fire());
-        self.finish_row(buffer, head);
-        true
     }
 
     #[inline(never)]
     fn finish_row(&mut self, buffer: usize, row: Tick) {
         assert!(!self.is_held(row), "nothing fires at or past the limit");
         self.sum_last_row(buffer);
-        self.spend(buffer, row);
+        self.flows[buffer].spend(row, &self.pacing);
     }
 
     #[inline(always)]
     pub(super) fn sum_last_row(&mut self, buffer: usize) {
-        self.choices.sum_last_row(self.flows[buffer].choices, &mut self.rings);
+        let (choices, rows) = (self.flows[buffer].choices, self.rings.rows(buffer));
+        if !choices.is_empty() {
+            self.choices.add_row(choices, rows, rows.head() - 1);
+        }
     }
 
+    /// One that has nothing to do with its consumers.
     #[inline(always)]
-    fn obstacle(&self, buffer: usize, log: &Appender) -> Option<Obstacle> {
-        let tick = self.rings[buffer].head();
-        if self.is_held(tick) {
+    fn own_obstacle(&self, buffer: usize, log: &Appender) -> Option<Obstacle> {
+        let rows = self.rings.rows(buffer);
+        if self.is_held(rows.head()) {
             return Some(Obstacle::Plain(Wait::Done));
         }
-        let missing = match &self.sources[buffer] {
+        match &self.sources[buffer] {
             Source::Sensor(sensor) => {
-                sensor.obstacle(tick, self.flows[buffer].was_made(tick), log).map(Obstacle::Plain)
+                let was_used = self.flows[buffer].was_made(rows.head());
+                sensor.obstacle(rows.head(), was_used, log).map(Obstacle::Plain)
             }
-            Source::Stage(stage) => match stage.differs_from() {
-                Some(home) => Some(Obstacle::Differs(home)),
-                None if stage.compares_uncommitted(
-                    self.rings.rows(buffer),
-                    &self.stages,
-                    log.committed(),
-                ) =>
-                {
-                    Some(Obstacle::Plain(Wait::Log))
-                }
-                None => stage
-                    .missing(tick, &self.stages, &self.rings)
-                    .map(|it| Obstacle::Row(it.0, it.1)),
-            },
+            Source::Stage(stage) => stage.differs_from().map(Obstacle::Differs).or_else(|| {
+                let waits = stage.compares_uncommitted(rows, &self.stages, log.committed());
+                waits.then_some(Obstacle::Plain(Wait::Log))
+            }),
             Source::Mirror(_) => None,
-        };
-        missing.or_else(|| self.lack_of_room(buffer))
+        }
     }
 
-    /// The same, as observers are told it.
+    /// What observers are told that a sensor or stage waits for, apart from its pace.
     #[inline(never)]
     pub(super) fn wait(&self, buffer: usize, log: &Appender) -> Option<Wait> {
-        Some(match self.obstacle(buffer, log)? {
+        let (own, tick) = (self.own_obstacle(buffer, log), self.rings[buffer].head());
+        if let (None, Source::Stage(stage)) = (own, &self.sources[buffer])
+            && let Some((from, row)) = stage.missing(tick, &self.stages, &self.rings)
+        {
+            return Some(self.wait_for(from, row));
+        }
+        Some(match own.or_else(|| self.lack_of_room(buffer, self.is_closed(buffer)))? {
             Obstacle::Plain(wait) => wait,
             Obstacle::Differs(home) => Wait::Differs(self.origin(home)),
-            Obstacle::Row(from, row) => self.wait_for(from, row),
             Obstacle::Window => Wait::Room(self.limit(buffer)?.1),
             Obstacle::Tie(other) => Wait::Room(self.local(other)),
             Obstacle::Full => self.oldest_needed(buffer).1,

@@ -20,7 +20,13 @@ pub struct Flow {
     pub choices: Span,
     /// What its mirrors ask of it, all together.
     pub remote: Demands,
-    /// For a stage, a buffer and a row without which it can do nothing more in this trigger.
+    /// No local reader's window ends before this row.
+    pub local_limit: Tick,
+    /// Whether its next row was outside a window, when it was last found clear to make that.
+    pub is_closed: bool,
+    /// Whether it may have rows that its streams have yet to log.
+    pub owes_streams: bool,
+    /// A buffer and a row without which it can do nothing more in this trigger.
     pub awaited: (usize, Tick),
     /// Rows that a shadow keeps, to compare with its home's.
     pub tether: u32,
@@ -64,8 +70,12 @@ impl Default for Demands {
 
 impl Flow {
     /// The caller sets the spans.
-    pub fn new(buffer: &program::Buffer, is_saved: bool) -> Self {
-        let mut flow = Self { ride: Ride::new(buffer.ride), ..Self::default() };
+    pub fn new(buffer: &program::Buffer, is_saved: bool, pacing: &Pacing) -> Self {
+        let mut flow = Self {
+            ride: Ride::new(buffer.ride, pacing),
+            owes_streams: is_saved,
+            ..Self::default()
+        };
         flow.keeps_level = !buffer.source.follows().is_empty();
         if let program::Source::Stage(stage) = &buffer.source {
             let tethers = stage.reads.iter().filter(|read| !read.compares.is_empty());
@@ -79,19 +89,23 @@ impl Flow {
     #[inline]
     pub fn earn(&mut self, triggers: u32, pacing: &Pacing) -> u32 {
         self.has_fired = false;
-        self.ride.wait(triggers, pacing);
+        self.ride.wait(triggers);
         let triggers = self.inherited.take().unwrap_or(triggers);
         self.bucket.earn(triggers, pacing);
         triggers
     }
 
+    #[inline(always)]
     pub fn may_fire(&self, tick: Tick, pacing: &Pacing) -> bool {
         self.was_made(tick) || self.is_unpaced || self.bucket.has_a_tick(pacing)
     }
 
+    /// Pays for a row that has been made.
+    #[inline(always)]
     pub fn spend(&mut self, tick: Tick, pacing: &Pacing) {
         assert!(self.may_fire(tick, pacing), "a new row costs a tick's tokens");
-        self.has_fired = true;
+        self.ride.make_row(self.is_closed, pacing);
+        (self.has_fired, self.owes_streams) = (true, !self.streams.is_empty());
         if !self.was_made(tick) {
             self.bucket.spend(pacing);
         } else if tick >= self.logged_to {
@@ -129,8 +143,8 @@ impl Flow {
     }
 
     #[inline]
-    pub fn rides_to(&self, row: Tick, pacing: &Pacing) -> bool {
-        self.ride.is_ready(pacing) && row - Tick::from(self.ride.lead) < self.due
+    pub fn rides_to(&self, row: Tick) -> bool {
+        self.ride.is_ready() && row - Tick::from(self.ride.lead) < self.due
     }
 
     #[inline]

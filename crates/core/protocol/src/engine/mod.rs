@@ -41,7 +41,7 @@ pub use scan::Scanned;
 pub use stream::Saved;
 pub use surplus::Spare;
 
-use crate::age::{Slips, Stamp};
+use crate::age::{Allowance, Stamp};
 use crate::appender::Appender;
 use crate::commit_time::CommitTime;
 use crate::ring::{Ring, Rings, Tick};
@@ -79,10 +79,11 @@ pub struct Engine {
     barred: alloc::boxed::Box<crate::Barred>,
     /// When this trigger began.
     now: Duration,
+    stamp: Stamp,
     /// A reading from before this time may have waited through a freeze of the clock.
     thawed: Duration,
     /// By the recorders' clocks. It adds these to the ages of its outputs.
-    pub slips: [Slips; quorum::SEATS],
+    pub slips: Allowance<{ quorum::SEATS }>,
     /// The timer's count of triggers at this one. None before the first.
     count: Option<u64>,
     rings: Rings,
@@ -153,7 +154,7 @@ impl Engine {
             (each_stage.into_iter(), Vec::new(), Vec::new());
         let lists = Reader::of_each_buffer(program, &consumers).into_iter().zip(saved).zip(&summed);
         for (buffer, ((own, saved), &choices)) in program.buffers.iter().zip(lists) {
-            let mut flow = Flow::new(buffer, !saved.is_empty());
+            let mut flow = Flow::new(buffer, !saved.is_empty(), &program.pacing);
             flow.exports = Span::push(&mut exports, buffer.exports.iter().map(Export::new));
             (flow.readers, flow.choices) = (Span::push(&mut readers, own), choices);
             flow.streams = Span::push(&mut stream_numbers, saved);
@@ -176,7 +177,6 @@ impl Engine {
             });
             flows.push(flow);
         }
-        let shapes = program.buffers.iter().zip(&summed);
         let makes = |&buffer: &usize| !matches!(sources[buffer], Source::Mirror(_));
         Self {
             controller,
@@ -185,10 +185,11 @@ impl Engine {
             barred: Default::default(),
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
             now: Duration::ZERO,
+            stamp: Stamp::at(Duration::ZERO),
             thawed: Duration::ZERO,
             slips: Default::default(),
             count: None,
-            rings: Rings::new(shapes.map(|(it, sums)| [it.width, sums.len() as u32, it.capacity])),
+            rings: Rings::new(program.buffers.iter().map(|it| [it.width, it.capacity])),
             flows,
             readers: readers.into(),
             exports: exports.into(),
@@ -235,7 +236,7 @@ impl Engine {
         warm(&self.readers);
         warm(&self.exports);
         self.stages.warm();
-        self.choices.warm();
+        self.choices.warm(&self.rings);
         self.scans.warm();
         for &buffer in &self.makers {
             warm(from_ref(&self.flows[buffer]));
@@ -259,12 +260,13 @@ impl Engine {
     #[inline(never)]
     pub fn begin_trigger(&mut self, log: &Appender, count: u64, now: Duration) {
         self.commands.begin_trigger(log, core::mem::replace(&mut self.now, now));
+        self.stamp = Stamp::at(now);
         let triggers = self.count.replace(count).map_or(1, |last| count.saturating_sub(last));
         let tokens = triggers.try_into().unwrap_or(u32::MAX);
         let Pacing { commit, slowest_commit, triggers_per_tick, .. } = self.pacing;
         self.commit_time.observe(log.committed(), log.next_index(), &self.pacing);
         let excess = self.commit_time.excess().min(slowest_commit - commit);
-        self.stretch = excess.div_ceil(triggers_per_tick).into();
+        self.stretch = if excess == 0 { 0 } else { excess.div_ceil(triggers_per_tick).into() };
         self.drain_surplus();
         self.keep_level();
         self.hold_trunks();

@@ -18,43 +18,53 @@ pub struct Ride {
     steps: u32,
     /// The time since the last row was due, in the units of [`Pacing::tick_time`].
     waited: u64,
+    /// What the next row past the window takes.
+    row_time: u64,
 }
 
 impl Ride {
-    pub fn new(lead: u32) -> Self {
-        Self { lead, ..Self::default() }
+    pub fn new(lead: u32, pacing: &Pacing) -> Self {
+        let mut ride = Self { lead, ..Self::default() };
+        if lead > 0 {
+            ride.take_step(0, pacing);
+        }
+        ride
     }
 
     /// No time is saved up, so a ride has no bursts.
-    #[inline]
-    pub fn wait(&mut self, triggers: u32, pacing: &Pacing) {
-        if self.lead > 0 {
-            let trigger = u64::from(Pacing::TRIGGER_TIME);
-            let most = self.row_time(pacing) + trigger - 1;
-            self.waited = most.min(self.waited + u64::from(triggers) * trigger);
-        }
+    #[inline(always)]
+    pub fn wait(&mut self, triggers: u32) {
+        let trigger = u64::from(Pacing::TRIGGER_TIME);
+        let most = self.row_time + trigger - 1;
+        self.waited = most.min(self.waited + u64::from(triggers) * trigger);
     }
 
-    #[inline]
-    pub fn is_ready(&self, pacing: &Pacing) -> bool {
-        self.lead > 0 && self.waited >= self.row_time(pacing)
+    #[inline(always)]
+    pub fn is_ready(&self) -> bool {
+        self.lead > 0 && self.waited >= self.row_time
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn make_row(&mut self, is_past_window: bool, pacing: &Pacing) {
-        (self.waited, self.steps) = match self.steps {
-            _ if is_past_window => (self.waited - self.row_time(pacing), self.steps + 1),
-            0 => (0, 0),
-            steps => (self.waited.saturating_sub(pacing.tick_time.into()), steps - 1),
-        };
+        if is_past_window {
+            self.waited -= self.row_time;
+            self.take_step(self.steps + 1, pacing);
+        } else if self.steps > 0 {
+            self.waited = self.waited.saturating_sub(pacing.tick_time.into());
+            self.take_step(self.steps - 1, pacing);
+        } else {
+            self.waited = 0;
+        }
     }
 
     /// The time doubles in three quarters of the lead's square. A lead of 8 is then repaid in 28
     /// ticks, and one of 64 so gently that its stream keeps four fifths of its rate.
+    #[cold]
     #[inline(never)]
-    fn row_time(&self, pacing: &Pacing) -> u64 {
+    fn take_step(&mut self, steps: u32, pacing: &Pacing) {
         let tick = u64::from(pacing.tick_time);
         let doubles_after = (3 * u64::from(self.lead).pow(2)).div_ceil(4);
-        tick + tick / 32 + tick * u64::from(self.steps) / doubles_after
+        (self.steps, self.row_time) =
+            (steps, tick + tick / 32 + tick * u64::from(steps) / doubles_after);
     }
 }

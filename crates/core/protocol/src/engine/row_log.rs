@@ -18,9 +18,10 @@ use crate::entry::Record;
 use crate::ring::{Rings, Tick};
 use crate::rows::{longest_row, put_row, take_row};
 use alloc::boxed::Box;
+use alloc::vec;
 use alloc::vec::Vec;
 use machine::program::{self, Program};
-use port::bytes::{MAX_VARINT, Put, Take};
+use port::bytes::{MAX_VARINT, Pen, Put, Take};
 
 /// A batch holds this many ticks, so that the log catches up with a stage that has made up time.
 const TICKS_PER_BATCH: usize = 2;
@@ -28,41 +29,39 @@ const LONGEST_DATE: usize = 4 * MAX_VARINT;
 /// The most that the dates of a snapshot's rows take. The oldest rows go without.
 const SNAPSHOT_DATES: usize = 4 * Appender::MAX_PIECE;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct RowLog {
     /// Each stage that exports, and its first row that this boot has not logged.
     stages: Box<[(usize, Tick)]>,
-    batch: Batch,
+    bytes: Box<[u8]>,
 }
 
-#[derive(Clone, Debug, Default)]
-struct Batch {
-    bytes: Vec<u8>,
+struct Batch<'a> {
+    out: Pen<'a>,
     /// Of the last item.
     tick: Tick,
     time: Code,
 }
 
-impl Batch {
-    #[inline]
-    fn begin(&mut self, log: &mut Appender) {
-        self.bytes.clear();
-        (self.tick, self.time) = (0, log.date_inputs());
+impl<'a> Batch<'a> {
+    #[inline(always)]
+    fn begin(bytes: &'a mut [u8], log: &mut Appender) -> Self {
+        Self { out: Pen { bytes, at: 0 }, tick: 0, time: log.date_inputs() }
     }
 
-    #[inline]
+    #[inline(always)]
     fn put_head(&mut self, kind: usize, tick: Tick) {
-        self.bytes.put(kind);
-        self.bytes.put(tick - core::mem::replace(&mut self.tick, tick));
+        self.out.put(kind);
+        self.out.put(tick.wrapping_sub(core::mem::replace(&mut self.tick, tick)));
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn put_date(&mut self, rings: &Rings, (buffer, tick): (usize, Tick), log: &Appender) {
         let Stamps { same_tick, oldest } = rings.stamps(buffer, tick);
         if let Some(time) = log.ages.code(same_tick) {
             self.put_head(rings.len() + buffer, tick);
-            self.bytes.put(time - core::mem::replace(&mut self.time, time));
-            self.bytes.put(log.ages.code(oldest).map_or(0, |oldest| (time - oldest) as u64 + 1));
+            self.out.put(time - core::mem::replace(&mut self.time, time));
+            self.out.put(log.ages.code(oldest).map_or(0, |oldest| (time - oldest) as u64 + 1));
         }
     }
 }
@@ -82,32 +81,25 @@ impl RowLog {
         let stages = exporting_stages(program).map(|(at, _)| (at, engine.rings[at].head()));
         let stages: Box<[_]> = stages.collect();
         let room = Self::tick_bytes(program) + stages.len() * (MAX_VARINT + LONGEST_DATE);
-        let bytes = Vec::with_capacity(SNAPSHOT_DATES.max(TICKS_PER_BATCH * room));
-        Self { stages, batch: Batch { bytes, ..Batch::default() } }
+        Self { stages, bytes: vec![0; SNAPSHOT_DATES.max(TICKS_PER_BATCH * room)].into() }
     }
 
     /// Ends the trigger's entry with the rows that are new.
     #[inline(never)]
     pub fn append(&mut self, engine: &Engine, log: &mut Appender) {
-        let rings = &engine.rings;
-        self.batch.begin(log);
+        let mut batch = Batch::begin(&mut self.bytes, log);
         for (buffer, next) in &mut self.stages {
-            let ring = &rings[*buffer];
-            *next = ring.tail().max(*next);
-            for tick in (*next..ring.head()).take(TICKS_PER_BATCH) {
-                self.batch.put_head(*buffer, tick);
-                let before = || (tick > ring.tail()).then(|| rings.row(*buffer, tick - 1));
-                put_row(
-                    &mut self.batch.bytes,
-                    (ring.width(), |at| at),
-                    rings.row(*buffer, tick),
-                    before,
-                );
-                self.batch.put_date(rings, (*buffer, tick), log);
-                *next += 1;
+            let rows = engine.rings.rows(*buffer);
+            let first = rows.tail().max(*next);
+            *next = rows.head().min(first + TICKS_PER_BATCH as Tick).max(first);
+            for tick in first..*next {
+                batch.put_head(*buffer, tick);
+                let before = || (tick > rows.tail()).then(|| rows.row(tick - 1));
+                put_row(&mut batch.out, (rows.width(), |at| at), rows.row(tick), before);
+                batch.put_date(&engine.rings, (*buffer, tick), log);
             }
         }
-        log.rows(&self.batch.bytes);
+        log.rows(batch.out.written());
     }
 
     /// For a snapshot that has just begun. A restart reads nothing from before that.
@@ -117,16 +109,16 @@ impl RowLog {
             return;
         }
         log.repeat_echoes();
-        self.batch.begin(log);
+        let mut batch = Batch::begin(&mut self.bytes, log);
         for back in 1..=DATED_ROWS {
             for &buffer in &engine.makers {
-                let (ring, room) = (&engine.rings[buffer], SNAPSHOT_DATES - self.batch.bytes.len());
+                let (ring, room) = (&engine.rings[buffer], SNAPSHOT_DATES - batch.out.at);
                 if (back == 1 || ring.head() - back >= ring.tail()) && room >= LONGEST_DATE {
-                    self.batch.put_date(&engine.rings, (buffer, ring.head() - back), log);
+                    batch.put_date(&engine.rings, (buffer, ring.head() - back), log);
                 }
             }
         }
-        log.rows(&self.batch.bytes);
+        log.rows(batch.out.written());
         log.flush();
     }
 }

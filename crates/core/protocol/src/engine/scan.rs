@@ -62,6 +62,9 @@ struct Scan {
     trunk: Option<Trunk>,
 }
 
+/// So few readings fit an entry whatever their values.
+const SMALL_COHORT: usize = 16;
+
 /// That of the inputs which are of no scan.
 const DRIVERLESS: Scan = Scan { seat: NO_SEAT, trunk: None };
 
@@ -81,12 +84,19 @@ impl Engine {
         };
     }
 
+    /// Whether it is worth trying to latch them. A trigger's first try also notes what each waits for.
+    #[inline(always)]
+    pub(super) fn may_scan(&self, is_first_try: bool) -> bool {
+        let has_time = |it: &Member| {
+            let buffer = it.input.buffer;
+            is_first_try || self.flows[buffer].may_fire(self.rings[buffer].head(), &self.pacing)
+        };
+        self.scans.members.iter().any(has_time)
+    }
+
     /// Latches one tick of each driver's inputs, where it can. Returns whether it did.
     #[inline(never)]
     pub(super) fn latch_scans(&mut self, log: &mut Appender) -> bool {
-        if self.scans.members.is_empty() {
-            return false;
-        }
         let mut scans = core::mem::take(&mut self.scans);
         scans.present.clear();
         for Member { input, place, .. } in &mut scans.members {
@@ -113,6 +123,7 @@ impl Engine {
 
     /// Inputs that no driver has are of no scan. Each waits only for the rest of its record or array, and its flag.
     #[cold]
+    #[inline(never)]
     fn latch_driverless(&mut self, scans: &mut Scans, log: &mut Appender) -> bool {
         scans.cohort.clear();
         for variable in scans.members.chunk_by(|_, next| next.input.continues) {
@@ -228,12 +239,15 @@ impl Engine {
     /// and otherwise each record or array does.
     #[inline(never)]
     fn latch_cohort(&mut self, cohort: &mut [Member], log: &mut Appender) -> bool {
+        let is_small = cohort.len() <= SMALL_COHORT;
         for Member { input, bytes, .. } in &mut *cohort {
             let (sensor, ring) = self.sensor(input.buffer);
             // A sensor that is still replaying joins in when it has caught up.
-            let reading = sensor.reading(ring.head()).filter(|_| sensor.backlog.is_empty());
-            let Some(reading) = reading else { return false };
-            *bytes = crate::entry::input_bytes(reading.bits);
+            if !sensor.backlog.is_empty() {
+                return false;
+            }
+            let reading = (!is_small).then(|| sensor.reading(ring.head())).flatten();
+            *bytes = crate::entry::input_bytes(reading.map_or(i64::MAX as u64, |it| it.bits));
         }
         let bytes = |members: &[Member]| members.iter().map(|it| it.bytes).sum();
         if !log.has_room_for(bytes(cohort)) {

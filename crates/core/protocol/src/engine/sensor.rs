@@ -151,10 +151,11 @@ impl Sensor {
 
     /// A time no later than the reading that the latch of `tick` takes, if one is known.
     pub(super) fn read_at(&mut self, tick: Tick, now: Duration) -> Option<Duration> {
-        if let Some((_, offered_at)) = self.pulse {
-            return offered_at;
-        }
         if !self.backlog.is_empty() {
+            core::hint::cold_path();
+            if let Some((_, offered_at)) = self.pulse {
+                return offered_at;
+            }
             return self.dates.pop_front_if(|it| it.0 == tick)?.1.time();
         }
         let offered_at = self.offered_at.filter(|_| self.substitute.is_none());
@@ -194,8 +195,9 @@ impl Sensor {
         if let Some(command) = command {
             return self.latch_command((tick as u64, read), &command, log);
         }
-        self.pending.extend(self.pulse.take().map(|it| it.0).filter(|&it| it >= log.committed()));
-        let bits = self.backlog.pop_front().unwrap_or_else(|| {
+        let bits = if !self.backlog.is_empty() {
+            self.take_logged(log.committed())
+        } else {
             let Reading { bits, is_substitute } = self.reading(tick).expect("there is no obstacle");
             let tick = tick as u64;
             let entry = log.input(
@@ -212,12 +214,20 @@ impl Sensor {
                 self.held = bits;
             }
             bits
-        });
+        };
         Value::defined(bits)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn take_logged(&mut self, committed: u64) -> u64 {
+        self.pending.extend(self.pulse.take().map(|it| it.0).filter(|&it| it >= committed));
+        self.backlog.pop_front().expect("it has a backlog")
     }
 
     /// A pulse's end goes into the same entry, so no log ends with a pulse as its input's last value.
     #[cold]
+    #[inline(never)]
     fn latch_command(
         &mut self,
         (tick, read): (u64, Stamp),

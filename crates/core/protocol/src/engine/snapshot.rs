@@ -55,7 +55,7 @@ impl Engine {
                     sensor.sets.put(out);
                 }
             }
-            self.choices.put(self.flows[buffer].choices, out, &self.rings);
+            self.choices.put(self.flows[buffer].choices, out, ring.head());
         }
         for stream in &self.streams {
             out.put(stream.next);
@@ -107,7 +107,7 @@ impl Engine {
                     sensor.sets = LastTwo::take(bytes)?;
                 }
             }
-            self.choices.take(self.flows[buffer].choices, bytes, &mut self.rings)?;
+            self.choices.take(self.flows[buffer].choices, bytes, self.rings.rows(buffer))?;
         }
         for stream in &mut self.streams {
             stream.next = bytes.number()?;

@@ -143,6 +143,18 @@ impl Stage {
         Some((read.buffer as usize, tick.wrapping_sub(read.delay.into())))
     }
 
+    /// The first tick for which it lacks a row, with that row's buffer and tick.
+    #[inline(always)]
+    pub fn supply(&self, all: &Stages, rings: &Rings) -> (Tick, (usize, Tick)) {
+        let (mut end, mut lacked) = (Tick::MAX, 0);
+        for read in self.reads.of(&all.reads) {
+            if read.end(rings) < end {
+                (end, lacked) = (read.end(rings), read.buffer as usize);
+            }
+        }
+        (end, (lacked, rings[lacked].head()))
+    }
+
     /// Whether it lacks a neighbour's row for `tick`.
     #[inline(never)]
     pub fn lacks_mirror_row(&self, tick: Tick, all: &Stages, rings: &Rings) -> bool {
@@ -181,25 +193,23 @@ impl Stage {
             }
         }
         let (mut register, mut stamps) = (all.tape.begin(&self.routine), Stamps::of(now));
-        let mut youngest = Stamp::UNKNOWN;
-        let mut columns = self.columns.of(&all.columns);
+        let (mut youngest, mut youngest_before) = (Stamp::UNKNOWN, Stamp::UNKNOWN);
+        let (mut columns, mut needs) = (self.columns.of(&all.columns), self.needs);
         let reads = self.reads.of(&all.reads);
         for (index, read) in reads.iter().enumerate() {
             let columns =
                 columns.split_off(..read.loads as usize).expect("each read has its columns");
-            let row = tick - Tick::from(read.delay);
+            let row = tick.wrapping_sub(read.delay.into());
             if row < self.first {
-                let initial = self.initial(&all.initial, &reads[..=index], tick);
-                (register..).zip(initial).for_each(|(register, &it)| all.tape.load(register, it));
+                self.load_initial((&mut all.tape, register), &all.initial, &reads[..=index], tick);
                 // An earlier plan made that row, from readings of any age.
                 if read.delay == 1 && row >= 0 && !columns.is_empty() {
                     stamps.include_previous(Stamp::UNKNOWN);
                 }
             } else {
                 // Even a row that is only waited for counts: a restart takes it to have been made.
-                let rows = rings.rows(read.buffer as usize);
-                let (label, values) = (rows.label(row), rows.row(row));
-                self.needs = self.needs.max(label.needs);
+                let (label, values) = rings.rows(read.buffer as usize).labelled(row);
+                needs = needs.max(label.needs);
                 match read.delay {
                     _ if columns.is_empty() => {}
                     0 => {
@@ -208,16 +218,15 @@ impl Stage {
                     }
                     1 => {
                         stamps.include_previous(label.stamps.same_tick);
-                        youngest = youngest.max(label.youngest.later_by(PRE_MS));
+                        youngest_before = youngest_before.max(label.youngest);
                     }
                     _ => {}
                 }
-                for (at, &column) in columns.iter().enumerate() {
-                    all.tape.load(register.wrapping_add(at), values.get(column as usize));
-                }
+                all.tape.load_columns(register, values, columns);
             }
-            register += columns.len();
+            register = register.wrapping_add(columns.len());
         }
+        (self.needs, youngest) = (needs, youngest.max(youngest_before.later_by(PRE_MS)));
         if let Some(previous) = &mut self.previous {
             let previous = core::mem::replace(previous, stamps.same_tick);
             stamps.include_previous(if tick > 0 { previous } else { now });
@@ -253,12 +262,21 @@ impl Stage {
         self.previous = self.previous.map(|it| it.max(rings.stamps(own, head - 1).same_tick));
     }
 
-    /// What the last of these reads loads at `tick`, before its delay has passed.
+    /// Loads what the last of these reads has at `tick`, before its delay has passed.
     #[cold]
-    fn initial<'a>(&self, all: &'a [Value], reads: &[Read], tick: Tick) -> &'a [Value] {
+    #[inline(never)]
+    fn load_initial(
+        &self,
+        (tape, first): (&mut Tape, usize),
+        all: &[Value],
+        reads: &[Read],
+        tick: Tick,
+    ) {
         let (read, before) = reads.split_last().expect("there is a read");
         let before = before.iter().map(|it| it.delay as usize * it.loads as usize).sum::<usize>();
         let loads = read.loads as usize;
-        &self.initial.of(all)[before + (tick - self.first) as usize * loads..][..loads]
+        let values =
+            &self.initial.of(all)[before + (tick - self.first) as usize * loads..][..loads];
+        (first..).zip(values).for_each(|(register, &value)| tape.load(register, value));
     }
 }

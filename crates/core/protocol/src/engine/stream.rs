@@ -1,13 +1,13 @@
 //! Output streams: each row goes to the log once, and is compared if it is made again.
 
 use super::Engine;
-use crate::age::{Slips, Stamp};
+use crate::age::{Allowance, Stamp};
 use crate::appender::Appender;
 use crate::entry::{Record, StopCause};
 use crate::ring::Tick;
 use alloc::collections::VecDeque;
 use core::time::Duration;
-use machine::program;
+use machine::{Value, program};
 use port::bytes::MAX_VARINT;
 
 /// The most values of a stream that wait for their commit to be shown to drivers. Any more are late.
@@ -36,8 +36,8 @@ pub struct Stream {
     pub stopped: Option<StopCause>,
     /// An earlier plan made its rows below this. That one's stages may have read fewer inputs for them.
     pub given: Tick,
-    /// The values that drivers have not been given as committed, each with how many entries it needs.
-    uncommitted: VecDeque<(u64, Saved)>,
+    /// The values that drivers have not been given as committed.
+    uncommitted: VecDeque<Unsaved>,
     has_drivers: bool,
     /// If a link carries it: its last values before `next`.
     pub recent: Option<VecDeque<u64>>,
@@ -59,9 +59,9 @@ impl Stream {
     }
 
     #[inline]
-    fn keep_for_drivers(&mut self, needs: u64, saved: Saved) {
+    fn keep_for_drivers(&mut self, value: Unsaved) {
         if self.uncommitted.len() < MAX_UNCOMMITTED {
-            self.uncommitted.push_back((needs, saved));
+            self.uncommitted.push_back(value);
         }
     }
 
@@ -72,7 +72,7 @@ impl Stream {
     }
 
     pub fn forget_ages(&mut self) {
-        self.uncommitted.iter_mut().for_each(|(_, saved)| saved.born = None);
+        self.uncommitted.iter_mut().for_each(|it| it.born = Stamp::UNKNOWN);
     }
 
     /// The first row that the stream still needs.
@@ -86,11 +86,27 @@ impl Stream {
     }
 }
 
-impl Saved {
-    #[inline]
-    fn slipped(self, slips: &[Slips]) -> Self {
-        let born = self.born.map_or(Stamp::UNKNOWN, Stamp::at);
-        Self { born: born.earlier_by(Slips::most_since(slips, born)).time(), ..self }
+/// A value that waits for its commit.
+#[derive(Clone, Copy, Debug)]
+struct Unsaved {
+    /// How many entries of the log it needs.
+    needs: u64,
+    tick: u64,
+    bits: u64,
+    born: Stamp,
+    lag_ms: u16,
+}
+
+impl Unsaved {
+    /// One that an earlier boot has logged.
+    fn logged(tick: u64, bits: u64) -> Self {
+        Self { needs: 0, tick, bits, born: Stamp::UNKNOWN, lag_ms: 0 }
+    }
+
+    #[inline(always)]
+    fn slipped(&self, slips: &Allowance<{ quorum::SEATS }>) -> Saved {
+        let Self { tick, bits, born, lag_ms, .. } = *self;
+        Saved { tick, bits, born: slips.applied_to(born).time(), lag_ms }
     }
 }
 
@@ -109,7 +125,7 @@ impl Engine {
             let shown =
                 recent.iter().rev().take(REPLAYS_SHOWN.saturating_sub(stream.expected.len()));
             for (tick, &bits) in (stream.next as u64 - shown.len() as u64..).zip(shown.rev()) {
-                stream.keep_for_drivers(0, Saved { tick, bits, ..Saved::default() });
+                stream.keep_for_drivers(Unsaved::logged(tick, bits));
             }
             recent.reserve(REPLAYS_SHOWN + 1);
             stream.recent = Some(recent);
@@ -128,7 +144,7 @@ impl Engine {
     pub fn take_saved(&mut self, stream: usize, committed: u64, mut take: impl FnMut(Saved)) {
         let stream = &mut self.streams[stream];
         stream.has_drivers = true;
-        while let Some((_, saved)) = stream.uncommitted.pop_front_if(|it| it.0 <= committed) {
+        while let Some(saved) = stream.uncommitted.pop_front_if(|it| it.needs <= committed) {
             take(saved.slipped(&self.slips));
         }
     }
@@ -136,63 +152,73 @@ impl Engine {
     /// The values that are left after that, each with how many entries of the log it needs.
     #[inline]
     pub fn unsaved(&self, stream: usize) -> impl Iterator<Item = (u64, Saved)> {
-        self.streams[stream].uncommitted.iter().map(|&(needs, it)| (needs, it.slipped(&self.slips)))
+        self.streams[stream].uncommitted.iter().map(|it| (it.needs, it.slipped(&self.slips)))
     }
 
     /// Logs the new rows of a buffer's streams. Returns whether there were any.
     #[inline(never)]
     pub(super) fn log_streams(&mut self, buffer: usize, log: &mut Appender) -> bool {
         let (rows, mut moved) = (self.rings.rows(buffer), false);
+        // Its streams are mostly at one tick.
+        let mut dated = (Tick::MIN, Stamp::UNKNOWN, Stamp::UNKNOWN, 0);
         for &number in self.flows[buffer].streams.of(&self.stream_numbers) {
             let stream = &mut self.streams[number as usize];
             while stream.next_row().is_some_and(|row| row < rows.head()) && log.has_room() {
                 let value = rows.row(stream.next).get(stream.program.column as usize);
-                let (output, tick) = (stream.program.output, stream.next as u64);
-                stream.stopped = match stream.expected.pop_front() {
-                    Some(bits) if value.is_defined() && bits == value.bits => {
-                        core::hint::cold_path();
-                        // The last leader may have died before it showed this tick, and a link must miss none.
-                        if stream.expected.len() < REPLAYS_SHOWN {
-                            stream.keep_for_drivers(0, Saved { tick, bits, ..Saved::default() });
-                        }
-                        None
-                    }
-                    Some(_) => {
-                        self.fork = Some((buffer, stream.next));
-                        Some(StopCause::Differs)
-                    }
-                    None if value.is_defined() => {
-                        let bits = value.bits;
+                if value.is_defined() && stream.expected.is_empty() {
+                    if dated.0 != stream.next {
                         let stamps = rows.label(stream.next).stamps;
-                        let (born, lag_ms) = (stamps.oldest, stamps.lag_ms());
-                        let record = Record::Output { output, tick, bits };
-                        let slip = Slips::most_since(&self.slips, born);
-                        let entry = log.output(record, born.earlier_by(slip));
-                        // A link needs the first tick too, which is made before anyone has asked.
-                        let saved = Saved {
-                            tick,
-                            bits,
-                            born: born.time().filter(|_| stream.has_drivers),
-                            lag_ms,
-                        };
-                        stream.keep_for_drivers(entry + 1, saved);
-                        None
+                        let slipped = self.slips.applied_to(stamps.oldest);
+                        dated = (stream.next, stamps.oldest, slipped, stamps.lag_ms());
                     }
-                    None => Some(StopCause::Undefined(value.fault)),
-                };
-                if let Some(cause) = stream.stopped {
-                    core::hint::cold_path();
-                    log.record(Record::Stop { output, tick, cause });
+                    let ((_, born, slipped, lag_ms), tick, bits) =
+                        (dated, stream.next as u64, value.bits);
+                    let needs = log.output((stream.program.output, tick, bits), slipped) + 1;
+                    // A link needs the first tick too, which is made before anyone has asked.
+                    let born = if stream.has_drivers { born } else { Stamp::UNKNOWN };
+                    stream.keep_for_drivers(Unsaved { needs, tick, bits, born, lag_ms });
+                } else if stream.compare_or_stop(value, log) == Some(StopCause::Differs) {
+                    self.fork = Some((buffer, stream.next));
                 }
-                if let Some(recent) = &mut stream.recent {
-                    recent.push_back(value.bits);
-                    let kept = if stream.stopped.is_none() { REPLAYS_SHOWN } else { 0 };
-                    recent.drain(..recent.len().saturating_sub(kept));
+                if stream.recent.is_some() {
+                    stream.note_recent(value.bits);
                 }
                 stream.next += 1;
                 moved = true;
             }
         }
+        self.flows[buffer].owes_streams = !log.has_room();
         moved
+    }
+}
+
+impl Stream {
+    /// For a next value that the log holds already, or that is undefined.
+    #[cold]
+    #[inline(never)]
+    fn compare_or_stop(&mut self, value: Value, log: &mut Appender) -> Option<StopCause> {
+        let (output, tick) = (self.program.output, self.next as u64);
+        let cause = match self.expected.pop_front() {
+            Some(bits) if value == Value::defined(bits) => {
+                // The last leader may have died before it showed this tick, and a link must miss none.
+                if self.expected.len() < REPLAYS_SHOWN {
+                    self.keep_for_drivers(Unsaved::logged(tick, bits));
+                }
+                return None;
+            }
+            Some(_) => StopCause::Differs,
+            None => StopCause::Undefined(value.fault),
+        };
+        log.record(Record::Stop { output, tick, cause });
+        self.stopped = Some(cause);
+        self.stopped
+    }
+
+    #[inline(never)]
+    fn note_recent(&mut self, bits: u64) {
+        let Some(recent) = &mut self.recent else { return };
+        recent.push_back(bits);
+        let kept = if self.stopped.is_none() { REPLAYS_SHOWN } else { 0 };
+        recent.drain(..recent.len().saturating_sub(kept));
     }
 }

@@ -69,7 +69,7 @@ impl Engine {
     }
 
     /// What the local readers of a buffer with this `head` ask of it.
-    #[inline(never)]
+    #[inline(always)]
     pub(super) fn demands(&self, readers: Span, head: Tick) -> Demands {
         let mut least = Demands::default();
         for reader in readers.of(&self.readers) {
@@ -113,8 +113,9 @@ impl Engine {
         for &passage in &self.surplus.passages {
             let passage = passage as usize;
             let Flow { readers, remote, .. } = self.flows[passage];
-            let local = self.demands(readers, self.rings[passage].head());
-            self.flows[passage].spare = remote.spare.min(local.spare);
+            let head = self.rings[passage].head();
+            let local = readers.of(&self.readers).iter().map(|it| self.spare_of(it, head));
+            self.flows[passage].spare = local.fold(remote.spare, Spare::min);
         }
         for group in 0..self.surplus.groups.len() {
             let (mut remote, mut local) = (Spare::MOST, Spare::MOST);
@@ -148,7 +149,9 @@ impl Engine {
     /// The rows below `end` that wait for a reader.
     #[inline(always)]
     fn spare_of(&self, reader: &Reader, end: Tick) -> Spare {
-        reader.kind.spare(end - self.next_row(reader), || self.flows[reader.stage as usize].spare)
+        reader.kind.spare(end.wrapping_sub(self.next_row(reader)), || {
+            self.flows[reader.stage as usize].spare
+        })
     }
 
     #[inline(always)]
@@ -159,21 +162,33 @@ impl Engine {
         }
     }
 
-    /// Pays for a row that has been made.
-    #[inline]
-    pub(super) fn spend(&mut self, buffer: usize, row: Tick) {
-        let is_riding = self.flows[buffer].ride.lead > 0 && self.is_closed(buffer, row);
-        self.flows[buffer].ride.make_row(is_riding, &self.pacing);
-        self.flows[buffer].spend(row, &self.pacing);
+    /// Whether a buffer's next row is outside some consumer's window.
+    #[inline(never)]
+    pub(super) fn is_closed(&self, buffer: usize) -> bool {
+        self.is_closed_by(buffer, self.least_local_limit(buffer))
     }
 
-    /// Whether a new row is outside some consumer's window.
+    /// The same, noted for the row's making. Local readers never go back, so it asks them only at the end of their last windows.
+    #[inline(always)]
+    pub(super) fn look_at_windows(&mut self, buffer: usize) -> bool {
+        if self.rings[buffer].head() >= self.flows[buffer].local_limit {
+            self.flows[buffer].local_limit = self.least_local_limit(buffer);
+        }
+        let is_closed = self.is_closed_by(buffer, self.flows[buffer].local_limit);
+        self.flows[buffer].is_closed = is_closed;
+        is_closed
+    }
+
+    #[inline(always)]
+    fn is_closed_by(&self, buffer: usize, local_limit: Tick) -> bool {
+        let (flow, row) = (&self.flows[buffer], self.rings[buffer].head());
+        row >= flow.replay_to && row - self.stretch(buffer) >= flow.remote.limit.min(local_limit)
+    }
+
     #[inline(never)]
-    fn is_closed(&self, buffer: usize, row: Tick) -> bool {
-        let (flow, unstretched) = (&self.flows[buffer], row - self.stretch(buffer));
-        row >= flow.replay_to
-            && (unstretched >= flow.remote.limit
-                || flow.readers.of(&self.readers).iter().any(|it| unstretched >= self.limit_of(it)))
+    fn least_local_limit(&self, buffer: usize) -> Tick {
+        let readers = self.flows[buffer].readers.of(&self.readers);
+        readers.iter().map(|it| self.limit_of(it)).fold(Tick::MAX, Tick::min)
     }
 
     /// The first row that no boot has made, as far as this one knows.
@@ -186,7 +201,7 @@ impl Engine {
     fn due_of(&self, reader: &Reader) -> Tick {
         let stage = reader.stage as usize;
         let due = self.rings[stage].head().min(self.flows[stage].due);
-        due + Tick::from(reader.room)
+        due.wrapping_add(reader.room.into())
     }
 
     /// The first row outside some consumer's window, and that consumer.
@@ -215,7 +230,7 @@ impl Engine {
     /// The first row outside a reader's window. A replay is no reason to hold a producer back.
     #[inline(always)]
     fn limit_of(&self, reader: &Reader) -> Tick {
-        self.made(reader.stage as usize) + Tick::from(reader.room)
+        self.made(reader.stage as usize).wrapping_add(reader.room.into())
     }
 
     /// A row that moves on whenever the buffer's slowest consumer does.
@@ -226,10 +241,11 @@ impl Engine {
 
     #[inline(always)]
     fn next_row(&self, reader: &Reader) -> Tick {
-        self.rings[reader.stage as usize].head() - Tick::from(reader.delay)
+        self.rings[reader.stage as usize].head().wrapping_sub(reader.delay.into())
     }
 
     /// The first row that something may still need, and the wait for that to change.
+    #[cold]
     #[inline(never)]
     pub(super) fn oldest_needed(&self, buffer: usize) -> (Tick, Wait) {
         self.oldest_needed_by(buffer, |_| true)
@@ -266,8 +282,9 @@ impl Engine {
         oldest
     }
 
+    #[inline(never)]
     pub(super) fn forget_unneeded(&mut self, buffer: usize) {
-        let oldest = self.oldest_needed(buffer).0;
+        let oldest = self.oldest_needed_by(buffer, |_| true).0;
         self.rings[buffer].forget_below(oldest);
     }
 
@@ -287,7 +304,7 @@ impl Engine {
         matches!(&self.sources[buffer], Source::Sensor(it) if it.commits_are_prompt())
             && self.reads_few_neighbours
             && row >= flow.replay_to
-            && !flow.rides_to(row, &self.pacing)
+            && !flow.rides_to(row)
             && flow.readers.of(&self.readers).iter().any(is_on_time)
     }
 
@@ -299,10 +316,10 @@ impl Engine {
 
     /// What keeps a buffer from taking one more row.
     #[inline(always)]
-    pub(super) fn lack_of_room(&self, buffer: usize) -> Option<Obstacle> {
+    pub(super) fn lack_of_room(&self, buffer: usize, is_closed: bool) -> Option<Obstacle> {
         let (ring, flow) = (&self.rings[buffer], &self.flows[buffer]);
         let row = ring.head();
-        if self.is_closed(buffer, row) && !flow.rides_to(row, &self.pacing) {
+        if is_closed && !flow.rides_to(row) {
             return Some(Obstacle::Window);
         }
         if let Some((_, other)) = flow.tie.filter(|it| row >= it.0 && !flow.was_made(row)) {

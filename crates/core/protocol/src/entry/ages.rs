@@ -4,7 +4,9 @@
 //! recorder's clock, and now and then a [`Record::Echo`] hands that back.
 
 use super::{Encoder, MAX_RECORD, Record};
-use crate::age::{Arrival, Code, Dial, Echo, Lead, Leads, Peer, RollCall, Slips, Stamp};
+use crate::age::{
+    Allowance, Arrival, Code, Dial, Echo, Interval, Leads, Peer, Recent, RollCall, Slips, Stamp,
+};
 use core::time::Duration;
 use quorum::{MAX_ENTRY, SEATS};
 
@@ -30,6 +32,7 @@ pub(crate) struct LogAges {
     /// The echoes that are not in the log yet.
     untold: [bool; SEATS],
     last_trigger: Stamp,
+    recent: Recent,
     /// The length of the last leap that any recorder has shown.
     last_leap: Duration,
     /// For each recorder, the entry whose receipt ends its next round trip, and a time before that was made.
@@ -44,6 +47,7 @@ impl LogAges {
             calls: RollCall::default(),
             untold: [false; SEATS],
             last_trigger: Stamp::UNKNOWN,
+            recent: Recent::NONE,
             last_leap: Duration::ZERO,
             trips: [None; SEATS],
         }
@@ -104,22 +108,29 @@ impl LogAges {
         clock: impl Fn() -> Duration,
     ) -> Option<Leap> {
         let last = core::mem::replace(&mut self.last_trigger, Stamp::at(now));
+        let (interval, mut leap) = (Interval::new(last, now), None);
+        self.recent = Recent::NONE;
+        for (seat, sample) in clocks.iter().enumerate() {
+            let Some((code, annex)) = sample else { continue };
+            let arrived = annex.and_then(|it| interval.stamp(Arrival::take(&mut &it[..])?));
+            if self.recorders[seat].hear(*code, self.dial, (arrived, self.last_trigger), &clock) {
+                leap = leap.max(Some(self.judge_leap(seat)));
+            }
+        }
+        leap
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn judge_leap(&mut self, seat: usize) -> Leap {
         // An instance that has only stood by makes no round trips, and has nothing better to go by.
         let is_blind = !self.recorders.iter().any(|it| it.lead.has_had_round_trip());
-        let leaps = self.recorders.iter_mut().zip(clocks).filter_map(|(recorder, sample)| {
-            let (code, annex) = sample?;
-            let arrived = annex.and_then(|it| Arrival::take(&mut &it[..])?.time(last, now));
-            recorder.hear(code, self.dial, (arrived, now), &clock).then_some(&recorder.lead)
-        });
-        let credible = |lead: &Lead| {
-            let leap = lead.gain();
-            let is_repeated =
-                core::mem::replace(&mut self.last_leap, leap).abs_diff(leap) < leap / 100;
-            let is_credible = leap <= CREDIBLE_LEAP || is_repeated;
-            let is_freeze = lead.is_sure() || is_blind && lead.is_seasoned();
-            if is_credible && is_freeze { Leap::Freeze(leap) } else { Leap::Doubtful }
-        };
-        leaps.map(credible).max()
+        let lead = &self.recorders[seat].lead;
+        let leap = lead.gain();
+        let is_repeated = core::mem::replace(&mut self.last_leap, leap).abs_diff(leap) < leap / 100;
+        let is_credible = leap <= CREDIBLE_LEAP || is_repeated;
+        let is_freeze = lead.is_sure() || is_blind && lead.is_seasoned();
+        if is_credible && is_freeze { Leap::Freeze(leap) } else { Leap::Doubtful }
     }
 
     /// In place of that, at a trigger at which no recorder's cell has changed.
@@ -131,6 +142,7 @@ impl LogAges {
     /// Takes up the echoes that no longer wait. Returns whether a freeze may have gone unseen.
     #[inline]
     pub fn note_receipts(&mut self, lengths: [u64; SEATS]) -> bool {
+        self.recent = Recent::NONE;
         let is_unsure = self.calls.close(lengths, &self.recorders);
         for (recorder, untold) in self.recorders.iter_mut().zip(&mut self.untold) {
             *untold |= recorder.believe(&mut self.calls);
@@ -138,9 +150,17 @@ impl LogAges {
         is_unsure
     }
 
+    /// For the rest of a trigger, once the recorders have been heard.
     #[inline]
-    pub fn slips(&self) -> [Slips; SEATS] {
-        self.recorders.each_ref().map(|it| it.lead.slips)
+    pub fn slips(&mut self, now: Stamp) -> Allowance<SEATS> {
+        self.recent = Recent::new(now, |it| self.slipped_since(it));
+        let [a, b, c] = &self.recorders;
+        Allowance::new(self.recent, [a.lead.slips, b.lead.slips, c.lead.slips])
+    }
+
+    #[inline(always)]
+    fn slipped_since(&self, stamp: Stamp) -> i64 {
+        Slips::most_since(self.recorders.iter().map(|it| &it.lead.slips), stamp)
     }
 
     #[inline]
@@ -151,8 +171,7 @@ impl LogAges {
     /// A time as the log has it, which allows for any short freeze since.
     #[inline]
     pub fn code(&self, stamp: Stamp) -> Option<Code> {
-        let slips = self.recorders.iter().map(|it| &it.lead.slips);
-        self.dial.code(stamp.earlier_by(Slips::most_since(slips, stamp)))
+        self.dial.code(stamp.earlier_by(self.recent.or(stamp, |it| self.slipped_since(it))))
     }
 
     /// For a reader that begins here.
@@ -163,7 +182,7 @@ impl LogAges {
 
     /// Dates the outputs that come next in `entry`. Echoes go only with outputs, or each one's
     /// receipt could call for another.
-    #[inline]
+    #[inline(always)]
     pub fn date(&mut self, born: Stamp, entry: &mut Encoder) {
         if self.untold != [false; SEATS] {
             self.tell(entry);
@@ -174,10 +193,10 @@ impl LogAges {
         }
     }
 
-    #[cold]
+    #[inline(never)]
     fn tell(&mut self, entry: &mut Encoder) {
         for (seat, (recorder, untold)) in (0..).zip(self.recorders.iter().zip(&mut self.untold)) {
-            if entry.bytes().len() + 2 * MAX_RECORD <= MAX_ENTRY
+            if entry.length() + 2 * MAX_RECORD <= MAX_ENTRY
                 && core::mem::take(untold)
                 && let Some(echo) = recorder.echo
             {

@@ -1,53 +1,53 @@
-//! Ages between controllers. A cell with acknowledgements begins with its writer's clock, and each
-//! run of rows ends with their stamps, already on the reader's clock.
+//! Ages between controllers. A cell with acknowledgements begins with its writer's clock. A cell with rows hands the reader's
+//! clock back as an [echo](Echo), and gives each row's stamps in one word:
 //!
 //! ```text
-//!   | count | gap, step, spread | gap, step, spread | ..        the newest row first
+//!   | since | gap | spread |
 //! ```
 //!
-//! `step` leads to the row's `same_tick` from the one before in the cell, and `gap` from there to
-//! its `oldest`. `spread` leads from there to its `youngest`, or is zero if that is unknown. A row that there is no room for has no known age.
+//! `since` leads from the echo to the row's `same_tick`, `gap` back from there to its `oldest`, and `spread` on to its `youngest`.
+//! The reader translates those of the rows that it takes. A row that there is no room for has no known age.
 //!
 //! Rows do not wait for the roll call that a new reader's clock needs. Their stamps follow them, in the next few cells.
 
 use super::{ExportAt, Links};
-use crate::age::{Arrival, Code, Dial, Echo, HORIZON_MS, Peer, Slips, Stamp, Stamps};
+use crate::age::{
+    Arrival, Code, Dial, Echo, HORIZON_MS, Interval, Peer, Recent, Slips, Stamp, Stamps,
+};
 use crate::entry::LogAges;
-use crate::ring::{Label, Rings, Rows, Tick};
+use crate::ring::{Label, Rings, Tick};
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
-use core::ops::Range;
 use core::time::Duration;
 use machine::program::Program;
-use port::bytes::{Pen, Put, Take};
 use port::cache::warm;
 
-/// A code has 48 bits.
-pub const CLOCK_BYTES: usize = 7;
-/// The least room for the stamps of a run: about seven rows.
-pub const STAMPS_BYTES: usize = 40;
+pub type StampBytes = [u8; 8];
+
 /// At so many triggers the late stamps are shown, since a reader may miss a cell.
 const REPEATS: u8 = 3;
-const LONGEST_ROW: usize = 4 + 8 + 3;
-/// In place of a gap, which is never negative.
-const NO_STAMPS: u32 = 0;
-const NO_OLDEST: u32 = 1;
-const NO_GAP: u32 = 2;
+const GAP_BITS: u32 = HORIZON_MS.ilog2();
+const SPREAD_BITS: u32 = u64::BITS - 1 - 2 * GAP_BITS;
+/// Each stands for a stamp that is unknown, or further away.
+const NO_SINCE: i64 = -HORIZON_MS;
+const NO_GAP: i64 = HORIZON_MS - 1;
+const NO_SPREAD: i64 = -1 << (SPREAD_BITS - 1);
 
 #[derive(Clone, Debug)]
 pub struct LinkAges {
     dial: Dial,
     now: Stamp,
-    /// When the last trigger began, and exactly when this one did.
-    since: (Stamp, Duration),
+    interval: Interval,
     /// One for each controller that reads this one.
     readers: Box<[Peer]>,
     /// For each of those, its instance that last [invited](crate::routes).
     guests: Box<[Peer]>,
     /// For each reader, the triggers at which it is still to be shown late stamps.
     repeats: Box<[u8]>,
-    /// Whether one of those has shown that its own clock has stood still.
+    /// The rings' count of late stamps, and the triggers at which all readers are still to look for those.
+    late_stamps: (u64, u8),
+    /// Whether a reader has shown that this controller's clock has stood still.
     pub has_thawed: bool,
     /// For each incoming cell, a position in `readers`, and the clock in its last sample.
     incoming: Box<[(u32, Code)]>,
@@ -62,17 +62,32 @@ struct Outgoing {
     got: Tick,
 }
 
-/// From this controller's stamps to one reader's clock.
-struct Translation<'a> {
-    dial: Dial,
+/// Writes the stamps in one cell.
+pub struct Dating<'a> {
+    /// The reader's half of the echo.
+    pub echo: Code,
+    /// The writer's half.
+    heard: i64,
+    recent: Recent,
     slips: &'a Slips,
-    echo: Echo,
 }
 
-impl Translation<'_> {
+impl Dating<'_> {
     #[inline(always)]
-    fn code(&self, stamp: Stamp) -> Option<Code> {
-        Some(self.echo.translate(self.dial.code(stamp.earlier_by(self.slips.since(stamp)))?))
+    pub fn bytes(&self, Label { stamps, youngest, .. }: Label) -> StampBytes {
+        let [same_tick, oldest, youngest] =
+            [stamps.same_tick, stamps.oldest, youngest].map(|it| it.word() as i64);
+        // A difference with an unknown stamp is out of range, or has an unknown `since`.
+        let within = |from: i64, to: i64, range: core::ops::Range<i64>, none| {
+            Some(to.wrapping_sub(from)).filter(|it| range.contains(it)).unwrap_or(none)
+        };
+        let gap = within(oldest, same_tick, 0..NO_GAP, NO_GAP);
+        let earliest = if gap == NO_GAP { stamps.same_tick } else { stamps.oldest };
+        let slipped = self.recent.or(earliest, |it| self.slips.since(it));
+        let since =
+            within(self.heard.wrapping_add(slipped), same_tick, NO_SINCE..HORIZON_MS, NO_SINCE);
+        let spread = within(same_tick, youngest, NO_SPREAD..-NO_SPREAD, NO_SPREAD);
+        ((since << GAP_BITS | gap) << SPREAD_BITS | spread.wrapping_sub(NO_SPREAD)).to_le_bytes()
     }
 }
 
@@ -92,7 +107,8 @@ impl LinkAges {
         Self {
             dial,
             now: Stamp::UNKNOWN,
-            since: (Stamp::UNKNOWN, Duration::ZERO),
+            interval: Interval::new(Stamp::UNKNOWN, Duration::ZERO),
+            late_stamps: (0, 0),
             incoming: heard().map(|reader| (position(reader), 0)).collect(),
             outgoing: outgoing.collect(),
             readers: vec![Peer::default(); readers.len()].into(),
@@ -119,22 +135,17 @@ impl LinkAges {
 
     #[inline]
     pub fn begin_trigger(&mut self, now: Duration) {
-        (self.since, self.now) = ((self.now, now), Stamp::at(now));
+        (self.interval, self.now) = (Interval::new(self.now, now), Stamp::at(now));
     }
 
+    /// It moves only with `got`, so it makes no idle cell busy.
     #[inline(always)]
-    fn now(&self) -> Code {
-        self.dial.code(self.now).expect("a trigger has begun")
-    }
-
-    /// The clock moves only with `got`, so it makes no idle cell busy.
-    #[inline(always)]
-    pub fn put_clock(&mut self, link: usize, got: Tick, out: &mut Pen) {
-        let (now, shown) = (self.now(), &mut self.outgoing[link]);
+    pub fn clock(&mut self, link: usize, got: Tick) -> Code {
+        let shown = &mut self.outgoing[link];
         if shown.got != got {
-            (shown.clock, shown.got) = (now, got);
+            (shown.clock, shown.got) = (self.dial.reading(self.now), got);
         }
-        out.put(shown.clock);
+        shown.clock
     }
 
     /// Has a cell show the present time, for a reader that has had none.
@@ -155,17 +166,17 @@ impl LinkAges {
         arrival: Option<Arrival>,
         clock: impl Fn() -> Duration,
     ) {
-        let (last, now) = self.since;
         // Its echo would be true, but so late that no lamp could use it. The next sample's would then wait for a roll call.
-        if arrival.is_some_and(|it| it.has_waited(now)) {
+        if arrival.is_some_and(|it| self.interval.has_waited(it)) {
             return;
         }
-        let arrived = arrival.and_then(|it| it.time(last, now));
+        let arrived = arrival.and_then(|it| self.interval.stamp(it));
         let at = self.incoming[link].0 as usize;
         if !self.readers[at].goes_on(theirs) && self.guests[at].goes_on(theirs) {
+            core::hint::cold_path();
             (self.readers[at], self.repeats[at]) = (core::mem::take(&mut self.guests[at]), REPEATS);
         }
-        self.has_thawed |= self.readers[at].hear(theirs, self.dial, (arrived, now), clock);
+        self.has_thawed |= self.readers[at].hear(theirs, self.dial, (arrived, self.now), &clock);
     }
 
     /// The guest's echo gets its roll call while the leader's stays in use, and takes that one's place at the guest's start.
@@ -180,7 +191,7 @@ impl LinkAges {
         if !guest.goes_on(theirs) {
             *guest = Peer::default();
         }
-        self.has_thawed |= guest.hear(theirs, self.dial, (None, self.since.1), clock);
+        self.has_thawed |= guest.hear(theirs, self.dial, (None, self.now), &clock);
         guest.believe(&mut log.calls);
     }
 
@@ -198,7 +209,10 @@ impl LinkAges {
 
     /// Call it before rows are shown.
     #[inline]
-    pub fn follow(&mut self, log: &mut LogAges) {
+    pub fn follow(&mut self, log: &mut LogAges, rings: &Rings) {
+        let (count, left) = self.late_stamps;
+        let left = if count < rings.late_stamps { REPEATS } else { left.saturating_sub(1) };
+        self.late_stamps = (rings.late_stamps, left);
         for (reader, repeats) in self.readers.iter_mut().zip(&mut self.repeats) {
             let last = reader.echo;
             reader.believe(&mut log.calls);
@@ -213,69 +227,39 @@ impl LinkAges {
         self.repeats[self.outgoing[link].reader as usize] > 0
     }
 
-    /// Puts as many as fit before `end`. `last` is the code before, in this cell.
+    /// Whether rows that a cell has shown before may have better stamps now.
     #[inline(always)]
-    pub fn put_stamps(
-        &self,
-        link: usize,
-        (rows, ticks): (Rows, Range<Tick>),
-        last: &mut Code,
-        (out, end): (&mut Pen, usize),
-    ) {
-        let (count_at, mut count) = (out.at, 0);
-        out.at += 1;
-        let reader = &self.readers[self.outgoing[link].reader as usize];
-        if let Some(echo) = reader.echo.filter(|_| !self.has_thawed) {
-            let way = Translation { dial: self.dial, slips: &reader.lead.slips, echo };
-            for tick in ticks.rev() {
-                if out.at + LONGEST_ROW > end {
-                    break;
-                }
-                count += 1;
-                let Label { stamps: Stamps { same_tick, oldest }, youngest, .. } =
-                    rows.any_label(tick);
-                let Some(code) = way.code(same_tick) else {
-                    out.put(NO_STAMPS);
-                    continue;
-                };
-                let gap = way.code(oldest).map(|it| code - it).filter(|&gap| gap < HORIZON_MS);
-                out.put(gap.map_or(NO_OLDEST, |gap| NO_GAP + gap as u32));
-                out.put(code - core::mem::replace(last, code));
-                let spread = youngest.ms_after(same_tick).and_then(|it| i16::try_from(it).ok());
-                out.put(spread.map_or(0, |it| if it == 0 { -1 } else { Code::from(it) }));
-            }
-        }
-        out.bytes[count_at] = count;
+    pub fn has_late_stamps(&self) -> bool {
+        self.late_stamps.1 > 0
     }
 
-    /// Stamps the rows from `new` on, of a run that ended before `end`, and earlier rows a second time.
+    /// For a cell with runs. None while its reader's clock is unknown.
     #[inline(always)]
-    pub fn take_stamps(
-        &self,
-        (rings, mirror): (&mut Rings, usize),
-        (new, end): (Tick, Tick),
-        last: &mut Code,
-        bytes: &mut &[u8],
-    ) -> Option<()> {
-        let taken = new..rings[mirror].head();
-        for tick in (end - Tick::from(bytes.run(1)?[0])..end).rev() {
-            let gap: u32 = bytes.number()?;
-            if gap == NO_STAMPS {
-                continue;
-            }
-            *last += bytes.number::<Code>()?;
-            let stamp = |gap: u32| self.dial.stamp(*last - Code::from(gap), self.now);
-            let oldest = gap.checked_sub(NO_GAP).map_or(Stamp::UNKNOWN, stamp);
-            let stamps = Stamps { same_tick: stamp(0), oldest };
-            let youngest = match bytes.number()? {
-                0 => Stamp::UNKNOWN,
-                spread => stamps.same_tick.later_by(spread),
-            };
-            match taken.contains(&tick) {
-                true => rings.restamp(mirror, tick, stamps, youngest),
-                false => rings.stamp_late(mirror, tick, stamps),
-            }
+    pub fn dating(&self, link: usize) -> Option<Dating<'_>> {
+        let reader = &self.readers[self.outgoing[link].reader as usize];
+        let (echo, slips) = (reader.echo.filter(|_| !self.has_thawed)?, &reader.lead.slips);
+        Some(Dating {
+            echo: echo.reader,
+            heard: echo.writer.wrapping_sub(self.dial.reading(Stamp::from_word(0))),
+            recent: Recent::new(self.now, |it| slips.since(it)),
+            slips,
+        })
+    }
+
+    /// A row's stamps and its `youngest`, from a cell with this `echo`.
+    #[inline(always)]
+    pub fn read(&self, echo: Code, bytes: StampBytes) -> (Stamps, Stamp) {
+        let word = i64::from_le_bytes(bytes);
+        let (since, gap) = (word >> (GAP_BITS + SPREAD_BITS), word >> SPREAD_BITS & NO_GAP);
+        let spread = (word & !(-1 << SPREAD_BITS)) + NO_SPREAD;
+        if since == NO_SINCE {
+            return (Stamps::UNKNOWN, Stamp::UNKNOWN);
         }
-        Some(())
+        let stamp = |it| self.dial.stamp(Echo { reader: echo, writer: 0 }.translate(it), self.now);
+        let same_tick = stamp(since);
+        let oldest = if gap == NO_GAP { Stamp::UNKNOWN } else { stamp(since - gap) };
+        let youngest =
+            if spread == NO_SPREAD { Stamp::UNKNOWN } else { same_tick.later_by(spread) };
+        (Stamps { same_tick, oldest: oldest.min(same_tick) }, youngest)
     }
 }

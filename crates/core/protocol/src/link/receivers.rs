@@ -1,9 +1,10 @@
 //! A reader's end of its link cells: one pass over those that have changed.
 
-use super::ages::LinkAges;
-use super::{CHECK_BYTES, ExportAt, Incoming, ONLY_STAMPS};
-use crate::age::{Arrival, Code, Peer};
-use crate::engine::{Ack, Engine, RowDigest, Spare};
+use super::ages::{LinkAges, StampBytes};
+use super::format::{AckBytes, Ending, Head, Mark, code_of};
+use super::{ExportAt, Incoming};
+use crate::age::{Arrival, Peer};
+use crate::engine::{Ack, Engine, RowDigest};
 use crate::entry::LogAges;
 use crate::gate;
 use crate::ring::Tick;
@@ -130,7 +131,7 @@ impl Receivers {
             {
                 let arrival = Arrival::take(&mut annex);
                 if !acks.is_empty() {
-                    let theirs = payload.number().expect("a sealed cell is whole");
+                    let theirs = code_of(payload.array().expect("a sealed cell is whole"));
                     if ages.is_news(link, theirs) {
                         ages.hear_clock(link, theirs, arrival, &clock);
                     }
@@ -149,123 +150,116 @@ impl Receivers {
 /// Returns whether the cell holds rows that there was no room for yet.
 #[inline(never)]
 fn apply(
-    (acks, mirrors): (&[(u32, u32)], &[u32]),
+    (mut acks, mirrors): (&[(u32, u32)], &[u32]),
     engine: &mut Engine,
     ages: &LinkAges,
     (mut bytes, proof): (&[u8], &[u8]),
 ) -> Option<bool> {
     let exports = engine.exports_mut().0;
-    for &(_, export) in acks {
-        let got: Tick = bytes.number()?;
-        let limit = got + bytes.number::<Tick>()?;
-        let both: Tick = bytes.number()?;
-        let (due, spare) = (limit - (both >> Spare::BITS), Spare::from_bits(both));
-        let released = got - bytes.number::<Tick>()?;
-        exports[export as usize].acknowledged(Ack { got, limit, due, released, spare });
-    }
-    // The committed runs come first. Only after them does the cell say how many instalments follow.
-    let (mut rows_left, mut last_stamp, mut instalments) = (false, 0, None);
-    while instalments != Some(0) && !mirrors.is_empty() {
-        for &mirror in mirrors {
-            rows_left |= take_run(mirror as usize, engine, (ages, &mut last_stamp), &mut bytes)?;
+    while !acks.is_empty() {
+        let ack: AckBytes = bytes.array()?;
+        for &(_, export) in acks.split_off(..=usize::from(ack[0]))? {
+            exports[export as usize].acknowledged(Ack::from_bytes(ack));
         }
-        instalments = Some(match instalments {
-            None => gate::take_head(&mut bytes, |names| gate::commits(proof, names))?,
-            Some(left) => left - 1,
-        });
+    }
+    let (ending, mut rows_left) = (Ending::of(bytes)?, false);
+    let level = if ending.names.is_empty() { 0 } else { gate::commits(proof, ending.names) };
+    for &mirror in mirrors {
+        rows_left |= take_run(mirror as usize, engine, (ages, &ending, level), &mut bytes)?;
     }
     Some(rows_left)
 }
 
-/// Returns whether there were rows that the mirror had no room for yet.
+/// So many of the cell's tips are committed as `level` says. Returns whether there were rows that the mirror had no room for yet.
 #[inline(always)]
 fn take_run(
     mirror: usize,
     engine: &mut Engine,
-    (ages, last_stamp): (&LinkAges, &mut Code),
+    (ages, ending, level): (&LinkAges, &Ending, usize),
     bytes: &mut &[u8],
 ) -> Option<bool> {
-    let (first, has_forgotten) = bytes.number().map(|it: Tick| (it >> 1, it & 1 == 1))?;
-    let (count, ring) = (*bytes.split_off_first()?, &engine.rings()[mirror]);
-    let (width, head) = (ring.width(), ring.head());
+    let Head { first, rows, marks, dated, has_forgotten } = Head::from_bytes(bytes.array()?);
+    let (ring, end) = (&engine.rings()[mirror], first + rows as Tick);
+    let (width, head, mut new_rows) = (ring.width(), ring.head(), *bytes);
     if has_forgotten && first > head {
         engine.note_gap(mirror);
     }
-    if count == 0 {
-        return Some(false);
+    for tick in (first..end).take_while(|_| width > 0) {
+        if tick == head {
+            new_rows = *bytes;
+        }
+        bytes.run(1 + usize::from(*bytes.first()?))?;
     }
-    let end = first + if count == ONLY_STAMPS { 0 } else { Tick::from(count) };
-    let (mut tick, mut rows_left) = (first, false);
-    let new = if (first..end).contains(&head) { head } else { end };
-    while tick < new {
-        take_row(bytes, width, |_, _| {})?;
-        tick += 1;
+    let marks: &[Mark] = bytes.run(marks * size_of::<Mark>())?.as_chunks().0;
+    let stamps: &[StampBytes] = bytes.run(dated * size_of::<StampBytes>())?.as_chunks().0;
+
+    let open = marks.iter().take_while(|it| usize::from(it[0]) <= level).count();
+    let (usable, mut rows_left) = (end.wrapping_sub(marks[open..].len() as Tick), false);
+    if first <= head && head < usable {
+        let check = marks[..open].last().map(|&[_, check @ ..]| u32::from_le_bytes(check));
+        rows_left = take_new_rows(mirror, engine, head..usable, (new_rows, check))?;
     }
-    if new < end {
-        (rows_left, *bytes) = take_new_rows(mirror, engine, head..end, bytes)?;
-    } else if width > 0 && first < end {
-        bytes.run(CHECK_BYTES)?;
-    }
-    if width > 0 {
-        ages.take_stamps((engine.rings_mut(), mirror), (head, end), last_stamp, bytes)?;
+
+    let (rings, first_dated) = (engine.rings_mut(), end.wrapping_sub(dated as Tick));
+    let from = if ending.redates { first_dated } else { first_dated.max(head) };
+    for tick in from..end.min(rings[mirror].head()) {
+        let bytes = *stamps.get(tick.wrapping_sub(first_dated) as usize)?;
+        let (stamps, youngest) = ages.read(ending.echo?, bytes);
+        match tick >= head {
+            true => rings.restamp(mirror, tick, stamps, youngest),
+            false => rings.stamp_late(mirror, tick, stamps),
+        }
     }
     Some(rows_left)
 }
 
-/// Takes the rest of a run, from the mirror's head on, and its check. Returns whether there were rows that it had no room
-/// for yet, and the bytes that follow.
-#[inline(never)]
-fn take_new_rows<'a>(
+/// Takes the rows of these ticks, which begin at the mirror's head. Returns whether there were any that it had no room for yet.
+#[inline(always)]
+fn take_new_rows(
     mirror: usize,
     engine: &mut Engine,
     ticks: Range<Tick>,
-    mut bytes: &'a [u8],
-) -> Option<(bool, &'a [u8])> {
+    (mut bytes, check): (&[u8], Option<u32>),
+) -> Option<bool> {
     let (width, mut had, mut got) =
         (engine.rings()[mirror].width(), engine.had(mirror), ticks.start);
     // A run from before a restart may build on a row that this boot never had.
-    let mut is_usable =
-        !is_wide(width) || engine.rings().has_last(mirror) || !is_partial(bytes, width);
-    while is_usable
-        && got < ticks.end
+    if is_wide(width) && !engine.rings().has_last(mirror) && is_partial(bytes.get(1..)?, width) {
+        return Some(false);
+    }
+    while got < ticks.end
         && let Some(mut row) = engine.room_for(mirror, got)
     {
+        bytes.run(usize::from(width > 0))?;
         take_row(&mut bytes, width, |column, value| row.set(column, value))?;
         had.add(got, row.as_row().values());
         got += 1;
     }
-    let mut whole = had;
-    if got < ticks.end {
-        bytes =
+    if width > 0 && got > ticks.start {
+        let mut whole = had;
+        if got < ticks.end {
             pass_rows(&mut whole, engine.rings().rows(mirror).last_row(), got..ticks.end, bytes)?;
-    }
-    if width > 0 {
-        let check = u32::from_le_bytes(bytes.array()?);
-        if got > ticks.start {
-            // After a restart, the rows that it has had before are judged with the first new one.
-            is_usable = whole.end != ticks.end || check == whole.sum as u32;
-            match is_usable {
-                true => engine.take_rows(mirror, had),
-                false => engine.refuse_rows(mirror, ticks.start),
-            }
         }
+        // After a restart, the rows that it has had before are judged with the first new one.
+        if whole.end == ticks.end && check? != whole.sum as u32 {
+            engine.refuse_rows(mirror, ticks.start);
+            return Some(false);
+        }
+        engine.take_rows(mirror, had);
     }
-    Some((is_usable && got < ticks.end, bytes))
+    Some(got < ticks.end)
 }
 
-/// Takes into a digest the rows that there was no room for, which follow `last`. Returns the bytes after them.
+/// Takes into a digest the rows that there was no room for, which follow `last`.
 #[cold]
-fn pass_rows<'a>(
-    had: &mut RowDigest,
-    last: Row,
-    ticks: Range<Tick>,
-    mut bytes: &'a [u8],
-) -> Option<&'a [u8]> {
+#[inline(never)]
+fn pass_rows(had: &mut RowDigest, last: Row, ticks: Range<Tick>, mut bytes: &[u8]) -> Option<()> {
     let row = &mut [Value::default(); MAX_EXPORT_WIDTH][..last.width()];
     row.iter_mut().zip(last.values()).for_each(|(value, last)| *value = last);
     for tick in ticks {
+        bytes.run(1)?;
         take_row(&mut bytes, row.len(), |column, value| row[column] = value)?;
         had.add(tick, row.iter().copied());
     }
-    Some(bytes)
+    Some(())
 }

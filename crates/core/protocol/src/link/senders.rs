@@ -1,43 +1,40 @@
 //! A producer's end of its link cells: one pass over them at each trigger.
 
-use super::ages::LinkAges;
-use super::encoding::{Memo, put_rows};
-use super::{ACK_BYTES, ONLY_STAMPS, Outgoing, reserved_bytes, trailer_bytes};
-use crate::age::{Arrival, Code};
+use super::ages::{Dating, LinkAges, StampBytes};
+use super::format::{AckBytes, Ending, Head, Mark, code_bytes};
+use super::{Outgoing, reserved_bytes};
+use crate::age::Arrival;
 use crate::appender::Appender;
-use crate::engine::{Ack, Choice, DATED_ROWS, Engine, Spare};
-use crate::gate;
+use crate::engine::{Choice, DATED_ROWS, Engine};
+use crate::gate::{self, Named};
 use crate::ring::Tick;
 use crate::routes::{Guest, Pongs, Routed};
-use crate::rows::is_wide;
+use crate::rows::{is_wide, put_row};
 use alloc::boxed::Box;
-use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::vec;
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use machine::Span;
-use port::bytes::{Pen, Put};
+use port::Port;
+use port::bytes::{Put, Sheet};
 use port::cache::warm;
-use port::{MAX_PAYLOAD, Port};
 
-const USUAL_ACK_BYTES: usize = 8;
-const USUAL_CELL_BYTES: usize = 128;
-/// A cell with instalments is carried twice. A controller that shows rows in more cells than this is a hub or sends bulk
-/// data, and that would cost its machine more than the trigger that it saves. See journal/gate.md.
+/// A cell with rows that wait for the gate is carried twice. A controller that shows rows in more cells than this is a hub or
+/// sends bulk data, and that would cost its machine more than the trigger that it saves. See journal/gate.md.
 const MOST_GATED_CELLS: usize = 32;
-/// What the runs leave free in a cell, even if it has no instalments.
-const LEAST_ENDING: usize = gate::COUNTS_BYTES + port::annex::room(Arrival::BYTES);
+/// What the runs leave free in a cell.
+const LEAST_ENDING: usize = Ending::BYTES + port::annex::room(Arrival::BYTES);
+/// What the rows of a run leave free for its stamps.
+const LEAST_STAMPS: usize = 5 * size_of::<StampBytes>();
 
 #[derive(Clone, Debug)]
 pub struct Senders {
     links: Box<[Link]>,
-    /// Positions in `Acks::mirrors`.
+    /// Positions in `mirrors`.
     acks: Box<[u32]>,
     runs: Box<[Run]>,
-    encoded: Acks,
-    /// For committed rows, and for instalments.
-    memos: Box<[[Memo; 2]]>,
-    has_instalments: bool,
-    scratch: Box<[u8]>,
+    mirrors: Box<[Mirror]>,
+    is_gated: bool,
+    cell: Box<Sheet>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,85 +51,33 @@ struct Run {
     choice: Choice,
     /// A position among the engine's exports.
     export: u32,
-    /// Its reserved bytes, and those with the bytes of all later runs of the cell.
-    reserved: [u32; 2],
-    /// A position in `memos`, if its rows are wide and other runs have the same.
-    memo: Option<u32>,
+    /// Its share of the room that it and all later runs of the cell have, in 65,536ths.
+    share: u32,
 }
 
-/// Every mirror's acknowledgement, encoded once a trigger and in the order of the engine's tables.
-#[derive(Clone, Debug)]
-struct Acks {
-    mirrors: Box<[u32]>,
-    got: Box<[Tick]>,
-    /// Where each starts in `bytes`, and where the last ends.
-    bounds: Box<[u32]>,
-    bytes: Box<[u8]>,
-}
-
-impl Acks {
-    fn new(mirrors: Box<[u32]>) -> Self {
-        let bytes = vec![0; mirrors.len() * ACK_BYTES].into();
-        let got = vec![0; mirrors.len()].into();
-        Self { got, bounds: vec![0; mirrors.len() + 1].into(), bytes, mirrors }
-    }
-
-    #[inline]
-    fn warm(&self) {
-        warm(&self.mirrors);
-        warm(&self.got);
-        warm(&self.bounds);
-        warm(&self.bytes[..self.mirrors.len() * USUAL_ACK_BYTES]);
-    }
-
-    #[inline]
-    fn encode(&mut self, engine: &mut Engine) {
-        let mut out = Pen { bytes: &mut self.bytes, at: 0 };
-        let places = self.bounds[1..].iter_mut().zip(&mut self.got);
-        for (&mirror, (end, shown)) in self.mirrors.iter().zip(places) {
-            let Ack { got, limit, due, released, spare } = engine.ack(mirror as usize);
-            out.put(got);
-            out.put(limit - got);
-            out.put((limit - due) << Spare::BITS | spare.bits());
-            out.put(got - released);
-            (*end, *shown) = (out.at as u32, got);
-        }
-    }
-
-    #[inline(always)]
-    fn copy(&self, position: usize, out: &mut Pen) {
-        let (start, end) = (self.bounds[position] as usize, self.bounds[position + 1] as usize);
-        let (to, length) = (&mut out.bytes[out.at..], end - start);
-        // A copy of a fixed length is two instructions, and the next field overwrites its excess.
-        if length <= USUAL_ACK_BYTES {
-            to[..USUAL_ACK_BYTES].copy_from_slice(&self.bytes[start..][..USUAL_ACK_BYTES]);
-        } else {
-            to[..length].copy_from_slice(&self.bytes[start..end]);
-        }
-        out.at += length;
-    }
+/// With its acknowledgement, which is encoded once a trigger.
+#[derive(Clone, Copy, Debug, Default)]
+struct Mirror {
+    buffer: usize,
+    got: Tick,
+    ack: AckBytes,
 }
 
 impl Senders {
     pub fn new(links: &[Outgoing], engine: &Engine) -> Self {
-        let mut mirrors = BTreeMap::<_, usize>::new();
-        for (at, columns) in links.iter().flat_map(|it| &it.runs).filter(|it| is_wide(it.1.len())) {
-            *mirrors.entry((at.buffer, columns)).or_default() += 1;
-        }
-        let shared = Vec::from_iter(mirrors.into_iter().filter(|it| it.1 > 1).map(|it| it.0));
         let run = |link: &Outgoing, index: usize| {
             let (at, columns) = &link.runs[index];
             let reserved = link.runs[index..].iter().map(|run| reserved_bytes(run.1.len()));
             Run {
                 choice: engine.choices().find(at.buffer, columns),
                 export: engine.export_place(at.buffer, at.export) as u32,
-                reserved: [reserved_bytes(columns.len()), reserved.sum()].map(|it| it as u32),
-                memo: shared.binary_search(&(at.buffer, columns)).ok().map(|it| it as u32),
+                share: ((reserved_bytes(columns.len()) << 16) / reserved.sum::<usize>()) as u32,
             }
         };
-        let mirrors = links.iter().flat_map(|link| &link.acks).map(|&mirror| mirror as u32);
-        let mirrors = Box::from_iter(BTreeSet::from_iter(mirrors));
-        let position = |&mirror: &usize| mirrors.partition_point(|&it| it < mirror as u32) as u32;
+        let mirrors = BTreeSet::from_iter(links.iter().flat_map(|link| &link.acks));
+        let mirrors = mirrors.into_iter().map(|&buffer| Mirror { buffer, ..Mirror::default() });
+        let mirrors = Box::from_iter(mirrors);
+        let position = |&mirror: &usize| mirrors.partition_point(|it| it.buffer < mirror) as u32;
         let (mut acks, mut runs) = (Vec::new(), Vec::new());
         let link = |link: &Outgoing| Link {
             cell: link.cell as u32,
@@ -144,11 +89,9 @@ impl Senders {
             links: links.iter().map(link).collect(),
             acks: acks.into(),
             runs: runs.into(),
-            encoded: Acks::new(mirrors),
-            memos: shared.iter().map(|it| [(); 2].map(|()| Memo::new(it.1.len()))).collect(),
-            has_instalments: links.iter().filter(|it| !it.runs.is_empty()).count()
-                <= MOST_GATED_CELLS,
-            scratch: vec![0; 2 * MAX_PAYLOAD + gate::HEAD_BYTES].into(),
+            mirrors,
+            is_gated: links.iter().filter(|it| !it.runs.is_empty()).count() <= MOST_GATED_CELLS,
+            cell: Box::default(),
         }
     }
 
@@ -157,14 +100,17 @@ impl Senders {
         warm(&self.links);
         warm(&self.acks);
         warm(&self.runs);
-        self.encoded.warm();
-        warm(&self.scratch[..USUAL_CELL_BYTES]);
+        warm(&self.mirrors);
+        self.cell.warm();
     }
 
     /// Works out the acknowledgements for the next [`Self::show`]. The mirrors forget what their readers are past.
     #[inline(never)]
     pub fn acknowledge(&mut self, engine: &mut Engine) {
-        self.encoded.encode(engine);
+        for mirror in &mut self.mirrors {
+            let ack = engine.ack(mirror.buffer);
+            (mirror.got, mirror.ack) = (ack.got, ack.to_bytes());
+        }
     }
 
     /// Call it after the trigger's last log entry.
@@ -176,9 +122,11 @@ impl Senders {
         ages: &mut LinkAges,
         port: &mut Routed<impl Port>,
     ) {
+        let tips = self.tips(log);
         for link in 0..self.links.len() {
             let cell = self.links[link].cell as usize;
-            let (payload, awaited) = self.fill((link, port.pongs(cell)), engine, log, ages);
+            let (payload, awaited) =
+                self.fill((link, port.pongs(cell)), engine, (log.committed(), &tips), ages);
             gate::show(port, cell, payload, awaited);
         }
     }
@@ -197,108 +145,164 @@ impl Senders {
             let link = self.links.iter().position(|it| it.cell as usize == pair[0]);
             let link = link.expect("it is a link's");
             ages.renew_clock(link);
-            let (payload, awaited) = self.fill((link, None), engine, log, ages);
+            let (payload, awaited) =
+                self.fill((link, None), engine, (log.committed(), &self.tips(log)), ages);
             gate::show(port, pair[guest.instance as usize], payload, awaited);
         }
     }
 
-    /// A link's payload, and the tips that its instalments wait for.
+    /// A link's payload, and the tips that its rows wait for.
     #[inline(never)]
     fn fill(
         &mut self,
         (link, pongs): (usize, Option<Pongs>),
         engine: &Engine,
-        log: &Appender,
+        (committed, tips): (u64, &Named),
         ages: &mut LinkAges,
     ) -> (&[u8], Option<gate::Awaited>) {
-        let Link { bytes, acks, runs, .. } = self.links[link];
-        let (bytes, mut out) = (bytes as usize, Pen { bytes: &mut self.scratch, at: 0 });
-        if let acks @ [_, ..] = acks.of(&self.acks) {
-            let got = acks.iter().map(|&ack| self.encoded.got[ack as usize]);
-            ages.put_clock(link, got.fold(0, Tick::wrapping_add), &mut out);
-            acks.iter().for_each(|&ack| self.encoded.copy(ack as usize, &mut out));
-        }
-        let (runs, memos) = (runs.of(&self.runs), &mut self.memos);
-        let mut runs = Runs { runs, memos, engine, ages, link, last_stamp: 0 };
-        let room = bytes - pongs.map_or(0, |it| size_of_val(&it));
-        let needs = runs.put(&mut out, room - LEAST_ENDING, None, log.committed());
-        let needs = needs.filter(|_| self.has_instalments);
-        let awaited = log.tips.put_instalments((&mut out, room), needs, |out, [from, to]| {
-            runs.put(out, out.at + bytes, Some(from), to).is_some()
-        });
-        if let Some([home, standby]) = pongs {
-            core::hint::cold_path();
-            out.put_array(home);
-            out.put_array(standby);
-        }
-        (&out.bytes[..out.at], awaited)
-    }
-}
-
-/// The runs of one cell, while it is being filled.
-struct Runs<'a> {
-    runs: &'a [Run],
-    memos: &'a mut [[Memo; 2]],
-    engine: &'a Engine,
-    ages: &'a LinkAges,
-    link: usize,
-    last_stamp: Code,
-}
-
-impl Runs<'_> {
-    /// Puts a run of each export, before `end`. Their rows need more entries of the log than `from`, and no more than `to`.
-    /// Returns the least that a later row needs.
-    #[inline(never)]
-    fn put(&mut self, out: &mut Pen, end: usize, from: Option<u64>, to: u64) -> Option<u64> {
-        let (mut next_needs, engine) = (u64::MAX, self.engine);
-        for Run { choice, export, reserved: [own, all], memo } in self.runs {
-            let (rows, export) =
-                (engine.rings().rows(choice.buffer as usize), &engine.exports()[*export as usize]);
-            let (wanted, committed) = (export.wanted(&rows), rows.committed_end(to));
-            let first = from.map_or(wanted, |from| rows.committed_end(from).max(wanted));
-            if committed.max(first) < rows.head() {
-                next_needs = next_needs.min(rows.label(committed.max(first)).needs);
-            }
-            let start = out.at;
-            out.put(first << 1 | Tick::from(from.is_none() && export.has_forgotten(&rows)));
-            let count_at = out.at;
-            out.put_byte(0);
-            let owes_stamps =
-                choice.width() > 0 && from.is_none() && self.ages.owes_stamps(self.link);
-            if first >= committed && !owes_stamps {
-                continue;
-            }
-            let (width, end) =
-                (choice.width(), start + ((end - start) as u32 * own / all) as usize);
-            let follows = first > wanted || export.shares_last_row(&rows);
-            let (source, last) =
-                ((rows, engine.choices().columns(choice)), end - trailer_bytes(width));
-            let mut shown = match memo {
-                Some(memo) => {
-                    let memo = &mut self.memos[*memo as usize][usize::from(from.is_some())];
-                    memo.put_rows(out, last, source, first..committed, follows)
+        let (Link { bytes, acks, runs, .. }, out) = (self.links[link], &mut *self.cell);
+        let (mut ending, mut awaited) = (Ending { pongs, ..Ending::default() }, None);
+        out.at = 0;
+        if !acks.is_empty() {
+            let (mut got, mut last): (Tick, _) = (0, None);
+            out.put_array(code_bytes(0));
+            for mirror in acks.of(&self.acks).iter().map(|&it| &self.mirrors[it as usize]) {
+                if last.replace(&mirror.ack) == Some(&mirror.ack) {
+                    out.field::<1>(out.at.wrapping_sub(size_of::<AckBytes>()))[0] += 1;
+                } else {
+                    out.put_array(mirror.ack);
                 }
-                None => put_rows(out, last, source, first..committed, follows),
+                got = got.wrapping_add(mirror.got);
+            }
+            *out.field(0) = code_bytes(ages.clock(link, got));
+        }
+        if !runs.is_empty() {
+            let end = (bytes as usize)
+                .saturating_sub(LEAST_ENDING + pongs.map_or(0, |it| size_of_val(&it)));
+            let (dating, owes_stamps) = (ages.dating(link), ages.owes_stamps(link));
+            let mut cell = Cell {
+                engine,
+                committed,
+                tips,
+                dating,
+                owes_stamps,
+                level: usize::MAX,
+                is_dated: false,
             };
-            out.bytes[count_at] = shown.end.wrapping_sub(first) as u8;
-            if width == 0 {
-                continue;
+            for run in runs.of(&self.runs) {
+                let share = end.saturating_sub(out.at).wrapping_mul(run.share as usize) >> 16;
+                cell.put_run(run, out.at.wrapping_add(share), out);
             }
-            if !shown.is_empty() {
-                out.put_array((choice.sum(rows, shown.end) as u32).to_le_bytes());
+            if cell.is_dated {
+                ending.echo = cell.dating.map(|it| it.echo);
+                ending.redates = owes_stamps || ages.has_late_stamps();
             }
-            // A reader that is further on has its rows from another replica or boot.
-            if owes_stamps && shown.end <= committed {
-                core::hint::cold_path();
-                if shown.is_empty() {
-                    out.bytes[count_at] = ONLY_STAMPS;
-                }
-                shown.start = shown.start.min(shown.end - DATED_ROWS);
-            }
-            if !shown.is_empty() {
-                self.ages.put_stamps(self.link, (rows, shown), &mut self.last_stamp, (out, end));
+            if cell.level < usize::MAX
+                && out.at + size_of_val(tips.names()) + gate::PROOF_BYTES <= end
+            {
+                (ending.names, awaited) = (tips.names(), Some(tips.awaited(cell.level)));
             }
         }
-        (next_needs < u64::MAX).then_some(next_needs)
+        ending.put(out);
+        (out.written(), awaited)
     }
+
+    #[inline(always)]
+    fn tips(&self, log: &Appender) -> Named {
+        if self.is_gated { log.tips.named() } else { Named::default() }
+    }
+}
+
+/// A cell while its runs are being written.
+struct Cell<'a> {
+    engine: &'a Engine,
+    committed: u64,
+    tips: &'a Named,
+    dating: Option<Dating<'a>>,
+    owes_stamps: bool,
+    /// The least [level](Named::level) of any row that waits.
+    level: usize,
+    is_dated: bool,
+}
+
+impl Cell<'_> {
+    /// Puts as many rows as fit before `end`.
+    #[inline(always)]
+    fn put_run(&mut self, Run { choice, export, .. }: &Run, end: usize, out: &mut Sheet) {
+        const MARK: usize = size_of::<Mark>();
+        let (choices, rows) =
+            (self.engine.choices(), self.engine.rings().rows(choice.buffer as usize));
+        let export = &self.engine.exports()[*export as usize];
+        let (first, has_values) = (export.wanted(&rows), choice.width() > 0);
+        let (committed, head_at) = (rows.committed_end(self.committed), out.at);
+        out.put_array([0; Head::BYTES]);
+
+        // A row without values has no age, and is the same in every history.
+        let mut kept = if has_values { LEAST_STAMPS + MARK } else { 0 };
+        let (mut tick, waiting) = (first, committed.max(first));
+        let last =
+            committed.max(rows.head()).min(waiting.wrapping_add(Head::MOST_MARKS as Tick - 1));
+        while tick < last.min(first.wrapping_add(Head::MOST_ROWS as Tick)) {
+            let (start, waits) = (out.at, tick >= waiting);
+            if waits {
+                if self.tips.level(rows.needs(tick)).is_none() {
+                    break;
+                }
+                kept = kept.wrapping_add(MARK);
+            }
+            if tick == first && is_wide(choice.width()) && !export.shares_last_row(&rows) {
+                put_whole_row(self.engine, choice, tick, out);
+            } else if has_values {
+                let row = choices.encoded(choice, tick);
+                out.put_front(row, 1 + usize::from(row[0]));
+            }
+            if kept > 0 && out.at.wrapping_add(kept) > end {
+                out.at = start;
+                break;
+            }
+            tick = tick.wrapping_add(1);
+        }
+
+        let marked = first.max(waiting.min(tick).wrapping_sub(has_values.into()))..tick;
+        for row in marked.clone() {
+            let mut level = 0;
+            if row >= waiting {
+                level = self.tips.level(rows.needs(row)).unwrap_or(u8::MAX.into());
+                self.level = self.level.min(level);
+            }
+            out.put_byte(level as u8);
+            out.put_array(
+                (self.engine.exported_sum(choice, row.wrapping_add(1)) as u32).to_le_bytes(),
+            );
+        }
+
+        let mut dated = 0;
+        if let Some(dating) = self.dating.as_ref().filter(|_| has_values) {
+            // A reader that is further on has its rows from another replica or boot.
+            let from = match self.owes_stamps && first <= committed {
+                true => first.min(committed.min(tick).wrapping_sub(DATED_ROWS)),
+                false => first,
+            };
+            let room = end.saturating_sub(out.at) / size_of::<StampBytes>();
+            dated = (tick.wrapping_sub(from) as usize).min(room).min(Head::MOST_DATED);
+            for row in tick.wrapping_sub(dated as Tick)..tick {
+                out.put_array(dating.bytes(rows.any_label(row)));
+            }
+            self.is_dated |= dated > 0;
+        }
+        let [count, marks] = [first, marked.start].map(|it| tick.wrapping_sub(it) as usize);
+        let has_forgotten = export.has_forgotten(&rows);
+        *out.field(head_at) = Head { first, rows: count, marks, dated, has_forgotten }.to_bytes();
+    }
+}
+
+/// For a mirror that may lack the row before.
+#[cold]
+#[inline(never)]
+fn put_whole_row(engine: &Engine, choice: &Choice, tick: Tick, out: &mut Sheet) {
+    let (start, columns) = (out.at, engine.choices().columns(choice));
+    out.put_byte(0);
+    let row = engine.rings().row(choice.buffer as usize, tick);
+    put_row(out, (columns.len(), |at| columns[at] as usize), row, || None);
+    *out.field(start) = [(out.at - start - 1) as u8];
 }

@@ -2,8 +2,7 @@
 
 use crate::health;
 use crate::image::{ControllerImage, FeederImage, RecorderImage};
-use crate::link::ages::CLOCK_BYTES;
-use crate::link::{self, ExportAt};
+use crate::link::{self, CLOCK_BYTES, ExportAt};
 use crate::offer::{FeedCells, NEED_BYTES, OFFER_BYTES};
 use alloc::collections::BTreeMap;
 use alloc::vec;
