@@ -86,9 +86,7 @@ pub fn emit(graph: &Graph, netlist: &Netlist, stages: &StageGraph, pacing: &[Pac
             hold(stage, controller, &rows, demand.widest_window);
         }
     }
-    let mut order = stages.same_tick_order();
-    order.sort_by_key(|&stage| stages.is_sensor(stage));
-    for &stage in &order {
+    for stage in firing_order(stages) {
         hold(stage, stages.stage(stage).controller, &[&emitter.rows[stage as usize]], 0);
     }
 
@@ -98,6 +96,22 @@ pub fn emit(graph: &Graph, netlist: &Netlist, stages: &StageGraph, pacing: &[Pac
     let mut programs: Vec<_> = pacing.par_iter().enumerate().map(program).collect();
     keeping::allow_for_snapshots(&mut programs);
     Emitted { programs, contents }
+}
+
+/// Stages of one shape follow each other where they can. They share their code, which is then in the cache and has
+/// trained the branch predictor.
+fn firing_order(stages: &StageGraph) -> Vec<StageId> {
+    let (mut order, mut depths) = (stages.same_tick_order(), vec![0; stages.stages.len()]);
+    for &id in &order {
+        let reads = stages.stage(id).inputs.iter();
+        let local = reads.filter(|it| it.delay == 0 && !stages.is_hop(it.from, id));
+        depths[id as usize] = local.map(|it| depths[it.from as usize] + 1).max().unwrap_or(0);
+    }
+    order.sort_by_cached_key(|&id| match stages.is_sensor(id) {
+        true => (u32::MAX, 0),
+        false => (depths[id as usize], stages.weight(id)),
+    });
+    order
 }
 
 impl<'a> Emitter<'a> {
