@@ -70,6 +70,12 @@ impl Custody {
         Ok(())
     }
 
+    /// Comes just before the store writes this open file, which would hide that anything else has.
+    pub fn check_open(&self, path: &Path, found: Stamp) -> Result<()> {
+        let is_kept = self.files.iter().any(|(_, stamp)| *stamp == found);
+        is_kept.then_some(()).ok_or_else(|| Error::Changed(path.into()))
+    }
+
     pub fn unchecked_for(&self) -> Duration {
         self.checked.elapsed()
     }

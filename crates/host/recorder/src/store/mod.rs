@@ -336,6 +336,7 @@ impl Store {
     /// write the disk has lost cannot be told from a torn one, so a journal at rest ends with one that holds nothing.
     pub fn close_journal(&mut self, idle: Duration) -> Result<()> {
         if self.exposed.is_some_and(|since| since.elapsed() >= idle) {
+            self.check_journal()?;
             self.journal.append(&[])?;
             self.note_empty_record()?;
         }
@@ -373,6 +374,10 @@ impl Store {
     fn check_files(&mut self, appended: bool) -> Result<()> {
         self.custody.check(|path| appended && path == self.journal.paths()[0])?;
         self.checkpoint.check()
+    }
+
+    fn check_journal(&self) -> Result<()> {
+        self.custody.check_open(self.journal.paths()[0], self.journal.metadata()?.into())
     }
 
     fn note_empty_record(&mut self) -> Result<()> {
@@ -496,6 +501,7 @@ impl quorum::Store for Store {
             }
         })?;
         self.trail.lead_to([before, self.state.digest]);
+        self.check_journal()?;
         let mut append = || self.reader.stopwatch.time(|| self.journal.append(&record));
         match &self.footprint {
             Some(footprint) => footprint.follow([before, self.state.digest], append)?,

@@ -118,13 +118,27 @@ fn records_that_are_larger_than_the_compressors_buffers_replay_whole() {
 #[test]
 fn a_record_whose_stream_has_lost_its_start_is_not_read_by_way_of_an_earlier_stream() {
     let dir = tempfile::tempdir().unwrap();
-    Journal::create(dir.path(), 1).unwrap().append(&noise(1, 5_000)).unwrap();
-    // A start begins a new stream, whose first record takes pages 3 and 4.
+    Journal::create(dir.path(), 1).unwrap().append(&noise(1, 9_000)).unwrap();
+    // A start begins a new stream, whose first record takes pages 4 to 6.
     let (mut journal, _) = replayed(dir.path(), 1).unwrap();
-    [5_000, 0, 5_000].into_iter().for_each(|length| journal.append(&noise(2, length)).unwrap());
-    put_back_page(dir.path(), 3, &[0; 4 * PAGE]);
-    let is_right = replayed(dir.path(), 4).map(|it| it.1 == [noise(2, 5_000)]);
+    [9_000, 0, 9_000].into_iter().for_each(|length| journal.append(&noise(2, length)).unwrap());
+    put_back_page(dir.path(), 4, &[0; 5 * PAGE]);
+    let is_right = replayed(dir.path(), 4).map(|it| it.1 == [noise(2, 9_000)]);
     assert!(matches!(is_right, Err(Error::Damaged(_))), "{is_right:?}");
+}
+
+/// Only a store compares the file's times, and a copy that comes during a commit leaves those as the commit does.
+#[test]
+fn an_old_copy_over_the_open_file_is_found_within_32_commits_or_when_they_end() {
+    for (before, later) in (33..=64).step_by(8).flat_map(|it| [(it, &[7][..]), (it, &[])]) {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut journal, path) = (Journal::create(dir.path(), 1).unwrap(), dir.path().join("journal-0"));
+        let old = fs::read(&path).unwrap();
+        (0..before).for_each(|_| journal.append(&[7]).unwrap());
+        fs::write(&path, old).unwrap();
+        let outcome = (0..if later.is_empty() { 1 } else { 32 }).try_for_each(|_| journal.append(later));
+        assert!(matches!(outcome, Err(Error::Changed(_))), "{before}: {outcome:?}");
+    }
 }
 
 /// A record as release 0.4.0 wrote it, or its spare.

@@ -1,7 +1,9 @@
 //! One of the journal's two files.
 
 use super::frame::{self, Frame, Header, Layout, PAGE, Remnant};
+use super::pages::Pages;
 use crate::error::{At, Error, Result};
+use rustix::fs::{OFlags, fcntl_setfl};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, ErrorKind, Read};
@@ -13,6 +15,8 @@ const GROWTH: usize = 64 * PAGE;
 /// Pages are made ready this far ahead, so that a commit seldom needs an fsync for that.
 const MARGIN: usize = 16 * PAGE;
 const READ_AHEAD: usize = 16 * PAGE;
+/// Each read waits for the disk, so only one record in so many is read back.
+const READ_BACK: u64 = 32;
 
 pub struct Half {
     pub file: File,
@@ -25,8 +29,8 @@ pub struct Half {
     pub offset: usize,
     /// One more than the number of the last record in this file that is still needed, or 0.
     pub end: u64,
-    /// Where that record is, and its checksum.
-    pub last: Option<(usize, [u8; 8])>,
+    /// The number, offset and checksum of the record that is to be read back.
+    pub anchor: Option<(u64, usize, [u8; 8])>,
 }
 
 /// Where a sound record lies.
@@ -40,6 +44,7 @@ pub struct Found {
 impl Half {
     pub fn create(path: PathBuf, seed: u64) -> Result<Self> {
         let mut half = Self::new(File::create_new(&path).at(&path)?, path, seed)?;
+        half.bypass_cache();
         half.blank(0, GROWTH)?;
         half.file.sync_all().at(&half.path).map(|()| half)
     }
@@ -54,10 +59,20 @@ impl Half {
     }
 
     fn new(file: File, path: PathBuf, seed: u64) -> Result<Self> {
-        // Else each read of the last record would write the inode. Only the file's owner may ask.
-        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
         let size = file.metadata().at(&path)?.len() as usize / PAGE * PAGE;
-        Ok(Self { file, path, seed, size, unready: BTreeSet::new(), offset: 0, end: 0, last: None })
+        let (unready, offset, end, anchor) = Default::default();
+        Ok(Self { file, path, seed, size, unready, offset, end, anchor })
+    }
+
+    /// From now on it reads and writes only [`Pages`]. A refusal only costs time, since each commit is synced anyway.
+    pub fn bypass_cache(&self) {
+        let _ = fcntl_setfl(&self.file, OFlags::DIRECT);
+    }
+
+    /// As much of a page as the file has, and zeros.
+    pub fn page(&self, offset: usize) -> std::io::Result<Pages> {
+        let mut page = Pages::zeros(PAGE);
+        self.file.read_at(&mut page, offset as u64).map(|_| page)
     }
 
     /// Finds every sound record from `least` on.
@@ -132,23 +147,25 @@ impl Half {
     fn blank(&mut self, number: u64, end: usize) -> Result<()> {
         self.unready.extend((self.size..end).step_by(PAGE));
         self.size = self.size.max(end);
-        // The kernel caches a large write as one piece, and goes through all of that at each fsync.
-        for offset in Vec::from_iter(self.unready.range(self.offset.max(PAGE)..end).copied()) {
-            let page = frame::blank(number, self.seed, offset);
-            self.file.write_all_at(&page, offset as u64).at(&self.path)?;
-            self.unready.remove(&offset);
+        let offsets = Vec::from_iter(self.unready.range(self.offset.max(PAGE)..end).copied());
+        for run in offsets.chunk_by(|one, next| one + PAGE == *next) {
+            let pages = frame::blank(number, self.seed, run[0]..run[0] + run.len() * PAGE);
+            self.file.write_all_at(&pages, run[0] as u64).at(&self.path)?;
+            run.iter().for_each(|offset| _ = self.unready.remove(offset));
         }
         Ok(())
     }
 
-    /// Takes note of the record just written, once the one before is seen to be there still. An old
-    /// copy may have been written over the open file.
-    pub fn follow(&mut self, checksum: [u8; 8]) -> Result<()> {
-        let Some((offset, expected)) = self.last.replace((self.offset, checksum)) else {
+    /// Takes note of the record just written. Now and then, and when it comes to rest, it sees that an earlier one is
+    /// there still. An old copy that is written over the open file during a commit leaves no other sign.
+    pub fn follow(&mut self, frame: &Frame) -> Result<()> {
+        let new = (frame.header().number, self.offset, frame.checksum());
+        let (number, offset, checksum) = *self.anchor.get_or_insert(new);
+        if new.0 == number || new.0 < number + READ_BACK && !frame.body().is_empty() {
             return Ok(());
-        };
-        let mut found = [0; 8];
-        self.file.read_at(&mut found, offset as u64).at(&self.path)?;
-        if found == expected { Ok(()) } else { Err(Error::Changed(self.path.clone())) }
+        }
+        self.anchor = Some(new);
+        let is_there = self.page(offset).at(&self.path)?.starts_with(&checksum);
+        is_there.then_some(()).ok_or_else(|| Error::Changed(self.path.clone()))
     }
 }

@@ -1,4 +1,4 @@
-//! Compresses the records that would take more than a page.
+//! Compresses the records that would take more than two pages.
 //!
 //! An entry is much like its log's last few, which lie in earlier records. So records are compressed as
 //! a stream, and reading one takes those before it. A stream ends after [`SPAN`] records at the latest.
