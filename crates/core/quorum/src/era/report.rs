@@ -119,6 +119,10 @@ impl Testimony {
         self.evidence.pieces.get(&(log, from))
     }
 
+    pub fn has_replayed(&self) -> bool {
+        !self.evidence.replays.is_empty()
+    }
+
     pub fn progress(&self, name: u64) -> Option<&Progress> {
         self.evidence.replays.get(&name)
     }

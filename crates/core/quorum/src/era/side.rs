@@ -217,12 +217,12 @@ impl<'a> Side<'a> {
         [own.end(), own.settled()].into_iter().find(is_held).map_or(0, |it| it.length)
     }
 
-    /// The disk that lacks least of the bases.
+    /// The disk that lacks least of the bases. One that has begun stays, or a late report would restart every zone's replay.
     pub fn replayer(&self) -> &'a Testimony {
         let held = |disk: &&&Testimony| {
             self.bases().map(|(log, _)| u128::from(self.held_by(disk, log))).sum::<u128>()
         };
-        self.disks.iter().max_by_key(held).expect("a side has a disk")
+        self.disks.iter().max_by_key(|it| (it.has_replayed(), held(it))).expect("a side has a disk")
     }
 
     /// Whether it has no rival, and its logs are seen to begin with every log on every disk. Then nothing is given up for it.

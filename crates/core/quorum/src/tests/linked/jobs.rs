@@ -95,3 +95,25 @@ fn a_rival_goes_on_with_the_replays_that_another_opener_has_begun() -> Outcome {
     assert_eq!(findings, vec![Some(crate::Finding::Confirmed); ZONES]);
     Ok(())
 }
+
+#[test]
+fn a_report_that_comes_late_restarts_no_replay() -> Outcome {
+    let (mut world, mut names) = (World::in_doubt(&[1]), BTreeSet::new());
+    let mut note = |message: &Message| {
+        if let Message::Request(request) = message
+            && let Question::Examine { inquiry, .. } = &request.question
+        {
+            names.extend(inquiry.replay.as_ref().map(|it| it.name));
+        }
+        names.len()
+    };
+    let is_late = |it: &Message| matches!(it, Message::Reply(it) if matches!(it.answer, Answer::Report(_)) && (it.route.to.zone, it.route.to.seat) == (0, 2));
+    let has_begun = (0..200).any(|_| {
+        world.run(1).unwrap();
+        world.messages.retain(|it| !is_late(it));
+        world.messages.iter().any(|it| note(it) > 0)
+    });
+    world.reopen(|it| _ = note(it))?;
+    assert!(has_begun && names.len() == 1, "{names:?}");
+    Ok(())
+}
