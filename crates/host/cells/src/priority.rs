@@ -4,6 +4,7 @@
 
 use nix::libc;
 use rustix::process::Pid;
+use rustix::thread::gettid;
 
 /// A higher rank takes the core from a lower rank at once. Units allow no priority above 4.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,27 +35,29 @@ impl Rank {
 /// It does nothing on a large machine, which has a free core for each thread that wakes, or in a process whose
 /// niceness was raised. A refusal by the kernel only costs time.
 pub fn raise(rank: Rank) {
-    try_raise(rank);
+    raise_thread(gettid(), rank);
 }
 
 /// Whether the kernel would refuse the highest rank.
 pub fn is_refused() -> bool {
-    std::thread::Builder::new()
-        .spawn(|| try_raise(Rank::Medium))
-        .is_ok_and(|it| matches!(it.join(), Ok(false)))
+    let is_given = || !may_rise(gettid()) || raise_thread(gettid(), Rank::Medium);
+    std::thread::Builder::new().spawn(is_given).is_ok_and(|it| matches!(it.join(), Ok(false)))
 }
 
+fn may_rise(thread: Pid) -> bool {
+    crate::ration::is_small_machine()
+        && !rustix::process::getpriority_process(Some(thread)).is_ok_and(|it| it > 0)
+}
+
+/// Ranks any thread of this process. Returns whether it now has that rank.
 #[allow(unsafe_code)]
-fn try_raise(rank: Rank) -> bool {
-    let is_nice = rustix::process::getpriority_process(None).is_ok_and(|it| it > 0);
-    if crate::ration::is_small_machine() && !is_nice {
-        let param = libc::sched_param { sched_priority: rank as libc::c_int };
-        let policy = if rank == Rank::Ordinary { libc::SCHED_OTHER } else { libc::SCHED_RR };
+pub fn raise_thread(thread: Pid, rank: Rank) -> bool {
+    let param = libc::sched_param { sched_priority: rank as libc::c_int };
+    let policy = if rank == Rank::Ordinary { libc::SCHED_OTHER } else { libc::SCHED_RR };
+    let policy = policy | libc::SCHED_RESET_ON_FORK;
+    (rank == Rank::Ordinary || may_rise(thread))
         // SAFETY: the call only reads `param`.
-        return unsafe { libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &param) }
-            == 0;
-    }
-    true
+        && unsafe { libc::sched_setscheduler(thread.as_raw_pid(), policy, &param) } == 0
 }
 
 /// Has a process wait for its turn when it wakes, instead of interrupting another, and gives it this niceness.

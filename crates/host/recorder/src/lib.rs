@@ -8,6 +8,7 @@ pub mod api;
 mod error;
 mod http;
 mod ledgers;
+mod loan;
 mod mender;
 mod owner;
 mod peers;

@@ -3,6 +3,7 @@
 
 use crate::api::{self, Phase};
 use crate::error::{At, Error, Result};
+use crate::loan::Loan;
 use crate::peers::{Message, Peers};
 use crate::store::{self, Reach, Readiness, Store};
 use crate::{Config, http, mender};
@@ -98,17 +99,13 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let mut readiness =
         Readiness { phase: Phase::Starting { why: String::new() }, era: None, why: None, logs };
     let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
-    let mut rank = None;
+    let (mut rank, mut loan) = (None, Loan::new()?);
     let mut rank_as = |new| (rank.replace(new) != Some(new)).then(|| priority::raise(new));
     let (mut woken_by, mut alert_until) = (None, Instant::now());
     loop {
         let (began, began_ns) = (Instant::now(), now_ns());
-        rank_as(match core.era() {
-            // Real-time work may leave the sealer no core. Commits then share its lot, and so cannot outrun it.
-            _ if store.is_volume_overdue() => Rank::Ordinary,
-            Some(_) => Rank::Service,
-            None => Rank::Bulk,
-        });
+        rank_as(if core.era().is_some() { Rank::Service } else { Rank::Bulk });
+        loan.review(store.is_filling_up(), peers.is_request_waiting());
         let mut questions = Vec::new();
         for message in woken_by.take().into_iter().chain(peers.inbox.try_iter()) {
             if let Message::Request(request, _) = &message {

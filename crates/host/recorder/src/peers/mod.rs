@@ -118,6 +118,8 @@ pub struct Peers {
     places: BTreeMap<u32, [Places; SEATS]>,
     /// By the seat that is asked.
     detours: [Places; SEATS],
+    /// Each request holds a copy until the runtime's thread gets to it.
+    waiting: Arc<()>,
     post: SyncSender<Message>,
     pub inbox: Receiver<Message>,
 }
@@ -140,7 +142,12 @@ impl Peers {
         let zones = Arc::new(Zones { directory: network.directory.clone(), endpoints });
         let client = net::Client::new(network)?;
         let key = network.credentials.member.as_ref().map(|it| it.key).unwrap_or_default();
-        Ok(Self { host, client, runtime, zones, key, places, detours, post, inbox })
+        let waiting = Arc::default();
+        Ok(Self { host, client, runtime, zones, key, places, detours, waiting, post, inbox })
+    }
+
+    pub fn is_request_waiting(&self) -> bool {
+        Arc::strong_count(&self.waiting) > 1
     }
 
     /// Each call of what it gives posts a [`Message::Notice`].
@@ -192,7 +199,9 @@ impl Peers {
         let bulk = request.is_bulky().then(|| places.bulk.clone());
         let Some(place) = places.take(request.is_bulky(), request.is_examination()) else { return };
         let (client, zones, post) = (self.client.clone(), self.zones.clone(), self.post.clone());
+        let waiting = self.waiting.clone();
         self.runtime.spawn(async move {
+            drop(waiting);
             let body = zones.pack(&request)?;
             let endpoint = zones.endpoint(to)?;
             let reply = client.post_stream(endpoint, PATH, body, PATIENCE).await;

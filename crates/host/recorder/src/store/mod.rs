@@ -129,6 +129,8 @@ pub struct Store {
     is_serving: bool,
     /// Whether it has asked for a checkpoint since the last.
     is_long: bool,
+    /// About the size of the entries that are in no volume.
+    unsealed_bytes: u64,
     /// When the journal's last record was written, if it holds a commit.
     exposed: Option<Instant>,
     /// Last, so that its lock outlives the open files.
@@ -230,6 +232,7 @@ impl Store {
         let (reporter, reports) = mpsc::channel();
         Ok(Self {
             sealer: Sealer::spawn(reader.clone(), checkpoint.clone(), inbox, reporter)?,
+            unsealed_bytes: state.bytes_beyond(&sealed.cuts),
             archived: sealed.cuts.iter().map(|cut| cut.length).collect(),
             reader,
             journal,
@@ -318,9 +321,9 @@ impl Store {
         Ok(())
     }
 
-    /// Whether the journal has grown past the turns of the first two seats, and halfway to the last.
-    pub fn is_volume_overdue(&self) -> bool {
-        self.journal.written() >= self.settings.checkpoint_bytes / 8 * 11
+    /// Whether so much is in memory and in no volume that the sealer must not wait for a core.
+    pub fn is_filling_up(&self) -> bool {
+        self.unsealed_bytes >= self.settings.checkpoint_bytes / 2
     }
 
     /// Waits until the sealer has done all that it can.
@@ -397,6 +400,7 @@ impl Store {
                 self.journal.mark(record)?;
                 self.note_empty_record()?;
                 self.reader.usage.note_growth(self.is_serving);
+                self.unsealed_bytes = self.state.bytes_beyond(&sealed.cuts);
                 (self.sealed, self.is_long) = (sealed, false);
                 self.sealed.cuts.iter().map(|cut| cut.length).collect()
             }
@@ -514,6 +518,7 @@ impl quorum::Store for Store {
         self.check_files(true)?;
         batch.disk.filter(|it| it.whole).inspect(|_| self.directory.note_filled());
         self.exposed = Some(Instant::now());
+        self.unsealed_bytes += record.len() as u64;
         self.send(Update::Record(record));
         Ok(())
     }

@@ -23,6 +23,9 @@ const REFRESH: Duration = Duration::from_millis(100);
 /// from volumes alone must lack no more than 15 s.
 const PERIOD: Duration = Duration::from_secs(10);
 const TURN: Duration = Duration::from_secs(2);
+/// The same in values. Each takes far more memory on its way into a volume than it does in the journal.
+const VALUES: usize = 600_000;
+const VALUES_A_TURN: usize = 300_000;
 
 pub enum Job {
     /// The journal is long.
@@ -130,6 +133,21 @@ impl Work {
         let has_waited = |turn: Duration| {
             self.since.elapsed() >= PERIOD + turn * self.reader.identity.seat.into()
         };
+        let values = || {
+            self.reader
+                .mirror()
+                .views
+                .iter()
+                .flat_map(|it| &it.recent)
+                .map(|it| it.len())
+                .sum::<usize>()
+        };
+        // A try that has failed is not repeated at once.
+        if self.since.elapsed() >= TURN / 2
+            && values() >= VALUES + VALUES_A_TURN * usize::from(self.reader.identity.seat)
+        {
+            return true;
+        }
         // On a busy machine an earlier seat may still be at work, and a second volume would only hold it up.
         has_waited(TURN)
             && (has_waited(10 * TURN)

@@ -187,6 +187,14 @@ impl State {
         self.staged.payloads.clear();
     }
 
+    /// Of the entries after these, by log. None may be staged.
+    pub fn bytes_beyond(&self, cuts: &[Prefix]) -> u64 {
+        let of_log = |(log, cut): (&Log, &Prefix)| {
+            log.payloads.len() - log.start(cut.length.clamp(log.first.length, log.meta.length))
+        };
+        self.logs.iter().zip(cuts).map(of_log).sum::<usize>() as u64
+    }
+
     fn sum(&self) -> u64 {
         let add =
             |sum, Log { meta, .. }: &Log| checksum(&(sum, meta.promised, meta.epoch, meta.partial));

@@ -1,4 +1,4 @@
-use crate::traffic::{Traffic, created, settings};
+use crate::traffic::{Traffic, created, serving, settings};
 use rand::prelude::*;
 use recorder::Error;
 use recorder::store::{Journal, checked};
@@ -132,11 +132,13 @@ fn a_record_whose_stream_has_lost_its_start_is_not_read_by_way_of_an_earlier_str
 fn an_old_copy_over_the_open_file_is_found_within_32_commits_or_when_they_end() {
     for (before, later) in (33..=64).step_by(8).flat_map(|it| [(it, &[7][..]), (it, &[])]) {
         let dir = tempfile::tempdir().unwrap();
-        let (mut journal, path) = (Journal::create(dir.path(), 1).unwrap(), dir.path().join("journal-0"));
+        let (mut journal, path) =
+            (Journal::create(dir.path(), 1).unwrap(), dir.path().join("journal-0"));
         let old = fs::read(&path).unwrap();
         (0..before).for_each(|_| journal.append(&[7]).unwrap());
         fs::write(&path, old).unwrap();
-        let outcome = (0..if later.is_empty() { 1 } else { 32 }).try_for_each(|_| journal.append(later));
+        let outcome =
+            (0..if later.is_empty() { 1 } else { 32 }).try_for_each(|_| journal.append(later));
         assert!(matches!(outcome, Err(Error::Changed(_))), "{before}: {outcome:?}");
     }
 }
@@ -177,17 +179,23 @@ fn an_earlier_releases_last_record_is_restored_from_its_spare_and_outlasts_the_u
 }
 
 #[test]
-fn a_volume_is_overdue_once_the_journal_has_outgrown_two_turns_and_until_it_is_sealed() {
+fn a_store_fills_up_by_the_bytes_of_its_entries_and_until_they_are_sealed() {
     let root = tempfile::tempdir().unwrap();
-    let checkpoint_bytes = 8 * PAGE as u64;
+    let checkpoint_bytes = 1 << 17;
     let settings = recorder::store::Settings { checkpoint_bytes, ..settings(root.path(), 2) };
     let mut store = created(&settings);
+    // No peer agrees with a volume, so a checkpoint frees nothing.
+    store.reader().poll_peers_with(|_, _| Vec::new());
     let (mut traffic, mut commits) = (Traffic::new(1), 0);
-    while !store.is_volume_overdue() {
+    while !store.is_filling_up() {
         traffic.feed(&mut [&mut store], 1);
         commits += 1;
-        assert!(commits <= 11);
+        assert!(commits <= 2_000);
     }
-    store.checkpoint().unwrap();
-    assert!(commits > 5 && !store.is_volume_overdue(), "{commits}");
+    traffic.feed(&mut [&mut store], commits);
+    let _ = store.checkpoint();
+    assert!(commits > 32 && store.is_filling_up(), "{commits}");
+    drop(store);
+    let mut store = serving(&settings);
+    assert!(store.checkpoint().is_ok() && !store.is_filling_up());
 }
