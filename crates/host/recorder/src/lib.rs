@@ -34,8 +34,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use volumes::{Name, Shelf, Sources};
 
-/// The period to give a recorder's clock, with no jitter.
-pub const STEP: Duration = Duration::from_millis(5);
+/// The least time between two steps, which then come with every second cycle of a medium. A step costs much the
+/// same whatever it commits.
+pub const STEP: Duration = Duration::from_millis(7);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {

@@ -8,9 +8,12 @@ use crate::stages::StageId;
 const CONTROLLER_BYTES: f64 = 3.7;
 const COLUMN_BYTES: f64 = 0.06;
 /// A recorder that has anything new commits this often, in whole pages.
-const COMMITS_PER_SECOND: f64 = 200.0;
+const COMMITS_PER_SECOND: f64 = 125.0;
 const PAGE_BYTES: f64 = 4096.0;
-/// What is left of the plan's log bytes in a compressed journal record, and in checkpoints and volumes.
+/// No record of up to so many pages is compressed.
+const PLAIN_PAGES: f64 = 2.0;
+/// What is left of the plan's log bytes in a plain journal record, in a compressed one, and in checkpoints and volumes.
+const IN_PLAIN_RECORD: f64 = 0.76;
 const IN_JOURNAL: f64 = 0.40;
 const IN_OTHER_FILES: f64 = 0.06;
 /// A large record's parity, and the half page that it leaves empty.
@@ -45,7 +48,8 @@ pub(super) fn written_per_second(subject: Subject<'_>, per_controller: &[Costs])
         }
         // A step has nothing to commit if no controller's trigger falls into it.
         let commits = COMMITS_PER_SECOND * (1.0 - (-entries / COMMITS_PER_SECOND).exp());
-        let large = OTHER_PAGES + IN_JOURNAL * bytes / (commits * PAGE_BYTES);
+        let pages = |share: f64| OTHER_PAGES + share * bytes / (commits * PAGE_BYTES);
+        let large = pages(IN_PLAIN_RECORD).min(PLAIN_PAGES).max(pages(IN_JOURNAL));
         let pages = (1.0 + large.powi(SHARPNESS)).powf(f64::from(SHARPNESS).recip());
         commits * pages * PAGE_BYTES + IN_OTHER_FILES * bytes
     };
