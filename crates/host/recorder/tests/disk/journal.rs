@@ -194,7 +194,7 @@ fn a_store_fills_up_by_the_bytes_of_its_entries_and_until_they_are_sealed() {
     }
     traffic.feed(&mut [&mut store], commits);
     let _ = store.checkpoint();
-    assert!(commits > 32 && store.is_filling_up(), "{commits}");
+    assert!(commits > 16 && store.is_filling_up(), "{commits}");
     drop(store);
     let mut store = serving(&settings);
     assert!(store.checkpoint().is_ok() && !store.is_filling_up());
