@@ -53,3 +53,8 @@ One run of `lockstep-bench run junctions --controllers 32 --hosts 6 --spares 1 -
 An earlier run never printed "repaired", since the service counted a missing driver as a node that does not serve. The tests had lamps and no sensors.
 
 A host in a network namespace of its own was cut off, repaired, and joined again. It was the spare 2 s later, `status` was healthy, and `verify` agreed.
+
+## Open
+
+`a_repair_is_finished_whenever_its_service_or_a_machine_crashes_or_is_put_back` failed in one of two runs with `STRIDE=1`, beside four other tests. After some crashes, the spare waited for its post, and neither crashed nor got that within 60 s.
+The cause is unknown, since the test does not print the service's lines. Suspect first a delivery that hangs, whose limit is 60 s too, and during which the service calls no roll.
