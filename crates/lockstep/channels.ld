@@ -2,7 +2,7 @@
  * Gathers the code and constants of each of a controller's channels in a section of its own. The linker then merges
  * nothing of one with the other's, and a controller knows which bytes to hash: see `cells::code`.
  *
- * Each crate has two lines: for its archive, and for the objects that link-time optimisation makes of it.
+ * Each begins with the functions that a calm trigger runs, so that those take few pages. build.rs fills in the lists.
  */
 SECTIONS {
   /* The parts of the same crates that no controller runs. */
@@ -12,24 +12,18 @@ SECTIONS {
   }
   .channel_a : {
     channels_start = .;
-    */libmachine-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.machine-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libport-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.port-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libquorum-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.quorum-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libprotocol-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.protocol-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libchannel-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.channel-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libxxhash_rust-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.xxhash_rust-*.rcgu.o(.text .text.* .rodata .rodata.*)
+    HOT_OF_A
+    REST_OF_A
   }
   .comparator : {
+    /* What only loads a controller comes first, and so lies apart from what it runs. */
+    *(.text.*comparator*6Loaded* .text.*10controller7Process4load* .text.*node*controller*Config* .text.*drop_in_place*comparator*)
+    *(.text.*4code13whole_program* .text.*4code15memory_routines* .text.*8NodeSide4open*)
+    comparator_start = .;
     *(.text.*comparator* .text.*4node10controller* .text.*node..controller* .text.*4node5clock* .text.*5cells4code*)
     *(.text.*cells*NodeSide*)
   }
-  /* The few library routines that are compiled only once. A controller hashes these in each trigger. */
+  /* The few library routines that are compiled only once. A controller hashes these before any cell leaves. */
   .channels_shared : {
     channels_shared_start = .;
     *(.text.*postcard..de..flavors..Slice*8finalize* .text.*postcard..ser..flavors..Slice*8finalize*)
@@ -37,20 +31,8 @@ SECTIONS {
     channels_shared_end = .;
   }
   .channel_b : {
-    */libmachine_b-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.machine_b-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libport_b-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.port_b-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libquorum_b-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.quorum_b-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libprotocol_b-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.protocol_b-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libchannel_b-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.channel_b-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */libtwox_hash-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.twox_hash-*.rcgu.o(.text .text.* .rodata .rodata.*)
-    */librustc_apfloat-*.rlib:*(.text .text.* .rodata .rodata.*)
-    *.rustc_apfloat-*.rcgu.o(.text .text.* .rodata .rodata.*)
+    HOT_OF_B
+    REST_OF_B
     channels_end = .;
   }
 } INSERT AFTER .text;

@@ -20,8 +20,8 @@ use port::cache::warm;
 use port::{Cells, MAX_SAMPLE, SEAL_BYTES};
 use protocol::Controller;
 
-/// The checks that go round in rotation take so many turns at once, at every so many triggers. Their code is then
-/// fetched less often, and their cache misses overlap.
+/// The checks that go round in rotation take so many turns at once, once in so many counts of the timer. Their code is then
+/// fetched less often, and their cache misses overlap. A node that drops triggers checks as often as any other.
 const TURNS_AT_ONCE: usize = 8;
 /// So many such triggers cover the program.
 pub const CHECKS: usize = protocol::ROTATION / TURNS_AT_ONCE;
@@ -63,7 +63,10 @@ pub struct Comparator {
     a: channel::Channel,
     b: channel_b::Channel,
     inboxes: [Inbox; PORTS],
-    triggers: usize,
+    /// The timer's count at the last trigger, whether that made the checks, and how many have.
+    count: u64,
+    has_checked: bool,
+    checks: usize,
     scratch: [u8; MAX_SAMPLE],
 }
 
@@ -80,7 +83,15 @@ impl Loaded {
         a.expect_triggers(origin_ns, period_ns, jitter_ns);
         b.expect_triggers(origin_ns, period_ns, jitter_ns);
         let inboxes = core::array::from_fn(|port| Inbox::new(a.cells(port).0));
-        Some(Self(Comparator { a, b, inboxes, triggers: 0, scratch: [0; _] }))
+        Some(Self(Comparator {
+            a,
+            b,
+            inboxes,
+            count: 0,
+            has_checked: false,
+            checks: 0,
+            scratch: [0; _],
+        }))
     }
 
     /// As [`channel::Channel::begin`].
@@ -150,7 +161,9 @@ impl Comparator {
         count: u64,
         host: &mut impl Host,
     ) -> Result<(), Fault> {
-        self.triggers = self.triggers.wrapping_add(1);
+        let span = |count: u64| count / TURNS_AT_ONCE as u64;
+        self.has_checked = span(core::mem::replace(&mut self.count, count)) != span(count);
+        self.checks = self.checks.wrapping_add(self.has_checked.into());
         self.inboxes.iter().for_each(Inbox::warm);
         self.inboxes.iter_mut().zip(&ports).for_each(|(inbox, cells)| inbox.look(*cells));
         self.b.warm();
@@ -197,11 +210,12 @@ impl Comparator {
     /// Whether the latest trigger is one of the [`CHECKS`].
     #[inline]
     pub fn has_checked(&self) -> bool {
-        self.triggers.is_multiple_of(TURNS_AT_ONCE)
+        self.has_checked
     }
 
     fn turns(&self) -> impl Iterator<Item = usize> + use<> {
-        self.triggers..=self.triggers + (TURNS_AT_ONCE - 1)
+        let first = self.checks.wrapping_mul(TURNS_AT_ONCE);
+        first..=first + (TURNS_AT_ONCE - 1)
     }
 
     #[inline(never)]

@@ -14,14 +14,20 @@ pub fn warm_at<T>(items: &[T], index: usize) {
 }
 
 /// Starts to fetch all of `items`.
-#[inline]
+#[inline(always)]
 pub fn warm<T>(items: &[T]) {
+    if !items.is_empty() {
+        warm_bytes(items.as_ptr().addr(), size_of_val(items));
+    }
+}
+
+/// A copy of this loop for each table would be cold code, and hold the hints up.
+#[inline(never)]
+fn warm_bytes(start: usize, length: usize) {
     // A hint reads nothing, so any address may be named as an offset from any slice of bytes.
     let origin: &[u8] = &[];
-    let start = items.as_ptr().addr();
-    let end = start.wrapping_add(size_of_val(items));
-    let mut line = start - start % LINE_BYTES;
-    while !items.is_empty() && line < end {
+    let (mut line, end) = (start - start % LINE_BYTES, start.wrapping_add(length));
+    while line < end {
         prefetch_index(origin, line.wrapping_sub(origin.as_ptr().addr()));
         line = line.wrapping_add(LINE_BYTES);
     }

@@ -4,6 +4,8 @@ use port::cache::warm_at;
 use std::fs;
 use std::io;
 
+const PAGE_BYTES: usize = 4_096;
+
 /// Hashes some code in rotation, and compares each share with its hash from the start.
 pub struct Rotation {
     spans: Vec<&'static [u8]>,
@@ -50,7 +52,12 @@ fn digest(spans: &[&[u8]], turn: usize, turns: usize) -> u64 {
 fn checksum(bytes: &[u8]) -> u64 {
     let (mut sums, mut sums_of_sums) = ([0u64; 8], [0u64; 8]);
     let (lines, rest) = bytes.as_chunks::<64>();
-    for line in lines {
+    // The processor would not fetch ahead into another page by itself.
+    (0..bytes.len().min(PAGE_BYTES)).step_by(64).for_each(|at| warm_at(bytes, at));
+    for (index, line) in lines.iter().enumerate() {
+        if let Some(ahead) = lines.get(index.wrapping_add(PAGE_BYTES / 64)) {
+            warm_at(ahead, 0);
+        }
         for (lane, &word) in line.as_chunks().0.iter().enumerate() {
             sums[lane] = sums[lane].wrapping_add(u64::from_le_bytes(word));
             sums_of_sums[lane] = sums_of_sums[lane].wrapping_add(sums[lane]);
@@ -99,17 +106,33 @@ pub fn of_channels() -> Vec<&'static [u8]> {
     vec![between!(channels_start, channels_end)]
 }
 
-/// Asks the cache for the stack that a trigger uses, and for the page tables of the channels' code. A process wakes
-/// with neither, and would wait for each line in turn.
+/// Asks the cache for the stack that a trigger uses, and for the pages of the code that it runs. A process wakes
+/// with neither in any cache, and would wait for each in turn.
 #[inline(always)]
 #[allow(unsafe_code)]
-pub fn warm_process() {
-    const STACK_BYTES: usize = 9 << 10;
-    /// One line of a page table maps so much.
-    const MAPPED_BYTES: usize = 8 * 4_096;
-    let (top, code): (_, &[u8]) = ([0u8], between!(channels_start, channels_end));
-    (0..STACK_BYTES).step_by(64).for_each(|depth| warm_at(&top, depth.wrapping_neg()));
-    (0..code.len()).step_by(MAPPED_BYTES).for_each(|at| warm_at(code, at));
+pub fn warm_process(is_idle: bool) {
+    let (stack_bytes, code): (usize, [&[u8]; 2]) = if is_idle {
+        (
+            2 << 10,
+            [
+                between!(comparator_start, channel_b_hot_1),
+                between!(channels_start, channel_a_hot_1),
+            ],
+        )
+    } else {
+        (
+            5 << 10,
+            [
+                between!(comparator_start, channel_b_hot_2),
+                between!(channels_start, channel_a_hot_2),
+            ],
+        )
+    };
+    let top = [0u8];
+    (0..stack_bytes).step_by(64).for_each(|depth| warm_at(&top, depth.wrapping_neg()));
+    for code in code {
+        (0..code.len()).step_by(PAGE_BYTES).for_each(|at| warm_at(code, at));
+    }
 }
 
 /// The library routines that both channels call: a few kilobytes.

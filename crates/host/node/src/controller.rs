@@ -116,8 +116,8 @@ impl Process {
             port.warm_incoming();
             field_port.warm_incoming();
             channels.warm();
+            code::warm_process(is_idle);
             if !is_idle {
-                code::warm_process();
                 field_port.warm();
                 port.warm();
             }
@@ -135,7 +135,9 @@ impl Process {
                 channels.keep_away(away.is_set());
             }
             port.begin_batch();
+            field_port.begin_batch();
             let outcome = channels.trigger([port, field_port], timer.count(), machine);
+            field_port.end_batch();
             port.end_batch();
             port.beat();
             let outcome = outcome.and_then(|()| {
