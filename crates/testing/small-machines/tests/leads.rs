@@ -102,6 +102,7 @@ fn a_cut_link_stalls_no_stream_for_half_a_second_whether_or_not_its_ends_are_par
 #[test]
 fn leads_leave_a_link_that_is_lossy_narrow_or_long() {
     let lines = [
+        Line { loss: 0.65, ..SOUND },
         Line { loss: 0.82, ..SOUND },
         Line { loss: 0.93, ..SOUND },
         Line { byte_ns: 400_000, ..SOUND },

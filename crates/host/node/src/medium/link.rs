@@ -42,6 +42,8 @@ const SILENCE_NS: u64 = 1_000 * MILLISECOND_NS;
 const STALE_GREETINGS: u8 = 125;
 /// A link has a fault if its cells are this much later than twice the strain of either end.
 const FAULT_US: u32 = 20_000;
+/// Or by this much, while it loses so many of its frames. No stall of a host loses any.
+const LOSSY_FAULT: (u32, u8) = (3_000, 35);
 /// Or if a receipt is, by this much. A single late one is common.
 const OVERDUE_US: u32 = 50_000;
 
@@ -202,7 +204,9 @@ impl Link {
     pub fn fault(&self, now_ns: u64, own: Strain) -> Option<LinkFault> {
         let ends = own.max(self.exchange.strain(now_ns).unwrap_or_default());
         let (recent_us, overdue_us) = (self.meter.recent_us(), self.overdue_us(now_ns));
-        let is_late = recent_us >= FAULT_US + 2 * ends.recent_us
+        let is_lossy = self.gauge.quality().lost_percent >= LOSSY_FAULT.1;
+        let fault_us = if is_lossy { LOSSY_FAULT.0 } else { FAULT_US };
+        let is_late = recent_us >= fault_us + 2 * ends.recent_us
             || overdue_us >= OVERDUE_US + 2 * ends.recent_us;
         is_late.then_some(LinkFault {
             late_ms: recent_us.max(overdue_us) / 1_000,
