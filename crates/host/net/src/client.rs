@@ -39,6 +39,15 @@ pub struct Reply {
 
 impl Client {
     pub fn new(network: &Network) -> Result<Self, Error> {
+        Self::with(network, |dialler| dialler)
+    }
+
+    /// For short questions that are repeated for ever. Their time limits find a dead peer, so an idle connection sends nothing.
+    pub fn for_polls(network: &Network) -> Result<Self, Error> {
+        Self::with(network, Dialler::without_probes)
+    }
+
+    fn with(network: &Network, adjust: fn(Dialler) -> Dialler) -> Result<Self, Error> {
         // A URL's user is the machine that is meant, so a connection to a replaced one is not reused.
         let name = |url: &Uri| {
             let user = url.authority().and_then(|it| it.as_str().split('@').next());
@@ -50,7 +59,7 @@ impl Client {
             .https_or_http()
             .with_server_name_resolver(name)
             .enable_http1()
-            .wrap_connector(Dialler::new(round_trips.clone()));
+            .wrap_connector(adjust(Dialler::new(round_trips.clone())));
         let connector = Connector { tls, book: AddressBook::of(&network.directory) };
         // Dropping idle connections before the server does keeps a request from racing its close.
         let pool = legacy::Client::builder(TokioExecutor::new())

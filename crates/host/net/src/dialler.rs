@@ -52,6 +52,13 @@ impl Dialler {
         tcp.set_keepalive_retries(Some(PROBES));
         Self(tcp, round_trips)
     }
+
+    pub fn without_probes(mut self) -> Self {
+        self.0.set_keepalive(None);
+        self.0.set_keepalive_interval(None);
+        self.0.set_keepalive_retries(None);
+        self
+    }
 }
 
 impl Service<Uri> for Dialler {

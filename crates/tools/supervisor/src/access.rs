@@ -67,7 +67,8 @@ async fn take(
 
 /// For a host that was down or cut off. One more host in each round brings what its whole zone has missed.
 pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
-    let (client, directory) = (Client::new(&host.bundle.network)?, &host.bundle.network.directory);
+    let (client, directory) =
+        (Client::for_polls(&host.bundle.network)?, &host.bundle.network.directory);
     let mark = revocations::mark_of_whole_set(&host.bundle.network).expect("a host has data");
     let is_sound = revocations::load(client.network()) && !host.driver.is_put_back();
     let may_lack = !is_sound && !HAS_CAUGHT_UP.load(Relaxed);

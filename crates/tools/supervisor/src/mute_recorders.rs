@@ -31,7 +31,7 @@ fn is_its_fault(error: &net::Error, has_beaten: bool) -> bool {
 
 pub async fn keep_watching(host: Arc<Host>) -> anyhow::Result<()> {
     let (client, path) =
-        (net::Client::new(&host.bundle.network)?, format!("{FOR_HOSTS}{PACKED_STATUS}"));
+        (net::Client::for_polls(&host.bundle.network)?, format!("{FOR_HOSTS}{PACKED_STATUS}"));
     let mut failures = HashMap::<u32, (Instant, u32)>::new();
     let mut pulses = HashMap::<usize, (u32, Option<u64>)>::new();
     loop {
