@@ -124,6 +124,8 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 }
             }
         }
+        let load = node::medium::Load(port.cells().load());
+        core.set_outage(load.is_outage());
         core.set_awaited(began < alert_until || core.is_proposing() || reader.is_followed());
         port.cells().beat();
         port.cells().begin_batch();
@@ -195,7 +197,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             let rest = config.clock.period.saturating_sub(began.elapsed());
             woken_by = core.guard(|| peers.inbox.recv_timeout(rest).ok());
         } else {
-            let steps = 1 + node::medium::Load(port.cells().load()).dropped_by_services();
+            let steps = 1 + load.dropped_by_services();
             let [from_ns, until_ns] = [1, 2].map(|periods| {
                 began_ns + steps * LONGEST_STEP.min(periods * config.clock.period).as_nanos() as u64
             });

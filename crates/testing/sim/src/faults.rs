@@ -181,9 +181,12 @@ impl Cluster {
         }
     }
 
-    pub fn mark_strained(&mut self, instance: NodeId, is_strained: bool) {
-        if let Some(Boot { machine: Machine::Controller(controller), .. }) = self.boot(instance) {
-            controller.mark_strained(is_strained);
+    /// As a medium does.
+    pub fn tell_load(&mut self, node: NodeId, is_strained: bool, is_outage: bool) {
+        match self.boot(node).map(|it| &mut it.machine) {
+            Some(Machine::Controller(controller)) => controller.mark_strained(is_strained),
+            Some(Machine::Recorder(boot)) => boot.recorder.set_outage(is_outage),
+            _ => {}
         }
     }
 

@@ -31,9 +31,12 @@ impl Site {
             if !self.is_on[host] || (at_ns + 7 * step_ns * host as u64) % period_ns >= step_ns {
                 continue;
             }
-            let media = Vec::from_iter(panels.iter().map(Panel::report));
-            let is_strained = media.iter().any(|it| it.strain.is_strained());
-            self.nodes[host].iter().for_each(|&it| self.cluster.mark_strained(it, is_strained));
+            let media = steward.read(panels.iter());
+            let is_strained = media.iter().any(|it| it.load.is_strained());
+            let is_outage = media.iter().any(|it| it.load.is_outage());
+            self.nodes[host]
+                .iter()
+                .for_each(|&it| self.cluster.tell_load(it, is_strained, is_outage));
             for &node in self.nodes[host].iter().filter(|it| it.controller().is_some()) {
                 let Some(writer) = self.cluster.writer(node) else { continue };
                 if writer.phase() == WriterPhase::Running {

@@ -4,7 +4,7 @@ use cells::Observer;
 use deploy::Instance;
 use deploy::api::{ControllerHealth, MediumReport};
 use deploy::{Config, Node};
-use node::medium::{Cut, Cuts, LinkReport, Panel, Report};
+use node::medium::{Cut, Cuts, LinkReport, Panel};
 use port::NodeId;
 use protocol::health::Health;
 use std::collections::{BTreeMap, HashMap};
@@ -69,8 +69,8 @@ impl Instruments {
         sample()
     }
 
-    pub fn panels(&self) -> Vec<Report> {
-        self.media.values().map(|(panel, _)| panel.report()).collect()
+    pub fn panels(&self) -> impl Iterator<Item = &Panel> + Clone {
+        self.media.values().map(|(panel, _)| panel)
     }
 
     pub fn media(&self) -> Vec<MediumReport> {

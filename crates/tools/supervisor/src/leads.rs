@@ -21,7 +21,7 @@ pub async fn keep_stewarding(host: Arc<Host>) -> anyhow::Result<()> {
         if host.is_given_leads.swap(false, Relaxed) {
             steward.trust();
         }
-        let media = host.instruments().panels();
+        let media = steward.read(host.instruments().panels());
         for order in steward.look(&media, |node| host.instruments().health_of(node)) {
             match order {
                 Order::Leave { leaders, partner, reason } => {

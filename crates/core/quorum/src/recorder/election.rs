@@ -278,11 +278,13 @@ impl Election {
             }
             Beat::Resign(_) => return Verdict::Gone,
             Beat::Replaying(_) if !self.detector.is_crash_looping() => Expecting::Replay,
-            _ if may_stall && !self.detector.is_crash_looping() => Expecting::Rest,
+            _ if may_stall && !hosts.is_outage && !self.detector.is_crash_looping() => {
+                Expecting::Rest
+            }
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
             Beat::None | Beat::Replaying(_) => Expecting::Start,
-            Beat::Count(_) if is_unwelcome => Expecting::Indispensable,
+            Beat::Count(_) if is_unwelcome && !hosts.is_outage => Expecting::Indispensable,
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,
         };

@@ -47,6 +47,8 @@ struct Host {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Hosts {
     hosts: Vec<Host>,
+    /// Whether many hosts have just fallen silent together, which no host's strain explains.
+    pub is_outage: bool,
     /// The time of the last look, and how long after the one before it came.
     looked_at: Duration,
     elapsed: Duration,
@@ -58,7 +60,14 @@ pub(super) struct Hosts {
 impl Hosts {
     pub fn new(count: usize) -> Self {
         let (looked_at, elapsed, before, now) = Default::default();
-        Self { hosts: vec![Host::default(); count], looked_at, elapsed, before, now }
+        Self {
+            hosts: vec![Host::default(); count],
+            is_outage: false,
+            looked_at,
+            elapsed,
+            before,
+            now,
+        }
     }
 
     /// Takes every host to have had so late a leader, for the first seconds of a plan.

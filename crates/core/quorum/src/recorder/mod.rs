@@ -201,6 +201,11 @@ impl Recorder {
         self.is_awaited = is_awaited;
     }
 
+    /// While its medium finds that many hosts have just fallen silent, no leader gets longer for a host's strain.
+    pub fn set_outage(&mut self, is_outage: bool) {
+        self.cells.hosts.is_outage = is_outage;
+    }
+
     pub fn phase(&self) -> RecorderPhase {
         match &self.start {
             _ if self.stopped => RecorderPhase::Stopped,

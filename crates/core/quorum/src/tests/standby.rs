@@ -297,6 +297,23 @@ fn a_strained_leader_may_rest_and_a_lack_on_either_side_of_a_strain_must_last() 
 }
 
 #[test]
+fn a_strained_leader_that_dies_is_replaced_as_soon_as_any_other_only_in_an_outage() {
+    let steps = [(false, false), (true, true), (true, false)].map(|(is_strained, is_outage)| {
+        let mut zone = running();
+        zone.controllers[HOME]
+            .as_mut()
+            .unwrap()
+            .writer
+            .set_note(Note { is_strained, ..Note::default() });
+        zone.run(5);
+        zone.processes.iter_mut().flatten().for_each(|it| it.recorder.set_outage(is_outage));
+        zone.controllers[HOME] = None;
+        zone.run_until(100, |zone| leads(zone, STANDBY))
+    });
+    assert!(steps[0] == steps[1] && (20..30).contains(&steps[2]), "{steps:?}");
+}
+
+#[test]
 fn a_leader_gives_way_only_to_an_instance_that_lacks_fewer_inputs() {
     let mut zone = running();
     for (home, standby) in [(0, 3), (3, 3)] {

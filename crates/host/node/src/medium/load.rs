@@ -7,6 +7,7 @@
 use super::MILLISECOND_NS;
 use crate::clock::{now_ns, sleep_until};
 use rustix::thread::{CpuSet, sched_getaffinity};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
@@ -32,23 +33,45 @@ const FULL_SPANS: u32 = 30;
 pub const MOST_SPARE: u16 = 16_000;
 
 /// What a medium tells each of its nodes, in one word. Every value of that word is safe.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load(pub u64);
 
 impl Load {
     const STRAINED: u64 = 1;
     const STANDBYS_REST: u64 = 2;
+    /// Those are levels, in the lowest byte. These are bits above it.
+    const FAULT: u64 = 1 << 8;
+    const OUTAGE: u64 = 1 << 9;
+
+    #[inline]
+    fn level(self) -> u64 {
+        self.0 % Self::FAULT
+    }
+
+    pub(super) fn with_links(self, has_fault: bool, is_outage: bool) -> Self {
+        Self(self.0 + Self::FAULT * u64::from(has_fault) + Self::OUTAGE * u64::from(is_outage))
+    }
+
+    /// Whether the host is not strained, and no link has a fault.
+    pub fn is_calm(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Whether many links have just fallen silent together, as at the loss of a site.
+    pub fn is_outage(self) -> bool {
+        self.0 & Self::OUTAGE != 0
+    }
 
     /// The host's one [judgement](super::Strain::is_strained).
     #[inline]
     pub fn is_strained(self) -> bool {
-        self.0 >= Self::STRAINED
+        self.level() >= Self::STRAINED
     }
 
     /// How many triggers a controller drops after each that it takes. An idle standby is the first to drop any.
     #[inline]
     pub fn dropped(self, is_idle: bool) -> u64 {
-        match self.0.checked_sub(Self::STANDBYS_REST) {
+        match self.level().checked_sub(Self::STANDBYS_REST) {
             None => 0,
             Some(_) if is_idle => MOST_DROPPED,
             Some(steps) => steps.min(MOST_DROPPED),
@@ -58,7 +81,7 @@ impl Load {
     /// The same for a recorder's steps. A medium drops twice as many refreshes.
     #[inline]
     pub fn dropped_by_services(self) -> u64 {
-        self.0.saturating_sub(Self::STANDBYS_REST).min(MOST_STEPS)
+        self.level().saturating_sub(Self::STANDBYS_REST).min(MOST_STEPS)
     }
 }
 

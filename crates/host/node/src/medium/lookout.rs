@@ -50,17 +50,19 @@ pub fn measure(
 /// Gives each link its next bulletin, and has those links watched that anybody is in doubt about.
 pub fn confer(
     now_ns: u64,
-    meter: &HostMeter,
+    meter: &mut HostMeter,
     links: &mut [Link],
     link_of_segment: &FxHashMap<u32, usize>,
 ) {
     let strain = meter.strain();
-    let mut faults = Vec::new();
+    let (mut faults, mut overdue_ms) = (Vec::new(), Vec::new());
     for link in links.iter_mut() {
         let fault = link.fault(now_ns, strain).filter(|_| link.is_remote);
         link.is_watched = fault.is_some();
+        overdue_ms.extend(fault.map(|it| it.overdue_ms));
         faults.extend(fault.map(|it| (it.late_ms, link.peer().segment, link.relation)));
     }
+    meter.note_faults(&overdue_ms, links.iter().filter(|it| it.is_remote).count());
     // The longest silences are those of the dead.
     faults.sort_unstable_by_key(|it| it.0);
     for at in 0..links.len() {

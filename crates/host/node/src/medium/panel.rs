@@ -76,6 +76,7 @@ pub struct Report {
     /// Set when the directory has said that this host is replaced. The medium then exits.
     pub replaced_by: Option<Station>,
     pub strain: Strain,
+    pub load: super::Load,
     /// The time of its last refresh, by [`crate::clock::now_ns`].
     pub at_ns: u64,
     pub links: Vec<LinkReport>,
@@ -97,7 +98,7 @@ pub struct Cuts {
     pub nodes: BTreeMap<NodeId, Cut>,
 }
 
-pub(super) type Summary = (Counts, Option<Station>, Strain, u64);
+pub(super) type Summary = (Counts, Option<Station>, Strain, super::Load, u64);
 
 /// The supervisor's end. It works whether or not the medium is running.
 pub struct Panel {
@@ -121,11 +122,16 @@ impl Panel {
     }
 
     pub fn report(&self) -> Report {
-        let summary = decode::<Summary>(|into| self.observer.read(SUMMARY, into));
-        let (counts, replaced_by, strain, at_ns) = summary.unwrap_or_default();
         let cells = FIRST_LINK..self.layout.outgoing.len();
         let links = cells.filter_map(|cell| decode(|into| self.observer.read(cell, into)));
-        Report { counts, replaced_by, strain, at_ns, links: links.collect() }
+        Report { links: links.collect(), ..self.summary() }
+    }
+
+    /// The same with no links, which are most of the work.
+    pub fn summary(&self) -> Report {
+        let summary = decode::<Summary>(|into| self.observer.read(SUMMARY, into));
+        let (counts, replaced_by, strain, load, at_ns) = summary.unwrap_or_default();
+        Report { counts, replaced_by, strain, load, at_ns, links: Vec::new() }
     }
 
     /// Replaces all cuts, from the medium's next refresh on.

@@ -205,16 +205,22 @@ impl Medium {
         if is_due {
             self.report_at_ns = now_ns + REPORT_NS;
             lookout::measure(now_ns, meter, links, context.fabric.triggers());
-            context.fabric.show_load(meter.load());
             for (position, link) in links.iter().enumerate() {
                 display.show_link(position, link.report(now_ns, meter.strain()));
             }
         }
         if std::mem::take(&mut context.must_confer) || is_due {
             lookout::confer(now_ns, meter, links, &self.link_of_segment);
+            context.fabric.show_load(meter.load());
             context.packers.iter_mut().for_each(|it| it.expect(0));
         }
-        display.show_summary((context.counts, self.replaced_by, meter.strain(), now_ns));
+        display.show_summary((
+            context.counts,
+            self.replaced_by,
+            meter.strain(),
+            meter.load(),
+            now_ns,
+        ));
     }
 
     /// Has the links that leave by a packer make their frames, if it is that one's turn and any may have one.

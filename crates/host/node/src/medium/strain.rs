@@ -24,6 +24,9 @@ const COVERED_NS: u64 = trace::TICK_MS as u64 * MILLISECOND_NS;
 const RELAY_NS: u64 = COVERED_NS;
 /// A controller whose trigger is overdue by this much is down, and not late.
 const DOWN_NS: u64 = 1_000 * MILLISECOND_NS;
+/// An outage is this long a silence on so many links, and on an eighth of all. It is over before its survivors fill up.
+const OUTAGE_MS: std::ops::Range<u32> = 50..400;
+const OUTAGE_LINKS: usize = 3;
 /// With fewer links in a span, one late peer would pass for the host's own strain.
 pub const FEWEST_LINKS: usize = 2;
 
@@ -180,6 +183,8 @@ pub struct HostMeter {
     /// A simulated host has none.
     canary: Option<Canary>,
     governor: Governor,
+    has_fault: bool,
+    is_outage: bool,
     period_ns: u64,
     /// The latest that the next refresh is expected.
     expected_ns: u64,
@@ -196,6 +201,8 @@ impl HostMeter {
             strain: Strain { spare: MOST_SPARE, ..Strain::default() },
             canary: None,
             governor: Governor::default(),
+            has_fault: false,
+            is_outage: false,
             period_ns: period.as_nanos() as u64,
             expected_ns: u64::MAX,
             span_began_ns: 0,
@@ -213,7 +220,14 @@ impl HostMeter {
     }
 
     pub fn load(&self) -> Load {
-        self.governor.load(self.strain.is_strained())
+        self.governor.load(self.strain.is_strained()).with_links(self.has_fault, self.is_outage)
+    }
+
+    /// Takes by how much the receipt is overdue on each link with a fault, of so many links to other hosts.
+    pub fn note_faults(&mut self, overdue_ms: &[u32], links: usize) {
+        let just_silent = overdue_ms.iter().filter(|it| OUTAGE_MS.contains(it)).count();
+        self.has_fault = !overdue_ms.is_empty();
+        self.is_outage = just_silent >= OUTAGE_LINKS.max(links / 8);
     }
 
     /// At each refresh. Gives the time at which its cells count as written: in the middle of any delay.
@@ -312,6 +326,18 @@ mod tests {
             (meter.strain().is_strained(), meter.strain().excess_over(after(&[])))
         };
         assert_eq!([10, 20].map(excess), [(false, None), (true, Some(Excess::Late))]);
+    }
+
+    #[test]
+    fn only_many_links_that_have_just_fallen_silent_are_an_outage() {
+        let mut meter = HostMeter::new(Default::default());
+        let cases = [(&[60; 3][..], 20), (&[60; 2], 6), (&[60; 3], 400), (&[60, 0, 900, 900], 20)];
+        let outages = cases.map(|(overdue_ms, links)| {
+            meter.note_faults(overdue_ms, links);
+            assert!(!meter.load().is_calm() && !meter.load().is_strained());
+            meter.load().is_outage()
+        });
+        assert_eq!(outages, [true, false, false, false]);
     }
 
     #[test]

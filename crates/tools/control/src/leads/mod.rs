@@ -22,7 +22,7 @@ use alloc::vec::Vec;
 use core::time::Duration;
 use deploy::share::Share;
 use needs::{Group, Paired};
-use node::medium::{Excess, Report, Strain};
+use node::medium::{Excess, Panel, Report, Strain};
 use port::NodeId;
 use protocol::health::Health;
 use view::View;
@@ -112,6 +112,16 @@ impl Steward {
     pub fn trust(&mut self) {
         self.trusted_until = self.now + LASTING;
         self.partners.values_mut().for_each(|it| it.1.is_relieved = false);
+    }
+
+    /// Reads the links only if the next [look](Self::look) may have a use for them, which spares a calm host most of its work.
+    pub fn read<'a>(&self, panels: impl Iterator<Item = &'a Panel> + Clone) -> Vec<Report> {
+        let summaries = Vec::from_iter(panels.clone().map(Panel::summary));
+        let is_relieved = self.partners.values().any(|it| it.1.is_relieved);
+        match !is_relieved && summaries.iter().all(|it| it.load.is_calm()) {
+            true => summaries,
+            false => panels.map(Panel::report).collect(),
+        }
     }
 
     /// Once in a [`PERIOD`], with the reports of all the host's media. `health` is called only if leads may move.

@@ -2,6 +2,8 @@
 
 use super::Host;
 use deploy::events::{Fact, Part};
+use node::medium::Panel;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 /// One that is late again within this time has never been on time.
@@ -18,8 +20,11 @@ fn least_ms(part: &Part) -> u32 {
 
 /// By the measure that moves leads. A link to a silent host is not late.
 pub fn of_media(host: &Host, is_silent: impl Fn(&String) -> bool) -> Vec<(Part, u32)> {
-    let (bundle, media) = (&host.bundle, host.instruments().panels());
-    let (hosts, now_ns) = (bundle.hosts_by_segment(), node::clock::now_ns());
+    let read = |it: &Panel| {
+        Some(it.summary()).filter(|it| it.load.is_calm()).unwrap_or_else(|| it.report())
+    };
+    let (bundle, media) = (&host.bundle, Vec::from_iter(host.instruments().panels().map(read)));
+    let (hosts, now_ns) = (LazyCell::new(|| bundle.hosts_by_segment()), node::clock::now_ns());
     let mut all = Vec::new();
     // The panel of a medium that does not run stays as it was.
     for report in media.iter().filter(|it| now_ns < it.at_ns + super::PERIOD.as_nanos() as u64) {
