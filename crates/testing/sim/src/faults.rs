@@ -185,7 +185,7 @@ impl Cluster {
     pub fn tell_load(&mut self, node: NodeId, is_strained: bool, is_outage: bool) {
         match self.boot(node).map(|it| &mut it.machine) {
             Some(Machine::Controller(controller)) => controller.mark_strained(is_strained),
-            Some(Machine::Recorder(boot)) => boot.recorder.set_outage(is_outage),
+            Some(Machine::Recorder(boot)) => boot.recorder.set_load(is_strained, is_outage),
             _ => {}
         }
     }

@@ -55,7 +55,7 @@ pub(super) enum Verdict {
 pub(super) enum Expecting {
     /// Its next trigger.
     Beat,
-    /// The same on a host that has said that it is strained, and so may rest or stall.
+    /// The same from a host that may rest or stall, or on its way to one.
     Rest,
     /// Its next trigger, but its successor's host is strained or has been left.
     Indispensable,
@@ -164,7 +164,9 @@ impl Detector {
     #[inline]
     pub fn verdict(&self, hosts: &Hosts, expecting: Expecting, suspects: bool) -> Verdict {
         let mut silence = hosts.now() - self.heard_at;
-        if silence <= self.gap || expecting != Expecting::Beat {
+        let awaits_beat =
+            matches!(expecting, Expecting::Beat | Expecting::Rest | Expecting::Indispensable);
+        if silence <= self.gap || !awaits_beat {
             return self.judge(hosts, silence, expecting);
         }
         // A host's leaders beat in turn, so the first of them has been silent for about a trigger longer than the host.

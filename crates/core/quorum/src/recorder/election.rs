@@ -284,6 +284,9 @@ impl Election {
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
             Beat::None | Beat::Replaying(_) => Expecting::Start,
+            Beat::Count(_) | Beat::Waiting(_) if hosts.is_strained && !hosts.is_outage => {
+                Expecting::Rest
+            }
             Beat::Count(_) if is_unwelcome && !hosts.is_outage => Expecting::Indispensable,
             Beat::Count(_) => Expecting::Beat,
             Beat::Waiting(_) => Expecting::Answer,

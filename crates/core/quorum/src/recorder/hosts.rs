@@ -49,6 +49,8 @@ pub(super) struct Hosts {
     hosts: Vec<Host>,
     /// Whether many hosts have just fallen silent together, which no host's strain explains.
     pub is_outage: bool,
+    /// Whether the observer's own host is strained, so that beats may reach it late.
+    pub is_strained: bool,
     /// The time of the last look, and how long after the one before it came.
     looked_at: Duration,
     elapsed: Duration,
@@ -63,6 +65,7 @@ impl Hosts {
         Self {
             hosts: vec![Host::default(); count],
             is_outage: false,
+            is_strained: false,
             looked_at,
             elapsed,
             before,

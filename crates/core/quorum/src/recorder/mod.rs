@@ -201,9 +201,10 @@ impl Recorder {
         self.is_awaited = is_awaited;
     }
 
-    /// While its medium finds that many hosts have just fallen silent, no leader gets longer for a host's strain.
-    pub fn set_outage(&mut self, is_outage: bool) {
-        self.cells.hosts.is_outage = is_outage;
+    /// What its medium finds. On a strained host it leaves the first suspicion of a leader to its peers. While many hosts
+    /// have just fallen silent, no leader gets longer for any host's strain.
+    pub fn set_load(&mut self, is_strained: bool, is_outage: bool) {
+        (self.cells.hosts.is_strained, self.cells.hosts.is_outage) = (is_strained, is_outage);
     }
 
     pub fn phase(&self) -> RecorderPhase {

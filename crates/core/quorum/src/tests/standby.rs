@@ -306,11 +306,26 @@ fn a_strained_leader_that_dies_is_replaced_as_soon_as_any_other_only_in_an_outag
             .writer
             .set_note(Note { is_strained, ..Note::default() });
         zone.run(5);
-        zone.processes.iter_mut().flatten().for_each(|it| it.recorder.set_outage(is_outage));
+        zone.processes.iter_mut().flatten().for_each(|it| it.recorder.set_load(false, is_outage));
         zone.controllers[HOME] = None;
         zone.run_until(100, |zone| leads(zone, STANDBY))
     });
     assert!(steps[0] == steps[1] && (20..30).contains(&steps[2]), "{steps:?}");
+}
+
+#[test]
+fn strained_recorders_are_slow_to_suspect_and_quick_to_join_one_that_is_not() {
+    let steps = [0, 2, 3].map(|strained| {
+        let mut zone = running();
+        zone.processes
+            .iter_mut()
+            .flatten()
+            .take(strained)
+            .for_each(|it| it.recorder.set_load(true, false));
+        zone.controllers[HOME] = None;
+        zone.run_until(100, |zone| leads(zone, STANDBY))
+    });
+    assert!(steps[1] <= steps[0] + 2 && (20..30).contains(&steps[2]), "{steps:?}");
 }
 
 #[test]

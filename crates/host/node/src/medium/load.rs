@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 /// How long the canary sleeps. It is no multiple of a tick, so it meets every phase of the triggers.
 const NAP_NS: u64 = 23 * MILLISECOND_NS;
 /// It looks at the idle time after so many.
-const NAPS_A_LOOK: u64 = 64;
+const NAPS_A_LOOK: u64 = 32;
 /// The pressure rises while the canary waits for over this many hundredths of the time, and otherwise falls.
 const BEARABLE_PERCENT: i32 = 30;
 /// So many hundredths of pressure make one step of rest. Standbys rest from the second, which no single stall reaches.
@@ -27,7 +27,7 @@ const MOST_STEPS: u64 = 6;
 /// Below this the overload has ended, and the pressure also falls by an eighth in each span.
 const IDLE_PERCENT: i32 = 10;
 /// A host counts as full for so many spans after its last rest, since the rest itself relieves it.
-const FULL_SPANS: u32 = 30;
+const FULL_SPANS: u32 = 15;
 
 /// The most spare time that a host reports. It takes two bytes.
 pub const MOST_SPARE: u16 = 16_000;
@@ -110,7 +110,9 @@ impl Governor {
         self.full_spans > 0
     }
 
+    /// The first step is only announced, since a host that is filling up fast may soon be unable to say anything.
     pub fn load(&self, is_strained: bool) -> Load {
+        let is_strained = is_strained || self.pressure >= STEP;
         Load(self.steps().map_or(is_strained.into(), |it| Load::STANDBYS_REST + it))
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | its [strain](Strain::excess_over) is usually far over the partner's | no wait, since that is an average already |
 //! | it is grossly over just now | a second |
-//! | it is full | four seconds, in which its nodes rest |
+//! | it is full | two seconds, in which its nodes rest |
 //! | a link that its leaders need has a fault, and the partner has none to that host | a second, or two at the end with the lower number |
 //! | such a link has just fallen silent | one look |
 //!
@@ -32,8 +32,9 @@ pub const PERIOD: Duration = Duration::from_millis(50);
 
 /// How long a gross strain or a fault must last.
 const TURN: Duration = Duration::from_secs(1);
-/// The same for a full host. One that has rested for only a moment counts as full for three seconds.
-const RESTING: Duration = Duration::from_secs(4);
+/// The same for a full host. One that has rested for only a moment counts as full for 1.5 s. The partner's room also
+/// takes so long to show its guests.
+const RESTING: Duration = Duration::from_secs(2);
 /// A fault that has not shown for so long has ended.
 const BREAK: Duration = Duration::from_millis(400);
 /// A link whose receipt is overdue by so many milliseconds has just fallen silent. A longer silence may be that of a
@@ -203,7 +204,8 @@ impl Standing {
     /// The excess that is reason enough by now.
     fn due_excess(&self, look @ &Look { now, .. }: &Look, is_trusted: bool) -> Option<Excess> {
         let has_lasted = |since: Option<Duration>, wait| since.is_some_and(|it| now >= it + wait);
-        let is_free = !is_trusted && self.has_waited(now, HOLD);
+        let is_free =
+            !is_trusted && self.has_waited(now, if self.is_relieved { RESTING } else { HOLD });
         look.excess().filter(|excess| match excess {
             Excess::Gross => has_lasted(self.gross_since, TURN),
             Excess::Late => is_free,
@@ -225,7 +227,7 @@ impl Standing {
             let hosts = [other, partner].map(|it| view.peers.get(&it).and_then(|it| it.strain));
             let strains = || hosts.into_iter().flatten().chain([view.own]);
             let wait = match (is_just_silent && !strains().any(Strain::is_strained), host > other) {
-                _ if strains().any(|it| it.is_full) => RESTING,
+                _ if strains().any(|it| it.is_full) => 2 * RESTING,
                 (true, is_first) if is_first || other != partner => PERIOD / 2,
                 (true, _) | (false, true) => TURN,
                 (false, false) => 2 * TURN,

@@ -107,9 +107,9 @@ fn no_more_leads_move_than_the_partner_has_room_for_unless_a_host_is_grossly_lat
  {
     let (late, gross) = (Strain { usual_us: 4_000, ..CALM }, Strain { recent_us: 40_000, ..CALM });
     let moves = |own, spare| relief([own, CALM], Strain { spare, ..CALM }).0;
-    assert_eq!(moves(FULL, 50), [(4, 10)]);
-    assert_eq!(moves(FULL, 24), [(4, 4), (9, 4), (14, 2)]);
-    assert_eq!(moves(late, 30), [(0, 6), (5, 4)]);
+    assert_eq!(moves(FULL, 50), [(2, 10)]);
+    assert_eq!(moves(FULL, 24), [(2, 4), (4, 4), (6, 2)]);
+    assert_eq!(moves(late, 30), [(0, 6), (2, 4)]);
     assert_eq!(moves(gross, 0), [(1, 10)]);
     for own in [FULL, late, Strain { is_full: true, ..gross }] {
         assert_eq!(moves(own, 10), []);
