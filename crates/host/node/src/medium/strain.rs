@@ -57,7 +57,9 @@ impl Strain {
     /// A usual strain that makes a host late, and by how much more it is worth a handover.
     pub const NOTABLE_US: u32 = 1_000;
     const WORTH_US: u32 = 3_000;
-    /// A recent strain that is both.
+    /// Most long stalls come on hosts whose usual strain has reached this already.
+    const OMINOUS_US: u32 = 250;
+    /// A recent strain that is all of those.
     const GROSS_US: u32 = 15_000;
     /// The hundredths of a core that a lead takes on a rented machine, with its datagrams, and that must stay idle.
     const LEAD: u16 = 3;
@@ -65,6 +67,11 @@ impl Strain {
 
     /// The one judgement that every move of a lead heeds.
     pub fn is_strained(self) -> bool {
+        self.is_unsteady() || self.usual_us >= Self::OMINOUS_US
+    }
+
+    /// Whether it stalls so often that a short silence on one of its links proves nothing.
+    pub fn is_unsteady(self) -> bool {
         self.is_full || self.is_gross() || self.usual_us >= Self::NOTABLE_US
     }
 
@@ -275,7 +282,11 @@ impl HostMeter {
         if links_ns.len() >= FEWEST_LINKS {
             let late_ns = median(&mut links_ns).max(median(&mut triggers_ns)).min(MOST_NS);
             // One large controller that keeps overrunning holds up all that read it.
-            let worst_ns = triggers_ns.iter().max().map_or(0, |&it| it.min(TOLERATED_NS));
+            let worst_ns = triggers_ns
+                .iter()
+                .max()
+                .filter(|&&it| it >= TOLERATED_NS / 3)
+                .map_or(0, |&it| it.min(TOLERATED_NS));
             let length_ns = now_ns - std::mem::replace(&mut self.counted_ns, now_ns);
             let Strain { recent_us, usual_us, .. } = &mut self.strain;
             *recent_us = blend(*recent_us, late_ns, (length_ns, RECENT_NS));
