@@ -118,12 +118,12 @@ fn records_that_are_larger_than_the_compressors_buffers_replay_whole() {
 #[test]
 fn a_record_whose_stream_has_lost_its_start_is_not_read_by_way_of_an_earlier_stream() {
     let dir = tempfile::tempdir().unwrap();
-    Journal::create(dir.path(), 1).unwrap().append(&noise(1, 9_000)).unwrap();
-    // A start begins a new stream, whose first record takes pages 4 to 6.
+    Journal::create(dir.path(), 1).unwrap().append(&noise(1, 5_000)).unwrap();
+    // A start begins a new stream, whose first record takes pages 3 and 4.
     let (mut journal, _) = replayed(dir.path(), 1).unwrap();
-    [9_000, 0, 9_000].into_iter().for_each(|length| journal.append(&noise(2, length)).unwrap());
-    put_back_page(dir.path(), 4, &[0; 5 * PAGE]);
-    let is_right = replayed(dir.path(), 4).map(|it| it.1 == [noise(2, 9_000)]);
+    [5_000, 0, 5_000].into_iter().for_each(|length| journal.append(&noise(2, length)).unwrap());
+    put_back_page(dir.path(), 3, &[0; 4 * PAGE]);
+    let is_right = replayed(dir.path(), 4).map(|it| it.1 == [noise(2, 5_000)]);
     assert!(matches!(is_right, Err(Error::Damaged(_))), "{is_right:?}");
 }
 

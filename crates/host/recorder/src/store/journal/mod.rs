@@ -13,16 +13,14 @@ mod pages;
 
 use super::checked;
 use crate::error::{At, Error, Result};
-use frame::{Frame, HEADER, Layout, PAGE, Remnant};
+use frame::{Frame, HEADER, Layout, Remnant};
 use half::Half;
-use packing::{Packer, SPAN, Unpacker};
+use packing::{Budget, Packer, SPAN, Unpacker};
 use pages::Pages;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 const NAMES: [&str; 2] = ["journal-0", "journal-1"];
-/// A record of up to this size is not compressed, which would cost more than its second page does.
-const UNPACKED: usize = 2 * PAGE;
 
 pub struct Journal {
     /// The file that is being filled, then the other.
@@ -32,6 +30,7 @@ pub struct Journal {
     layout: Layout,
     next: u64,
     written: u64,
+    budget: Budget,
     packer: Option<Packer>,
     /// Reads each record as a start would, before it is written.
     unpacker: Unpacker,
@@ -49,9 +48,9 @@ impl Journal {
     }
 
     fn new(halves: [Half; 2], seed: u64) -> Self {
-        let (packer, unpacker, frame, pages) = Default::default();
+        let (budget, packer, unpacker, frame, pages) = Default::default();
         let layout = Layout::Guarded;
-        Self { halves, seed, layout, next: 0, written: 0, packer, unpacker, frame, pages }
+        Self { halves, seed, layout, next: 0, written: 0, budget, packer, unpacker, frame, pages }
     }
 
     /// Replays the records after `first`, which must exist too, and makes sure that they are on disk.
@@ -180,7 +179,7 @@ impl Journal {
     pub fn append(&mut self, record: &[u8]) -> Result<()> {
         let (is_guarded, path) = (self.layout == Layout::Guarded, &self.halves[0].path);
         let (mut link, mut body) = (0, record);
-        if is_guarded && self.layout.size(record.len()) > UNPACKED {
+        if is_guarded && self.budget.must_pack(self.layout.size(record.len())) {
             let packer = self.packer.take().filter(|it| it.has_room_for(self.next));
             let packer = packer.map_or_else(|| Packer::new(self.next), Ok).at(path)?;
             (link, body) = self.packer.insert(packer).pack(self.next, record).at(path)?;

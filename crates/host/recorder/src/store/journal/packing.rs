@@ -1,9 +1,9 @@
-//! Compresses the records that would take more than two pages.
+//! Compresses the records of a zone that would otherwise write too much.
 //!
 //! An entry is much like its log's last few, which lie in earlier records. So records are compressed as
 //! a stream, and reading one takes those before it. A stream ends after [`SPAN`] records at the latest.
 
-use super::frame::{Frame, Header};
+use super::frame::{Frame, Header, PAGE};
 use std::io::{self, Write};
 use zstd::stream::raw::CParameter;
 use zstd::stream::write::{Decoder, Encoder};
@@ -16,6 +16,23 @@ pub const SPAN: u64 = 1024;
 const LEVEL: i32 = 1;
 const PARAMETERS: [CParameter; 3] =
     [CParameter::MinMatch(5), CParameter::HashLog(17), CParameter::WindowLog(20)];
+
+/// What plain records may take on average, which is 122 GB a day. From a cold cache, compression costs a quarter of a step.
+const ALLOWANCE: usize = 11 * PAGE / 4;
+/// How far a burst may go beyond that.
+const SAVINGS: usize = 64 * PAGE;
+
+/// How much less than the allowance the latest records would have taken plain, up to twice the savings.
+#[derive(Default)]
+pub struct Budget(usize);
+
+impl Budget {
+    /// For each record, with the size of its pages if it stays plain.
+    pub fn must_pack(&mut self, plain: usize) -> bool {
+        self.0 = (self.0 + ALLOWANCE).saturating_sub(plain).min(2 * SAVINGS);
+        plain > PAGE && self.0 < SAVINGS
+    }
+}
 
 pub struct Packer {
     encoder: Encoder<'static, Vec<u8>>,
@@ -66,5 +83,21 @@ impl Unpacker {
             Some((decoder, number))
         });
         Ok(self.stream.as_ref().map(|(decoder, _)| &decoder.get_ref()[..]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_zone_that_keeps_exceeding_its_allowance_is_compressed() {
+        let mut budget = Budget::default();
+        let mut packed = |pages: &[usize]| {
+            let sizes = pages.iter().cycle().take(1_200);
+            let all = Vec::from_iter(sizes.map(|it| budget.must_pack(it * PAGE)));
+            all[600..].iter().filter(|&&it| it).count()
+        };
+        assert_eq!([&[1, 1, 1, 7][..], &[1, 5], &[3], &[2]].map(&mut packed), [0, 300, 600, 0]);
     }
 }
