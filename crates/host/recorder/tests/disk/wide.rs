@@ -17,9 +17,11 @@ fn the_times_of_all_columns_cost_one_pass_over_the_log() {
     let columns = vec![columns, Vec::new(), Vec::new()];
     let mut store = created(&Settings { columns, ..settings(root.path(), 0) });
     for tick in 0..TICKS {
-        let mut entry = Encoder::default();
-        (0..COLUMNS).for_each(|output| entry.push(Record::Output { output, tick, bits: 1 }));
-        append(&mut store, 0, &[entry.bytes()]);
+        let mut entries = vec![Encoder::default(); COLUMNS as usize / 200];
+        for output in 0..COLUMNS {
+            entries[output as usize / 200].push(Record::Output { output, tick, bits: 1 });
+        }
+        append(&mut store, 0, &Vec::from_iter(entries.iter().map(Encoder::bytes)));
     }
     let (reader, (sender, answer)) = (store.reader().clone(), std::sync::mpsc::channel());
     std::thread::spawn(move || {
