@@ -68,6 +68,7 @@ outdated, with the test that keeps its scenario.
 | [cold-lines](cold-lines.md) | What does a cache miss cost, and which hints pay? |
 | [one-copy-of-the-cells](one-copy-of-the-cells.md) | What does one inbox for both channels gain, and how is so small a gain measured? |
 | [idle-standbys](idle-standbys.md) | What may a standby leave out of its trigger, if it is to write the same cells? |
+| [rows-encoded-once](rows-encoded-once.md) | What do link cells of fixed fields save, and what keeps a trigger from the prototype's cost? |
 | [flat-engine](flat-engine.md) | Why did flat tables save a twentieth of a trigger, where a prototype saved most of it? |
 | [crowded-machines](crowded-machines.md) | What happens with thousands of controllers on one machine? |
 | [cost-of-a-trigger](cost-of-a-trigger.md) | What else is cold when a process wakes, and what made links and operations cheap? |

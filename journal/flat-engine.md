@@ -1,6 +1,6 @@
 # A flat engine
 
-**The engine is written and writes the same cells as today's, but it gains only 3 to 7% of a leader's time. The aim was 65%.** It is not in the product. It is the two commits that end at `1c1ecb5d`.
+**The flat engine wrote the same cells as the one before, and gained only 3 to 7% of a leader's time. The aim was 65%.** It is the two commits that end at `614e1f78`. "Today" below is the engine before it.
 
 ## Problem
 
@@ -46,7 +46,7 @@ The cores could not hold 50 Hz in the last two runs. The hosts of a failed run m
 The shared varints add about 4% of instructions and still save time, since they touch less code. That is one run, and an earlier form of them [showed nothing](one-copy-of-the-cells.md#options).
 
 On top of `bc549074`, `scripts/record-cells` gave that commit's digests for 96 seeds, and for 2,415 clusters in 85 of the simulator's tests. The unit tests of `port`, `machine` and `protocol` pass, and so do the simulator's tests of channels and formulas.
-**Neither `channel_code` nor any test with real processes has run on it.** The timed builds also lack its last edits, one of which shares an encoded wide run among mirrors.
+The timed builds lack its last edits, one of which shares an encoded wide run among mirrors.
 
 Replays of four calm models had shown equal cells before that, yet 11 of the first 16 seeds panicked, where a link's ages were looked up although it had none. So a replay is a meter, and no oracle.
 
@@ -69,17 +69,10 @@ Our wrong guesses were these:
 - **That the layout of the data was the cost.** With all data in the cache the channels take [47 us instead of 54](one-copy-of-the-cells.md#where-a-triggers-time-goes), and with warm code 25. The cost is many instructions in cold code.
 - **That the engine was most of a trigger.** It is a third. There is no hot spot either: the 100 dearest instructions have 35 us together.
 - **That today's formats and rare cases would add 5 to 10 us to the prototype.** It had no tethers, cadence, trains, roles, probes, health or restarts, and a simpler log and format. An engine that must write the same cells keeps every one of those rules.
-  So the prototype's 70% probably came from what it left out, and not from its tables. We did not count its instructions, which would settle that.
+  So the prototype's 70% probably came from what it left out, and not from its tables. It runs [15,000 instructions a channel](rows-encoded-once.md#how-it-was-measured).
 
 We built no single arena, since [hints to every page of the heap](cold-lines.md) had gained nothing in small controllers, and typed tables need no casts. We built no gangs, since they change the order of a log's records.
 
-## Next steps
+## What followed
 
-1. **Take the two commits with `git cherry-pick`,** since a merge of kept commits changes nothing. Compare `scripts/record-cells` and `scripts/record-cells tests` before and after, and run the whole of CI. They add about 800 lines, so take them only if the later steps are to follow.
-2. **Try a profile-guided build.** It gained 16% on the old engine, which is the most of any lever that was measured, and it moves cold code out of the hot lines. It must keep each channel in its own hashed section.
-3. **Change the formats,** for 15 to 20% by our estimate: fields of a fixed width in link cells, one entry cell for three recorders, fixed layouts for `Status` and `Control`, and an output cell that is patched and not encoded anew. The oracle must then compare rows and outputs, not bytes.
-4. **Put slow rules on a deadline.** Pulses, the role, surplus, levelling, `longest_idle` and the probe are worked out at each trigger. Their leases must still be renewed in time.
-5. **Give a calm trigger one straight path.** If each mirror has its row and nothing replays, rides or waits, the order of firings is known at the start. Steps 2 to 4 should give about 95 us. Anything near 55 needs this step too, and under 20,000 instructions in a channel.
-6. **For gangs,** first have the planner sort stages by level and shape. The order of firings is then the same with gangs and without, and the oracle still holds. They gained 15 to 19% in the prototype's large interlocking, and nothing in small controllers.
-
-`LABELS_STEP` in `ring.rs` is there only so that a label is forgotten when it is today. It can go once the oracle has passed.
+[New link cells and a shorter firing loop](rows-encoded-once.md) were built on it. They changed the bytes, so `scripts/record-cells` no longer compares the two engines.

@@ -4,7 +4,6 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 | Commit | Does | Lacks |
 |---|---|---|
-| `bcd3fc61` | A wide row is encoded once for all its readers. With 50 readers the sender took 1.5 to 1.8 ms for 3.0, but the control fell by 28% too. | Every suite with faults |
 | `2a7372e0` | A relieved host stays away for two minutes, and moderate loss counts as a link's fault | A run on real machines, and the cause of two failures under load in the tests of `field` |
 | `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail |
 

@@ -13,7 +13,10 @@ We let the memo keep wide runs too, with whether the first row builds on the one
 | Before | 2,964 and 3,073 | 402 and 389 |
 | With the memo | 1,472 and 1,822 | 278 and 293 |
 
-The reader's fall shows how much is noise, so the gain may be only a quarter. **The change is not in use**, since the fault tests have not been run on it. Each run's stamps are still translated for each reader, and 200 readers have not been tried.
+The reader's fall shows how much is noise, so the gain may be only a quarter. The flat engine took that memo over, and [encoding each row once](rows-encoded-once.md) then replaced it.
+
+With 200 readers, one channel of the sender took 1.98 ms with the memo and 1.89 without it, in one run of the meter each. What is left is the count of cells: each run has its own, so the sender seals 8,400 at each trigger, and its medium carries as many.
+**The rate with real processes has not been measured again.** Fewer cells would need runs that share a cell while their rows hardly change.
 
 ## The planner's prices
 
