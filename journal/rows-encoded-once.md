@@ -42,6 +42,8 @@ Each pair is the commit and its parent, which already had the cheaper duties rou
 
 Alone, on the flat engine and without hints, the cells, slips and a buffer of fixed size for entries took `junctions` from 58,500 to 50,000, and the firing loop from there to 47,900. The loop changed no byte of any link cell in calm running.
 
+Varints of nine or ten bytes, as most reals have, then lost their loop. That took the sender of `wide` from 2.82 to 2.13 million instructions, and changed no byte.
+
 We took the longer cells since [a datagram costs the same at any size](prices-on-rented-machines.md), and links are a third of a controller's bytes. Where cells fill their datagrams, as in `clique`, the medium has more to send. That was not timed.
 
 ## What failed
