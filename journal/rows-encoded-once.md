@@ -46,6 +46,15 @@ Varints of nine or ten bytes, as most reals have, then lost their loop. That too
 
 We took the longer cells since [a datagram costs the same at any size](prices-on-rented-machines.md), and links are a third of a controller's bytes. Where cells fill their datagrams, as in `clique`, the medium has more to send. That was not timed.
 
+Release builds of 0.6.0 and of a commit soon after this one ran at once on four busy cores, each under `scripts/bench-trigger`. The later one has the cheaper duties too, so this is not the engine's own gain.
+
+| A leader's trigger, us | `junctions` 24, twice | `country` 24 | `clique` 12 |
+|---|---|---|---|
+| 0.6.0 | 165, 136 | 205 | 209 |
+| With both changes | 124, 102 | 150 | 156 |
+
+Under `perf`, a leader and its standby of that build took 201 us together. The kernel had 67, the process's own loop 32 and the hints 10. The engine, links and machine of both channels had about 30, so even an engine at the floor would leave most of a trigger.
+
 ## What failed
 
 - **Sixteen bytes for every acknowledgement** broke the test of a table's traffic. All parts of a wide row have the same one, so a count now stands for repeats.
