@@ -50,7 +50,8 @@ that had gone unacknowledged, and one that was lost with its connection. The fir
 an acknowledged write that left a lease, a time-out and a delivery later. No path of an answer can miss that. The cost is that a gateway with a lamp lit always repeats Red for that long before it ends, which is 160 ms with usual times.
 
 A write that is lost with its connection was sent again and counted as no failure, unless the connection before had failed too. With `idle_ms`, the read before each lit write was answered, and so cleared that count: the
-gateway sent Greens for ever to a device that carried each out late. Such a write now counts as failed, and one of a failing block is not repeated.
+gateway sent Greens for ever to a device that carried each out late. Such a write now counts as failed, and one of a failing block is not repeated. The simulation has a test of that, and of the lost
+Green at an end. Both fail on the cycle from before these fixes.
 
 ## Unfinished
 
@@ -58,6 +59,8 @@ gateway sent Greens for ever to a device that carried each out late. Such a writ
 - `changes_under_traffic…` has its lamps on one controller for each device, and is still ignored. It has not been run since, nor has `scripts/bench-modbus`.
 - A lamp two wires from its sensor still falls at some restarts. We killed each of three controllers 12 times, with the default limit, on a busy machine. With a watchdog of 300 ms it fell at 2 of 36 restarts,
   and at 1 of 36 in a second run. With 250 ms it fell at 1 of 36. Release 0.6.0, run beside the last two with 300 ms, fell at 5 of 36. We have not found the cause of the remaining falls.
+  A later run on three cores beside a build had 0 of 36 with 300 ms. Its gaps were 59 to 118 ms, and its values up to 202 ms old, against 60 in calm running. That watchdog lets a value of 195 ms be written, and the write may
+  wait about 250 ms for one. So a fall should take a restart of about 380 ms, or values that stay that old.
 
 ## Checks on real processes
 

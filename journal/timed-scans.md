@@ -41,6 +41,13 @@ Three of the manual's wrong answers were trains that were repeated or missed, an
 An outside script floods one driver of 40 controllers with empty lines for 3 s. On a busy machine, 3 of 8 runs substituted exactly 6 ticks of a clear track, and 0 of 4 did on 0.6.0, which ran in turn with the last four. The cause is not found.
 The first suspects are the short cut for a line that repeats the last, and the limit of 2 ms on one turn of parsing, both of which this change deleted.
 
+A second try did not show it: 0 of 12 floods of 3 s, on three cores beside a build, and half of them beside six busy loops too. 0.6.0 had 0 of 12 as well. The driver took 0.7 to 1.3 million timed lines a second, where 0.6.0 took
+2.7 to 3.9 million empty ones. So a full pipe is about 3 ms of work, and the short cut is unlikely to matter. The oldest value was 71 ms old, and the program's longest gap between writes 68 ms. Our guess is now that the
+flooding program itself was kept off its processor for over 180 ms, which would make the substitute right. A run that shows it should record that gap.
+
+A Modbus input was moved 24 times, 8 of them beside a build. Each of the 16 moves with no standby latched exactly the one substitute that `change` had listed, and the 8 with a standby that stayed latched none.
+A prospect has no devices, so the new host's gateway connects only at the switch. That may be why one earlier move on a busy machine latched two. To connect ahead would put a third master on the unit's line.
+
 A home that a change moves vouches for nothing by itself. So if its standby's host starts the new plan over 240 ms later, there should be a break. That has not been tried at full size.
 
 ## Wrong guesses
