@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// This host itself, and hosts that are no neighbours, may not be called before a change or an era needs them.
+/// A neighbour that is heard has not moved. Other hosts may not be called before a change or an era needs them.
 const ROUNDS_FOR_OTHERS: u32 = 30;
 
 /// By neighbour: why the last greeting failed, if a name or a route on this host is the cause.
@@ -38,11 +38,12 @@ pub fn note_greeting(host: &Host, neighbour: u32, error: Option<&net::Error>) {
 }
 
 pub async fn keep_following_names(host: Arc<Host>) -> anyhow::Result<()> {
-    let (client, neighbours) = (net::Client::new(&host.bundle.network)?, host.bundle.neighbours());
+    let client = net::Client::new(&host.bundle.network)?;
     let mut round = 0;
     loop {
-        let hosts = host.bundle.network.directory.all();
-        let due = hosts.iter().filter(|it| round == 0 || neighbours.contains(it.0));
+        let (hosts, silent) =
+            (host.bundle.network.directory.all(), host.events.silent_neighbours());
+        let due = hosts.iter().filter(|it| round == 0 || silent.contains(&it.1.name));
         join_all(due.map(|(&number, it)| client.follow_name(number, it))).await;
         round = (round + 1) % ROUNDS_FOR_OTHERS;
         tokio::time::sleep(INTERVAL).await;

@@ -87,6 +87,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl EventLog {
+    /// The names of those that were not heard at the last look.
+    pub fn silent_neighbours(&self) -> BTreeSet<String> {
+        lock(&self.silences).suspects()
+    }
+
     /// The process's, since each plan has a supervisor of its own.
     pub fn of(bundle: &HostBundle, is_put_back: bool) -> std::io::Result<&'static Self> {
         static LOG: OnceLock<EventLog> = OnceLock::new();
