@@ -192,7 +192,7 @@ impl Link {
         }
     }
 
-    fn overdue_us(&self, now_ns: u64) -> u32 {
+    pub fn overdue_us(&self, now_ns: u64) -> u32 {
         match (self.is_heard, self.is_waiting()) {
             (false, _) => u32::MAX,
             (true, true) => self.meter.overdue_us(now_ns.saturating_sub(self.waiting_since_ns)),

@@ -55,14 +55,14 @@ pub fn confer(
     link_of_segment: &FxHashMap<u32, usize>,
 ) {
     let strain = meter.strain();
-    let (mut faults, mut overdue_ms) = (Vec::new(), Vec::new());
+    let mut faults = Vec::new();
     for link in links.iter_mut() {
         let fault = link.fault(now_ns, strain).filter(|_| link.is_remote);
         link.is_watched = fault.is_some();
-        overdue_ms.extend(fault.map(|it| it.overdue_ms));
         faults.extend(fault.map(|it| (it.late_ms, link.peer().segment, link.relation)));
     }
-    meter.note_faults(&overdue_ms, links.iter().filter(|it| it.is_remote).count());
+    let remote = links.iter().filter(|it| it.is_remote);
+    meter.note_links(!faults.is_empty(), remote.map(|it| it.overdue_us(now_ns) / 1_000));
     // The longest silences are those of the dead.
     faults.sort_unstable_by_key(|it| it.0);
     for at in 0..links.len() {

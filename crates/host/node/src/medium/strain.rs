@@ -24,9 +24,9 @@ const COVERED_NS: u64 = trace::TICK_MS as u64 * MILLISECOND_NS;
 const RELAY_NS: u64 = COVERED_NS;
 /// A controller whose trigger is overdue by this much is down, and not late.
 const DOWN_NS: u64 = 1_000 * MILLISECOND_NS;
-/// An outage is this long a silence on so many links, and on an eighth of all. It is over before its survivors fill up.
-const OUTAGE_MS: std::ops::Range<u32> = 50..400;
-const OUTAGE_LINKS: usize = 3;
+/// An outage is this long a silence on so many links, and on a sixteenth of all. It is over before its survivors fill up.
+const OUTAGE_MS: std::ops::Range<u32> = 25..400;
+const OUTAGE_LINKS: usize = 2;
 /// With fewer links in a span, one late peer would pass for the host's own strain.
 pub const FEWEST_LINKS: usize = 2;
 
@@ -230,11 +230,11 @@ impl HostMeter {
         self.governor.load(self.strain.is_strained()).with_links(self.has_fault, self.is_outage)
     }
 
-    /// Takes by how much the receipt is overdue on each link with a fault, of so many links to other hosts.
-    pub fn note_faults(&mut self, overdue_ms: &[u32], links: usize) {
-        let just_silent = overdue_ms.iter().filter(|it| OUTAGE_MS.contains(it)).count();
-        self.has_fault = !overdue_ms.is_empty();
-        self.is_outage = just_silent >= OUTAGE_LINKS.max(links / 8);
+    /// Takes by how much the receipt is overdue on each link to another host.
+    pub fn note_links(&mut self, has_fault: bool, overdue_ms: impl Iterator<Item = u32> + Clone) {
+        let just_silent = overdue_ms.clone().filter(|it| OUTAGE_MS.contains(it)).count();
+        self.has_fault = has_fault;
+        self.is_outage = just_silent >= OUTAGE_LINKS.max(overdue_ms.count() / 16);
     }
 
     /// At each refresh. Gives the time at which its cells count as written: in the middle of any delay.
@@ -342,9 +342,9 @@ mod tests {
     #[test]
     fn only_many_links_that_have_just_fallen_silent_are_an_outage() {
         let mut meter = HostMeter::new(Default::default());
-        let cases = [(&[60; 3][..], 20), (&[60; 2], 6), (&[60; 3], 400), (&[60, 0, 900, 900], 20)];
+        let cases = [(&[60; 2][..], 20), (&[60], 6), (&[60; 3], 400), (&[60, 10, 900, 900], 20)];
         let outages = cases.map(|(overdue_ms, links)| {
-            meter.note_faults(overdue_ms, links);
+            meter.note_links(true, overdue_ms.iter().copied().chain([0; 400]).take(links));
             assert!(!meter.load().is_calm() && !meter.load().is_strained());
             meter.load().is_outage()
         });
