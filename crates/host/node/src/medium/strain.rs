@@ -57,9 +57,7 @@ impl Strain {
     /// A usual strain that makes a host late, and by how much more it is worth a handover.
     pub const NOTABLE_US: u32 = 1_000;
     const WORTH_US: u32 = 3_000;
-    /// Most long stalls come on hosts whose usual strain has reached this already.
-    const OMINOUS_US: u32 = 250;
-    /// A recent strain that is all of those.
+    /// A recent strain that is both.
     const GROSS_US: u32 = 15_000;
     /// The hundredths of a core that a lead takes on a rented machine, with its datagrams, and that must stay idle.
     const LEAD: u16 = 3;
@@ -67,11 +65,6 @@ impl Strain {
 
     /// The one judgement that every move of a lead heeds.
     pub fn is_strained(self) -> bool {
-        self.is_unsteady() || self.usual_us >= Self::OMINOUS_US
-    }
-
-    /// Whether it stalls so often that a short silence on one of its links proves nothing.
-    pub fn is_unsteady(self) -> bool {
         self.is_full || self.is_gross() || self.usual_us >= Self::NOTABLE_US
     }
 

@@ -226,7 +226,7 @@ impl Standing {
             // A strained host's stalls look like faults of its links, and would come with the leads.
             let hosts = [other, partner].map(|it| view.peers.get(&it).and_then(|it| it.strain));
             let strains = || hosts.into_iter().flatten().chain([view.own]);
-            let wait = match (is_just_silent && !strains().any(Strain::is_unsteady), host > other) {
+            let wait = match (is_just_silent && !strains().any(Strain::is_strained), host > other) {
                 _ if strains().any(|it| it.is_full) => 2 * RESTING,
                 (true, is_first) if is_first || other != partner => PERIOD / 2,
                 (true, _) | (false, true) => TURN,
