@@ -28,7 +28,7 @@ impl<'a> Checker<'a> {
         }
         let index_reads = self.scope.index_reads;
         let context = self.scope.context;
-        self.scope.context = context.inside(&self.tree(id).kind, self.sources.text(span));
+        self.scope.context = context.inside(&self.tree(id).kind, || self.sources.text(span));
         let values = self.deeper(span, |checker| checker.build(id, context.is_guarded));
         self.scope.context = context;
         let values = values?;

@@ -170,7 +170,9 @@ impl<'a> Parser<'a> {
                 self.ty()?;
                 if self.rules > Rules::V03 { Kind::Ascribed(of) } else { Kind::List(members) }
             }
-            [element] if self.is_current() && self.is_word("foreach") => self.foreach(element)?,
+            [element] if self.is(T::Name) && self.is_current() && self.is_word("foreach") => {
+                self.foreach(element)?
+            }
             _ => Kind::List(members),
         };
         self.expect(T::Close, ")")?;

@@ -16,7 +16,7 @@ pub fn callees<'a>(tokens: &[Token], sources: &'a Sources) -> Callees<'a> {
         is_datatype = pair[0].kind == T::Datatype || (is_datatype && pair[0].kind != T::Semicolon);
         is_datatype
             || matches!(pair[0].kind, T::Node | T::Function | T::Imported)
-            || sources.text(pair[0].span) == "rec"
+            || ([pair[0].kind, pair[1].kind] == [T::Name; 2] && sources.text(pair[0].span) == "rec")
     });
     declared.map(|pair| sources.text(pair[1].span)).collect()
 }

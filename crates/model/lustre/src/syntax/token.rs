@@ -393,6 +393,9 @@ pub fn part_type_arguments(tokens: &mut [Token], is_generic: impl Fn(Token) -> b
     // How many brackets were open at each `<`.
     let (mut lists, mut open) = (Vec::new(), 0);
     for at in 1..tokens.len() {
+        if lists.is_empty() && tokens[at].kind != T::Lt {
+            continue;
+        }
         let before = tokens[at - 1];
         open += tokens[at].kind.nesting();
         match tokens[at].kind {

@@ -63,15 +63,15 @@ impl Context {
     }
 
     /// That of the operands of an expression that is spelt `text`.
-    pub fn inside(self, kind: &Kind, text: &str) -> Context {
+    pub fn inside<'t>(self, kind: &Kind, text: impl Fn() -> &'t str) -> Context {
         let reach = match kind {
             Kind::Call(call) if call.clock.or(call.restart).is_some() => Reach::Neither,
             Kind::Prefix(Prefix::Cast(_), _) | Kind::Merge { .. } => Reach::Neither,
             Kind::Select(_, Selector::Field(_)) => Reach::OnlyV3,
             // `t.%0`.
-            Kind::Select(..) if !text.ends_with(']') => Reach::OnlyV3,
+            Kind::Select(..) if !text().ends_with(']') => Reach::OnlyV3,
             // `(a with [i] = v)` is the only update that v2 can parse.
-            Kind::Update { .. } if text.ends_with(')') => Reach::OnlyV3,
+            Kind::Update { .. } if text().ends_with(')') => Reach::OnlyV3,
             _ => Reach::Both,
         };
         let ends_guard = matches!(
