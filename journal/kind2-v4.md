@@ -66,3 +66,17 @@ because an assumption could not be evaluated or never held. Random inputs break 
 
 Twenty of the 22 were refinement types on inputs, which nothing evaluated. Leaving those models out of the test would have hidden the same gap from users, so these are now assumptions.
 The two that remain say that `x * 2.1 / 2.1 = x`, which 64-bit reals do not keep. Release 0.6.0 accepts them too, and mending that needs rationals in the runtime.
+
+## The cost to `check`
+
+These are release builds, on `generate country --controllers 5000`. Instructions were counted by cachegrind.
+
+| | Release 0.6.0 | At first (`2fb4937d`) | With fewer lookups of text (`f59f6ad2`) |
+|---|---|---|---|
+| `check`, median of 7 alternate runs on a busy machine | 2.62 s (2.04 to 2.83) | 2.76 s (2.32 to 3.01) | not measured |
+| `check`, instructions | 9.14 G | 9.74 G | not measured |
+| `lustre::load` alone, instructions | 5.20 G | not measured | 5.38 G |
+
+The times could not tell the two apart, but the count showed 0.3 G in `Sources::text`, mostly from a test of every token for the word `rec`.
+**Loading still takes 0.19 G more than in the release, which is 2% of `check`.** The next thing to try is the two passes over all tokens before parsing,
+`free_declared_keywords` and `callees`, which a model with no soft keyword and no property does not need.
