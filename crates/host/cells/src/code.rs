@@ -1,8 +1,9 @@
 //! This process's own machine code, and a check that it stays as it was.
 
-use port::cache::warm_at;
+use port::cache::{warm, warm_at};
 use std::fs;
 use std::io;
+use xxhash_rust::xxh3::xxh3_64;
 
 const PAGE_BYTES: usize = 4_096;
 
@@ -46,27 +47,14 @@ fn digest(spans: &[&[u8]], turn: usize, turns: usize) -> u64 {
     shares.fold(0, |sum, share| sum.rotate_left(1) ^ checksum(std::hint::black_box(share)))
 }
 
-/// Fletcher's two sums, over eight lanes of words. Damage escapes it only if several words of one lane cancel in both.
-/// It takes a third of the instructions of `xxh3`.
-#[inline(never)]
+/// The processor would not fetch ahead into the next page by itself.
 fn checksum(bytes: &[u8]) -> u64 {
-    let (mut sums, mut sums_of_sums) = ([0u64; 8], [0u64; 8]);
-    let (lines, rest) = bytes.as_chunks::<64>();
-    // The processor would not fetch ahead into another page by itself.
-    (0..bytes.len().min(PAGE_BYTES)).step_by(64).for_each(|at| warm_at(bytes, at));
-    for (index, line) in lines.iter().enumerate() {
-        if let Some(ahead) = lines.get(index.wrapping_add(PAGE_BYTES / 64)) {
-            warm_at(ahead, 0);
-        }
-        for (lane, &word) in line.as_chunks().0.iter().enumerate() {
-            sums[lane] = sums[lane].wrapping_add(u64::from_le_bytes(word));
-            sums_of_sums[lane] = sums_of_sums[lane].wrapping_add(sums[lane]);
-        }
-    }
-    let mix =
-        |all: u64, word: u64| (all ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
-    let all = std::hint::black_box([sums, sums_of_sums]);
-    rest.iter().map(|&byte| byte.into()).chain(all.into_iter().flatten()).fold(0, mix)
+    let mut ahead = bytes.chunks(PAGE_BYTES);
+    ahead.next().into_iter().for_each(warm);
+    bytes.chunks(PAGE_BYTES).fold(0, |sum, page| {
+        ahead.next().into_iter().for_each(warm);
+        sum.rotate_left(1) ^ xxh3_64(page)
+    })
 }
 
 /// All code and constants of the program and its libraries: some tens of megabytes.
@@ -174,17 +162,15 @@ pub fn memory_routines() -> io::Result<Vec<&'static [u8]>> {
 #[cfg(test)]
 mod tests {
     #[test]
-    fn every_flipped_bit_changes_the_checksum_and_so_does_a_swap_of_two_lines() {
-        let bytes = Vec::from_iter((0..200u32).map(|at| (at * at / 7) as u8));
+    fn the_same_bit_flipped_in_any_two_lines_changes_the_checksum() {
+        let bytes = Vec::from_iter((0..9_000u32).map(|at| (at * at / 7) as u8));
         let sound = super::checksum(&bytes);
-        for bit in 0..8 * bytes.len() {
-            let mut damaged = bytes.clone();
-            damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_ne!(super::checksum(&damaged), sound);
+        for (byte, mask) in [(0, 1), (7, 0x40), (7, 0x80)] {
+            for other in (64 + byte..bytes.len()).step_by(64) {
+                let mut damaged = bytes.clone();
+                [byte, other].into_iter().for_each(|at| damaged[at] ^= mask);
+                assert_ne!(super::checksum(&damaged), sound);
+            }
         }
-        assert_ne!(
-            super::checksum(&[&bytes[64..128], &bytes[..64], &bytes[128..]].concat()),
-            sound
-        );
     }
 }
