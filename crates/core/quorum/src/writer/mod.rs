@@ -319,6 +319,12 @@ impl Writer {
         Claim::of_length(if self.phase == WriterPhase::Committing { self.tail.settled } else { 0 })
     }
 
+    /// Shows all its cells, as a medium does that has come back with the writer's memory, or has lost them.
+    pub(crate) fn show_again(&mut self, port: &mut impl Port) {
+        self.must_show_control = true;
+        self.show(port);
+    }
+
     /// Drops what the next trigger can sample afresh, so that the model check meets fewer states.
     pub(crate) fn forget_samples(&mut self) {
         (self.statuses, self.settings, self.other_note, self.entry_cells) = Default::default();

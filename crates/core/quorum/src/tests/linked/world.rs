@@ -521,7 +521,7 @@ impl World {
                 writer.append(&value.to_le_bytes(), writer.len());
             }
         }
-        writer.show(&mut port);
+        writer.show_again(&mut port);
         let committed = values[..writer.committed() as usize].to_vec();
         if is_running {
             let values = if at == 0 { committed.clone() } else { values.clone() };
