@@ -11,14 +11,15 @@ use trace::TICK_MS;
 const PROMPT_SHARE: f64 = 0.75;
 /// A medium is one thread, so a larger host gives a core no more than this in a second.
 const MOST_FOR_A_CORE: f64 = 8_000.0;
-/// A proof leaves a commit later than prompt rows, and so in another datagram. Other rows wait for it.
+/// A proof leaves a commit later than its rows. Rows may wait for it, but other cells often take them along sooner.
 const WRITES_WITH_A_PROOF: f64 = 2.0;
 /// How often in a tick a recorder shows what it has stored.
 const RECORDER_STEPS: f64 = 2.5;
 /// The cells of a controller with more will probably wait for periods, and show so many rows more.
 const MANY_NEIGHBOURS: u64 = 24;
 const ROWS_WHILE_PACKED: f64 = 0.6;
-/// A recorder's receipt for one log, and its word to a peer about that log.
+/// A recorder's receipt for one log, and its word to a peer about that log, which goes at every step while a client
+/// follows the streams.
 const STATUS_BYTES: f64 = 48.0;
 const HOLDING_BYTES: f64 = 22.0;
 
@@ -110,8 +111,7 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
         let has_proofs = links.iter().any(|link| link.is_gated)
             && demands[links[0].from as usize].neighbours <= cost::MOST_GATED_READERS as u64;
         let is_prompt = links.iter().any(|link| prompt.contains(&(link.from, link.to)));
-        let writes =
-            if has_proofs && is_prompt { WRITES_WITH_A_PROOF * triggers } else { triggers };
+        let writes = if has_proofs { WRITES_WITH_A_PROOF * triggers } else { triggers };
         add(from, to, links.iter().map(bytes).sum(), writes, &|flow, side| {
             if is_prompt {
                 flow.prompt_writes[side] += triggers;
@@ -136,7 +136,7 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
                 add(
                     seat,
                     peer,
-                    logs * HOLDING_BYTES * RECORDER_STEPS / 2.0,
+                    logs * HOLDING_BYTES * RECORDER_STEPS,
                     logs.min(RECORDER_STEPS),
                     &|_, _| {},
                 );

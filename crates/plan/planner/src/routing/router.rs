@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 
 /// A datagram's price grows by a factor of e with each further share of this size of a host's target.
 pub const PRICE_STEP: f64 = 1.0 / 6.0;
+/// What a route pays more for it at a small host, however idle. So flows share hops there (journal/fewer-visits.md).
+const SMALL_PRICE: f64 = 0.3;
 /// What a millisecond of delay costs a flow, in datagrams at a host that is just on its target.
 const URGENT_MS_PRICE: f64 = 0.3;
 pub const MS_PRICE: f64 = 0.05;
@@ -141,7 +143,8 @@ impl<'a> Router<'a> {
         if known.get().0 != load {
             known.set((load, libm::exp(((load - 1.0) / PRICE_STEP).min(100.0))));
         }
-        known.get().1
+        let is_small = self.stages.hosts.hosts[self.host(segment)].is_small();
+        known.get().1 + if is_small { SMALL_PRICE } else { 0.0 }
     }
 
     fn cost(&self, flow: &Flow, leg: [u32; 2]) -> f64 {
