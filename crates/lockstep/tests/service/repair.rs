@@ -154,6 +154,19 @@ fn no_host_is_given_up_while_its_zone_waits_for_it() {
     assert!(it.ok("export --dir client sum").starts_with(&saved));
 }
 
+/// The service opens the deployment twice a second while it cannot repair.
+#[test]
+fn no_thread_goes_on_asking_the_hosts_for_a_deployment_that_is_no_longer_open() {
+    let site = site_with_new_model();
+    write_hosts(&site, "", [""; 3]);
+    site.ok(&format!("bundle {NEW} --hosts hosts.toml --out bundles"));
+    let mut cluster = provision::bundles::cluster(&site.path("bundles")).unwrap();
+    deploy::moves::follow(&mut cluster, deploy::moves::Whom::Most).unwrap();
+    let held = std::sync::Arc::downgrade(&cluster.refresh);
+    drop(cluster);
+    eventually("both threads have ended", || (held.strong_count() == 0).then_some(()));
+}
+
 /// Is killed just before it renames a file for that many times, which is how it takes each durable step.
 fn spawn_until(it: &Deployment, step: usize, threads: &str, arguments: &str) -> Background {
     let (mut command, usual) = (Command::new("strace"), it.command(arguments));

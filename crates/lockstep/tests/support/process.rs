@@ -67,6 +67,8 @@ impl Drop for Background {
     fn drop(&mut self) {
         if thread::panicking() {
             eprintln!("stderr of process {}:\n{}", self.pid(), self.stderr());
+            let unread = Vec::from_iter(self.lines.try_iter());
+            eprintln!("its last lines:\n{}", unread[unread.len().saturating_sub(30)..].join("\n"));
         }
         let _ = self.child.kill();
         let _ = self.child.wait();

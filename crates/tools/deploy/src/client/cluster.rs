@@ -62,7 +62,7 @@ pub(crate) fn is_backup(dir: &Path, manifest: &Manifest) -> bool {
 
 impl Cluster {
     /// On a client bundle, this also asks the hosts which of them have moved, and goes on asking
-    /// for as long as the process lives.
+    /// until it is dropped.
     pub fn open(dir: &Path) -> Result<Self, Error> {
         let cluster = Self::open_for_zone(dir, |_| None)?;
         match cluster.revocation.get().cloned() {

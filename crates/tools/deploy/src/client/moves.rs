@@ -13,7 +13,8 @@ use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::{sync::Notify, task::JoinSet, time::timeout};
 
@@ -37,6 +38,8 @@ pub struct Refresh {
     failure: OnceLock<(String, Instant)>,
     /// For the note that no host speaks this protocol, which most commands take for silence.
     other_protocol: OnceLock<()>,
+    /// How many of its holders are such threads.
+    threads: AtomicUsize,
 }
 
 impl Refresh {
@@ -49,6 +52,10 @@ impl Refresh {
     /// Returns once it has been hurried.
     pub async fn due(&self) {
         self.is_due.notified().await
+    }
+
+    fn has_a_client(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) > self.threads.load(SeqCst)
     }
 }
 
@@ -63,8 +70,8 @@ pub enum Whom {
     Ahead(Vec<u32>, Duration),
 }
 
-/// Asks now, and goes on asking the hosts in turn for as long as the plan lasts. If a host has a later
-/// plan, that is put into the bundle.
+/// Asks now, and goes on asking the hosts in turn until the plan ends, or `cluster` and its clones are dropped. If a host
+/// has a later plan, that is put into the bundle.
 pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
     let (client, opened, network) = (cluster.client()?, cluster.clone(), &mut cluster.network);
     let seats = cluster.manifest.zones.as_flattened().iter().map(|seat| seat.endpoint.host);
@@ -72,9 +79,9 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
     let others =
         Vec::from_iter(network.directory.hosts.keys().copied().filter(|it| !hosts.contains(it)));
     let (first_round, moves) = std::sync::mpsc::channel();
+    opened.refresh.threads.fetch_add(1, SeqCst);
     std::thread::spawn(move || {
-        let Ok(runtime) = net::runtime() else { return };
-        runtime.block_on(async {
+        let work = async {
             let mut spares = others.chunks(HOSTS_AT_A_TIME).cycle();
             // A change may have retired all of these.
             let mut ask = async |hosts: &[u32], limits: (Duration, Duration)| match ask(
@@ -105,13 +112,17 @@ pub fn follow(cluster: &mut Cluster, whom: Whom) -> Result<(), Error> {
                 },
             };
             let _ = first_round.send(moves);
-            for some in hosts.chunks(HOSTS_AT_A_TIME).cycle().take_while(|_| !opened.has_changed())
-            {
+            for some in hosts.chunks(HOSTS_AT_A_TIME).cycle() {
                 tokio::time::sleep(HURRIED).await;
+                if !opened.refresh.has_a_client() || opened.has_changed() {
+                    break;
+                }
                 let _ = timeout(INTERVAL - HURRIED, opened.refresh.due()).await;
                 ask(some, (LATER_LIMIT, LIMIT)).await;
             }
-        });
+        };
+        let _ = net::runtime().map(|runtime| runtime.block_on(work));
+        opened.refresh.threads.fetch_sub(1, SeqCst);
     });
     // Kept in memory too, for a bundle that cannot be written.
     let hosts = &mut network.directory.hosts;
