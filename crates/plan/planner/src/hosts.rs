@@ -75,7 +75,7 @@ impl Host {
 
     /// The shortest period of its hops. It is late the more often the more it sends, however far below its budget.
     pub fn least_period_ms(&self) -> f64 {
-        if self.is_small() { SMALL_PERIOD_MS } else { 0.0 }
+        if self.is_small() { std::env::var("SP").map_or(SMALL_PERIOD_MS, |it| it.parse::<f64>().unwrap()) } else { std::env::var("LP").map_or(0.0, |it| it.parse::<f64>().unwrap()) }
     }
 
     fn smallness(&self) -> f64 {

@@ -149,7 +149,7 @@ impl Cluster {
             boots: Vec::new(),
             newest: BTreeMap::new(),
             disks: BTreeMap::new(),
-            follows_saved: true,
+            follows_saved: std::env::var("FOL").map_or(1.0, |it| it.parse::<f64>().unwrap()) > 0.0,
             footprints: BTreeMap::new(),
             noted: vec![Claim::default(); controllers],
             hardware: BTreeMap::new(),
@@ -301,7 +301,7 @@ impl Cluster {
                     dial: Dial::new(nonce),
                     births: vec![Births::new(seat); image.logs.len()],
                 };
-                (Machine::Recorder(Box::new(boot)), RECORDER_PERIOD_MS, 0.0)
+                (Machine::Recorder(Box::new(boot)), std::env::var("REC").map_or(RECORDER_PERIOD_MS, |it| it.parse::<f64>().unwrap()), 0.0)
             }
             NodeId::Feeder(index) => {
                 let image = &self.wiring.feeders[index as usize];

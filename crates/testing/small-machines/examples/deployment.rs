@@ -121,6 +121,7 @@ fn main() -> Result<()> {
     }
     let mut field = Field::new(&mut site, &folder)?;
     simulate(&mut site, &mut field, &args)?;
+    if std::env::var("NOCHECK").is_ok() { return Ok(()); }
     check::equals_reference(&site.cluster, &site.model)?;
     Ok(check::ages_are_never_understated(&site.cluster, &site.planned.graph)?)
 }
@@ -139,6 +140,7 @@ fn options(args: &Args) -> Options {
 
 fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSettings) {
     let stages = &plan.stages;
+ let mut all = Vec::from_iter(stages.routing.traffic.iter().map(|it| it.datagrams_sent as u64)); all.sort(); print!("sent {:?}; ", [0, 5, 9, 10].map(|it| all[(all.len() - 1) * it / 10]));
     let ages = plan.ages_ms(&options.conditions, |_| trace::TICK_MS + options.conditions.jitter_ms);
     let lamps = graph.outputs.iter().map(|it| settings.safe_value(&it.column)).zip(ages);
     println!(
@@ -154,7 +156,18 @@ fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSe
 fn simulate(site: &mut Site, field: &mut Field, args: &Args) -> Result<()> {
     field.light(site, 30 * SECOND)?;
     field.run(site, args.settle * SECOND)?;
+    node::medium::census::CENSUS.take();
     let (figures, busiest) = measure("calm", site, field, args.seconds)?;
+    if let Ok(path) = std::env::var("CENSUS") {
+        let mut out = String::new();
+        for ((a, b, what, class), n) in node::medium::census::CENSUS.take() { out += &format!("{a} {b} {what} {class} {}\n", n as f64 / args.seconds as f64); }
+        let table = planner::routing::Table::new(&site.planned.plan.stages, &site.planned.options.conditions);
+        for ([a, b], hop) in &table.hops { out += &format!("{a} {b} hop period {0}\n{b} {a} hop period {0}\n", hop.period_ms); }
+        let t = &site.planned.plan.stages.topology;
+        for (a, s) in t.segments.iter().enumerate() { out += &format!("{a} {a} seg zone {}\n{a} {a} seg host {}\n{a} {a} seg n {}\n{a} {a} seg standby {}\n", s.zone, s.host, s.controllers.len(), t.standbys[a].unwrap_or(0)); }
+        for &(w, r) in &table.prompt { out += &format!("{} {} hop prompt 1\n", t.segment_of[w as usize], t.segment_of[r as usize]); }
+        std::fs::write(path, out)?;
+    }
     let oldest = &site.planned.graph.outputs[figures.oldest_output() as usize].column.name;
     println!("    all lamps: {}", figures.breakdown(site, 0));
     println!("    oldest 1%: {}; the oldest is {oldest}", figures.breakdown(site, 99));

@@ -30,6 +30,7 @@ pub struct End {
     port: u32,
     place: Place,
     kind: Kind,
+    pub class: &'static str,
 }
 
 /// What a cell is to the gates. `keeper` is a position among the fabric's, and `cell` among that keeper's.
@@ -120,7 +121,7 @@ impl Fabric {
             let end = |(at, cell)| End {
                 port: number,
                 place: side.outgoing(at),
-                kind: Kind::of(port.node, cell),
+                kind: Kind::of(port.node, cell), class: super::census::class(port.node, cell.peer),
             };
             let routes = port
                 .layout
@@ -147,7 +148,7 @@ impl Fabric {
         let destination = |ports: &[Attachment], Number { port, cell }| {
             let Attached { node, layout, .. } = &config.ports[port as usize];
             let place = ports[port as usize].side.incoming(cell as usize);
-            End { port, place, kind: Kind::of(*node, &layout.incoming[cell as usize]) }
+            End { port, place, class: "", kind: Kind::of(*node, &layout.incoming[cell as usize]) }
         };
         let mut keepers = Vec::from_iter(ports.iter().map(|_| Gatekeeper::default()));
         // At both ends of a link, a controller's slot for announcements follows its first cell to a controller.
@@ -171,14 +172,14 @@ impl Fabric {
                 // A recorder's steps are few, and the entries that go the same way ride with its receipts.
                 let is_receipt =
                     matches!(writer, NodeId::Recorder { .. }) && reader.controller().is_some();
-                let is_prompt = is_receipt && config.peers[link].routes.is_none()
+                let is_prompt = is_receipt && std::env::var("RP").map_or(1.0, |it| it.parse::<f64>().unwrap()) > 0.0 && config.peers[link].routes.is_none()
                     || config.peers[link].prompt.binary_search(&(writer, reader)).is_ok();
                 let patience = if is_prompt { Patience::Prompt } else { Patience::Usual };
                 let remote = |slot| Route::Remote(Remote { link: link as u32, slot, patience });
                 let slots = &mut shared[link].outgoing;
                 let slot = push(slots, from);
                 if is_gated {
-                    let announcement = End { kind: Kind::Announcement { keeper: port }, ..from };
+                    let announcement = End { kind: Kind::Announcement { keeper: port }, class: "proof", ..from };
                     keeper.add(remote(
                         *announcements
                             .entry((link, port))

@@ -12,6 +12,7 @@
 //! nothing worth saving: a new one shakes hands with its peers, and both sides send everything.
 
 mod bulletin;
+pub mod census;
 mod config;
 mod courier;
 mod ear;

@@ -224,11 +224,15 @@ impl Medium {
     }
 
     fn flush(&mut self, now_ns: u64, packer: usize, wire: &mut impl Wire) {
-        let Context { packers, counts, .. } = &mut self.context;
+        let Context { packers, counts, identity, .. } = &mut self.context;
         let address = self.links[packers[packer].link].address();
+        let ends = (identity.station.segment, self.links[packers[packer].link].peer().segment);
         let to = address.filter(|_| !self.cut.outbound);
+        let mut first = 1;
         packers[packer].flush(now_ns, to, &mut |to, datagram: &[u8]| {
+ super::census::add(ends.0, ends.1, "sent", "visits", std::mem::take(&mut first));
             counts.sent += 1;
+            super::census::add(ends.0, ends.1, "sent", "n", 1); super::census::add(ends.0, ends.1, "sent", "bytes", datagram.len() as u64);
             counts.bytes_sent += datagram.len() as u64;
             wire(to, datagram);
         });

@@ -67,7 +67,7 @@ fn prompt(stages: &StageGraph, links: &[Link], conditions: &Conditions) -> Promp
         let has_room = |it| {
             let own = &stages.hosts.hosts[host(it)];
             datagrams[host(it)] <= most.min(PROMPT_SHARE * own.datagram_budget())
-                && !(haste == Haste::ToCore && own.is_small())
+                && !(haste == Haste::ToCore && std::env::var("TC").map_or(1.0, |it| it.parse::<f64>().unwrap()) > 0.0 && own.is_small())
         };
         prompt.extend(
             hasty().map(|it| (it.from, it.to)).filter(|it| has_room(it.0) && has_room(it.1)),

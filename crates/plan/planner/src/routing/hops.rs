@@ -101,7 +101,7 @@ impl<'a> Hops<'a> {
     /// A turn's last datagram is half full on average.
     fn datagrams(&self, writes: [f64; 2], bytes: f64, period_ms: f64) -> f64 {
         let turns = self.turns(writes, period_ms);
-        turns.max(bytes / DATAGRAM_BYTES + turns / 2.0)
+        turns + { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("W").map_or(1.0, |it| it.parse::<f64>().unwrap())); *V } * (bytes / DATAGRAM_BYTES - turns / 2.0).max(0.0)
     }
 
     pub fn in_lane(&self, lane: &Lane, period_ms: f64) -> f64 {

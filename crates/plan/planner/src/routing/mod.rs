@@ -141,7 +141,7 @@ fn with_routes<T>(
         (flows::of(stages, conditions), flows::writes_by_segment(stages, conditions));
     let host_of = Vec::from_iter(stages.topology.segments.iter().map(|it| it.host));
     let hosts = stages.hosts.hosts.iter();
-    let targets = Vec::from_iter(hosts.map(|it| CALM_SHARE * it.datagram_budget() / TICK_HZ));
+    let targets = Vec::from_iter(hosts.map(|it| { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("T").map_or(1.0, |it| it.parse::<f64>().unwrap())); *V } * CALM_SHARE * it.datagram_budget() / TICK_HZ));
     let route = |period_ms, scale: f64| {
         let hops = Hops::new(&host_of, &writes, conditions.medium_ms, period_ms);
         Router::run(stages, conditions, &flows, hops, targets.iter().map(|it| scale * it).collect())

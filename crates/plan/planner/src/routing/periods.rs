@@ -12,6 +12,7 @@ const URGENT_WEIGHT: f64 = 4.0;
 /// The busiest hosts choose first, since their longer periods may spare their neighbours any. A host
 /// takes each longer period that is worth its delay, and any other while its load is over `tolerated` targets.
 pub fn choose(hops: &mut Hops, targets: &[f64], tolerated: f64, hosts: &[Host]) {
+    let all = hosts;
     let mut of_host = BTreeMap::<usize, Vec<[u32; 2]>>::new();
     for (segment, neighbours) in (0..).zip(&hops.neighbours) {
         let own = neighbours.iter().map(|&it| ordered(segment, it));
@@ -29,7 +30,7 @@ pub fn choose(hops: &mut Hops, targets: &[f64], tolerated: f64, hosts: &[Host]) 
         let mut steps = BinaryHeap::from_iter(own.into_iter().filter_map(|it| next_step(hops, it)));
         while let Some((worth, ends, step)) = steps.pop() {
             let load = hops.datagrams[host] / targets[host];
-            let price = libm::exp((load.min(1.0) - 1.0) / PRICE_STEP);
+            let price = libm::exp((load.min(1.0) - 1.0) / PRICE_STEP) + if all[host].is_small() { { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("FP").map_or(0.0, |it| it.parse::<f64>().unwrap())); *V } } else { 0.0 };
             if load <= tolerated && price * worth as f64 / 1e6 < MS_PRICE {
                 break;
             }

@@ -141,7 +141,7 @@ impl<'a> Router<'a> {
         if known.get().0 != load {
             known.set((load, libm::exp(((load - 1.0) / PRICE_STEP).min(100.0))));
         }
-        known.get().1
+        known.get().1 + if self.stages.hosts.hosts[self.host(segment)].is_small() { { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("F").map_or(0.0, |it| it.parse::<f64>().unwrap())); *V } } else { 0.0 }
     }
 
     fn cost(&self, flow: &Flow, leg: [u32; 2]) -> f64 {
