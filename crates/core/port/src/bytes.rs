@@ -293,12 +293,28 @@ mod tests {
                 pen.put(bits);
                 pen.put(bits as i64);
                 assert_eq!((&bytes[..], pen.written()), (&expected[..], &expected[..]));
+                let mut sheet = Sheet::default();
+                sheet.put(bits);
+                sheet.put(bits as i64);
+                sheet.put_front(&[7; 40][spare..], 2 * spare % (41 - spare));
+                assert_eq!(
+                    sheet.written(),
+                    [&expected, &[7; 40][..2 * spare % (41 - spare)]].concat()
+                );
                 assert_eq!(bytes.capacity(), expected.len() + spare);
                 let mut rest = &*pen.bytes;
                 assert_eq!((rest.number(), rest.number()), (Some(bits), Some(bits as i64)));
                 assert_eq!(rest.len(), spare);
             }
         }
+    }
+
+    #[test]
+    #[should_panic = "out of range"]
+    fn a_sheet_that_has_overflowed_cannot_be_read() {
+        let mut sheet = Sheet::default();
+        (0..=Sheet::ROOM).for_each(|_| sheet.put_byte(1));
+        sheet.written();
     }
 
     #[test]

@@ -85,11 +85,13 @@ impl Tips {
         (out, room): (&mut Pen, usize),
         needs: Option<u64>,
         mut put: impl FnMut(&mut Pen, [u64; 2]) -> bool,
-    ) -> Option<Awaited> {
+    ) {
         let counts_at = out.at;
         out.put_byte(0);
-        let mut covered = needs? - 1;
-        let first = self.0.iter().position(|tip| tip.position.length > covered)?;
+        let Some(mut covered) = needs.map(|it| it - 1) else { return };
+        let Some(first) = self.0.iter().position(|tip| tip.position.length > covered) else {
+            return;
+        };
         let tips = &self.0[first..self.0.len().min(first + NAMED_TIPS)];
         let (mut end, mut count) = (out.at, 0);
         tips.iter().for_each(|tip| out.put_array(tip.name));
@@ -105,10 +107,6 @@ impl Tips {
             }
         }
         out.at = end;
-        (count > 0).then_some(Awaited {
-            first: tips[0].position,
-            last: tips[tips.len() - 1].position.length,
-        })
     }
 }
 
@@ -140,7 +138,7 @@ impl Named {
     }
 }
 
-/// Shows a link cell's payload, whose instalments wait for `awaited`.
+/// Shows a link cell's payload, whose rows wait for `awaited`.
 #[inline(always)]
 pub(crate) fn show(
     port: &mut impl port::Port,
@@ -157,7 +155,7 @@ pub(crate) fn show(
     port.show_with_annex(cell, payload, annex.written());
 }
 
-/// The reader's side. Passes the names of the tips, and returns how many of the instalments that follow are committed.
+/// A driver's side. Passes the names of the tips, and returns how many of the instalments that follow are committed.
 #[inline(always)]
 pub(crate) fn take_head(
     bytes: &mut &[u8],
@@ -183,7 +181,7 @@ pub struct Awaited {
 }
 
 impl Awaited {
-    /// From a sample as its writer has left it. None if that is no link cell's, and the inner None if it has no instalments.
+    /// From a sample as its writer has left it. None if that is no link cell's, and the inner None if it names no tips.
     #[inline]
     pub fn by(sample: &[u8]) -> Option<Option<Self>> {
         let mut bytes = annex::split(sample).1.strip_prefix(&[LINK])?;
@@ -227,7 +225,7 @@ impl Gate {
         open.is_some_and(|it| self.open.replace(it).is_none_or(|last| last.0 != it.0))
     }
 
-    /// Whether its proof releases an instalment of a sample. It clears `awaited` if no later proof could release more.
+    /// Whether its proof releases a row of a sample. It clears `awaited` if no later proof could release more.
     #[inline]
     pub fn releases(&self, awaited: &mut Option<Awaited>) -> bool {
         let Some(((position, _), Awaited { first, last })) = self.open.as_ref().zip(*awaited)

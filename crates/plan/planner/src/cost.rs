@@ -34,11 +34,11 @@ const VALUE_US: f64 = 0.02;
 const CELL_BYTES: f64 = 14.0;
 /// Those of a log's cell, with the header of its entries.
 pub(crate) const ENTRY_CELL_BYTES: f64 = 40.0;
-/// A run's first tick, count, digest and ages.
-const RUN_BYTES: f64 = 12.0;
+/// A run's first tick, counts, digest and ages.
+const RUN_BYTES: f64 = 23.0;
 /// What a sensor's rows add to that, since they are shown before their commit too.
 const INSTALMENT_BYTES: f64 = 16.0;
-const ACK_BYTES: f64 = 6.0;
+const ACK_BYTES: f64 = 16.0;
 /// An input's or output's record, with its value.
 const RECORD_BYTES: f64 = 3.5;
 /// What the log adds to one trigger's records.

@@ -270,7 +270,9 @@ impl Engine {
         self.drain_surplus();
         self.keep_level();
         self.hold_trunks();
-        for &buffer in &self.makers {
+        for maker in (0..self.makers.len()).rev() {
+            let buffer = self.makers[maker];
+            self.take_due_from_readers(buffer);
             let tokens = self.flows[buffer].earn(tokens, &self.pacing);
             match &mut self.sources[buffer] {
                 Source::Sensor(sensor) => sensor.commit(log.committed()),
@@ -288,7 +290,6 @@ impl Engine {
         if self.has_replay_grown {
             self.pass_replays_upstream();
         }
-        self.pass_due_upstream();
     }
 
     /// None unless a stage fills the buffer.

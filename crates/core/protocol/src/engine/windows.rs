@@ -96,15 +96,13 @@ impl Engine {
         }
     }
 
-    /// Passes `due` from readers to what they read, once a trigger.
-    #[inline]
-    pub(super) fn pass_due_upstream(&mut self) {
-        for &buffer in self.makers.iter().rev() {
-            let flow = &self.flows[buffer];
-            let local = flow.readers.of(&self.readers).iter().map(|reader| self.due_of(reader));
-            let due = local.fold(flow.remote.due, Tick::min).saturating_add(self.stretch(buffer));
-            self.flows[buffer].due = flow.due.max(due);
-        }
+    /// Once a trigger, the last buffer first.
+    #[inline(always)]
+    pub(super) fn take_due_from_readers(&mut self, buffer: usize) {
+        let flow = &self.flows[buffer];
+        let local = flow.readers.of(&self.readers).iter().map(|reader| self.due_of(reader));
+        let due = local.fold(flow.remote.due, Tick::min).saturating_add(self.stretch(buffer));
+        self.flows[buffer].due = flow.due.max(due);
     }
 
     /// Lets the sensors skip a tick's time if their rows have long been [early](super::surplus).

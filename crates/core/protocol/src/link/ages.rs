@@ -263,3 +263,48 @@ impl LinkAges {
         (Stamps { same_tick, oldest: oldest.min(same_tick) }, youngest)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    const NOW_MS: i64 = 1 << 30;
+
+    fn age_ms() -> impl Strategy<Value = Option<i64>> {
+        let edge = HORIZON_MS - 3_000..HORIZON_MS + 3_000;
+        prop::option::of(prop_oneof![0..2_000i64, 0..40_000i64, edge, 0..4 * HORIZON_MS])
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 5_000, ..Default::default() })]
+
+        /// Both clocks read the same, and the echo has taken no time.
+        #[test]
+        fn no_stamp_crosses_as_a_later_one_and_a_recent_one_loses_little(
+            ages_ms in [age_ms(), age_ms(), age_ms()],
+            echo_ms in 0..900i64,
+        ) {
+            let stamp = |age| Stamp::from_word((NOW_MS - age) as u64);
+            let [same_tick, oldest, youngest] = ages_ms.map(|it| it.map_or(Stamp::UNKNOWN, stamp));
+            let oldest = oldest.min(same_tick);
+            let program = Program {
+                buffers: vec![],
+                streams: vec![],
+                pacing: Default::default(),
+                tables: Default::default(),
+            };
+            let mut reader = LinkAges::new(&Links::default(), &program, Dial::new(7));
+            reader.begin_trigger(Duration::from_millis(NOW_MS as u64));
+            let (echo, slips) = (reader.dial.reading(stamp(echo_ms)), &Slips::default());
+            let dating = Dating { echo, heard: NOW_MS - echo_ms, recent: Recent::NONE, slips };
+            let label = Label { stamps: Stamps { same_tick, oldest }, youngest, needs: 0 };
+            let (read, read_youngest) = reader.read(echo, dating.bytes(label));
+            let is_recent = ages_ms.iter().all(|it| it.is_some_and(|age| age < 2_000));
+            for (sent, read) in [(same_tick, read.same_tick), (oldest, read.oldest), (youngest, read_youngest)] {
+                prop_assert!(read <= sent && (!is_recent || read >= sent.earlier_by(7)), "{sent:?} {read:?}");
+            }
+        }
+    }
+}
