@@ -55,50 +55,56 @@ const WORD: usize = size_of::<u64>();
 /// Writes a varint of two bytes or more at the front of `bytes`, and returns its length. It may change the bytes after.
 #[inline(never)]
 fn put_long(bytes: &mut [u8], wire: u64) -> usize {
-    if let Some(word) = bytes.first_chunk_mut::<WORD>().filter(|_| wire >> (7 * WORD) == 0) {
-        if wire >> 14 == 0 {
-            *word = ((wire + (wire & !0x7f)) | u64::from(MORE)).to_le_bytes();
-            return 2;
-        }
-        let spread = |bits: u64, low: u64, by: u32| bits & low | (bits & !low) << by;
-        let bits = spread(wire, 0x0fff_ffff, 4);
-        let bits = spread(spread(bits, 0x3fff_0000_3fff, 2), 0x007f_007f_007f_007f, 1);
-        let last = (bits | 1).ilog2() & !7;
-        *word = (bits | MARKS & !(u64::MAX << last)).to_le_bytes();
-        return last as usize / 8 + 1;
+    let Some([word @ .., ninth, tenth]) = bytes.first_chunk_mut::<MAX_VARINT>() else {
+        return put_exactly(bytes, wire);
+    };
+    if wire >> 14 == 0 {
+        *word = ((wire + (wire & !0x7f)) | u64::from(MORE)).to_le_bytes();
+        return 2;
     }
-    put_bytewise(bytes, wire)
+    let spread = |bits: u64, low: u64, by: u32| bits & low | (bits & !low) << by;
+    let bits = spread(wire & (u64::MAX >> WORD), 0x0fff_ffff, 4);
+    let bits = spread(spread(bits, 0x3fff_0000_3fff, 2), 0x007f_007f_007f_007f, 1);
+    // Most reals have bits left over. The highest of those is also the ninth byte's mark.
+    if let rest @ 1.. = (wire >> (7 * WORD)) as u8 {
+        (*word, *ninth, *tenth) = ((bits | MARKS).to_le_bytes(), rest, 1);
+        return WORD + 1 + usize::from(rest >= MORE);
+    }
+    let last = (bits | 1).ilog2() & !7;
+    *word = (bits | MARKS & !(u64::MAX << last)).to_le_bytes();
+    last as usize / 8 + 1
 }
 
+/// The same near the end of a slice.
+#[cold]
 #[inline(never)]
-fn put_bytewise(bytes: &mut [u8], mut wire: u64) -> usize {
-    let mut length = 0;
-    while wire >= MORE.into() {
-        (bytes[length], length, wire) = (wire as u8 | MORE, length + 1, wire >> 7);
-    }
-    bytes[length] = wire as u8;
-    length + 1
+fn put_exactly(bytes: &mut [u8], wire: u64) -> usize {
+    let mut varint = [0; MAX_VARINT];
+    let length = put_long(&mut varint, wire);
+    bytes[..length].copy_from_slice(&varint[..length]);
+    length
 }
 
 /// The varint at the front of `bytes` and its length, which is zero if there is none.
 #[inline(never)]
 fn take_long(bytes: &[u8]) -> (u64, usize) {
-    if let Some(word) = bytes.first_chunk().map(|&it| u64::from_le_bytes(it))
-        && let ends @ 1.. = !word & MARKS
-    {
-        let gather = |bits: u64, low: u64, by: u32| bits & low | (bits & !low) >> by;
-        let bits = gather(word & (ends ^ (ends - 1)) & !MARKS, 0x00ff_00ff_00ff_00ff, 1);
-        let bits = gather(gather(bits, 0xffff_0000_ffff, 2), 0xffff_ffff, 4);
+    let word = match bytes.first_chunk() {
+        Some(&word) => u64::from_le_bytes(word),
+        None => bytes.iter().rfold(MARKS, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    let ends = !word & MARKS;
+    let gather = |bits: u64, low: u64, by: u32| bits & low | (bits & !low) >> by;
+    let bits = gather(word & (ends ^ ends.wrapping_sub(1)) & !MARKS, 0x00ff_00ff_00ff_00ff, 1);
+    let bits = gather(gather(bits, 0xffff_0000_ffff, 2), 0xffff_ffff, 4);
+    if ends != 0 {
         return (bits, ends.trailing_zeros() as usize / 8 + 1);
     }
-    let mut wire = 0;
-    for (at, &byte) in bytes.iter().take(MAX_VARINT).enumerate() {
-        wire |= u64::from(byte & !MORE) << (7 * at);
-        if byte < MORE {
-            return (wire, if at + 1 == MAX_VARINT && byte > 1 { 0 } else { at + 1 });
-        }
-    }
-    (0, 0)
+    let (rest, length) = match bytes.get(WORD..) {
+        Some(&[ninth @ ..MORE, ..]) => (ninth, WORD + 1),
+        Some(&[ninth, tenth @ ..=1, ..]) => (ninth & !MORE | tenth << 7, MAX_VARINT),
+        _ => return (0, 0),
+    };
+    (bits | u64::from(rest) << (7 * WORD), length)
 }
 
 /// Appending to a buffer. Callers reserve its room once, so that no call allocates.
@@ -320,7 +326,9 @@ mod tests {
     #[test]
     fn a_number_that_is_cut_short_or_too_large_is_refused() {
         let overlong = [[0xff; 9].as_slice(), &[2]].concat();
-        for mut bytes in [&[][..], &[0x80], &[0xff; 11], &overlong] {
+        for mut bytes in
+            [&[][..], &[0x80], &[0xff; 7], &[0xff; 8], &[0xff; 9], &[0xff; 11], &overlong]
+        {
             assert_eq!(bytes.number::<u64>(), None);
         }
         assert_eq!([0x80, 2].as_slice().number::<u8>(), None);
