@@ -365,13 +365,16 @@ impl Rings {
     /// Asks the cache for each ring's last rows and its next. The processor fetches the middle of a wide row by itself.
     #[inline]
     pub fn warm_rows(&self) {
-        for ring in &self.rings {
-            for back in 0..=WARMED_ROWS {
-                let place = ring.place(ring.head.wrapping_sub(back));
-                warm_at(&self.words, place);
-                warm_at(&self.words, ring.values(place).end);
-            }
+        for (number, ring) in self.rings.iter().enumerate() {
+            (0..=WARMED_ROWS).for_each(|back| self.warm_row(number, ring.head.wrapping_sub(back)));
         }
+    }
+
+    #[inline(always)]
+    pub fn warm_row(&self, ring: usize, tick: Tick) {
+        let place = self.rings[ring].place(tick);
+        warm_at(&self.words, place);
+        warm_at(&self.words, self.rings[ring].values(place).end);
     }
 }
 

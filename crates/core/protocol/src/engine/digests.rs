@@ -141,6 +141,13 @@ impl Choices {
         }
     }
 
+    #[inline(always)]
+    pub(super) fn warm_slots(&self, choices: Span, head: Tick) {
+        for choice in choices.of(&self.choices) {
+            (0..2).for_each(|back| warm_at(&self.slots, choice.place(head.wrapping_sub(back))));
+        }
+    }
+
     /// Of the rows below `end`, which is among those that its buffer keeps, or follows them.
     #[inline(always)]
     pub fn sum(&self, choice: &Choice, end: Tick) -> u64 {

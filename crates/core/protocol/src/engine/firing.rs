@@ -35,6 +35,9 @@ impl Engine {
             let mut fired = self.may_scan(sweep == 0) && self.latch_scans(log);
             for maker in 0..self.makers.len() {
                 let buffer = self.makers[maker];
+                if sweep == 0 && self.rings.len() > super::MOST_WARMED {
+                    self.warm_ahead(maker);
+                }
                 let (from, row) = self.flows[buffer].awaited;
                 if sweep == 0 || row < self.rings[from].head() {
                     fired |= self.run_buffer(buffer, log);
@@ -46,6 +49,23 @@ impl Engine {
             self.moved = true;
         }
         true
+    }
+
+    /// Asks the cache for the rows of a stage that is a little later in the sweep.
+    #[inline(never)]
+    fn warm_ahead(&self, maker: usize) {
+        if let Some(&buffer) = self.makers.get(maker + 12) {
+            port::cache::warm(&self.flows[buffer..=buffer]);
+            if let Source::Stage(stage) = &self.sources[buffer] {
+                port::cache::warm(core::slice::from_ref(&**stage));
+            }
+        }
+        if let Some(&buffer) = self.makers.get(maker + 3)
+            && let Source::Stage(stage) = &self.sources[buffer]
+        {
+            stage.warm_rows(buffer, &self.stages, &self.rings);
+            self.choices.warm_slots(self.flows[buffer].choices, self.rings[buffer].head());
+        }
     }
 
     /// Makes as many rows of one buffer as it can, logs its streams, and notes what it then awaits.

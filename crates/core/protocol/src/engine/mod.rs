@@ -66,7 +66,7 @@ use surplus::{Consumer, Surplus};
 use windows::Reader;
 
 /// A program with more buffers would push its beginning out of the last cache while it asked for its end.
-const MOST_WARMED: usize = 16_384;
+const MOST_WARMED: usize = 1_024;
 
 /// `rings`, `flows`, `sources` and `idle` each have one element for each buffer of the program, which has its spans of the
 /// other tables. Most buffers of a dense plan are mirrors, whose `Flow` no trigger touches.

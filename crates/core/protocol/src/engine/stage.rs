@@ -155,6 +155,16 @@ impl Stage {
         (end, (lacked, rings[lacked].head()))
     }
 
+    /// Asks the cache for the rows of its next firing.
+    #[inline(always)]
+    pub fn warm_rows(&self, own: usize, all: &Stages, rings: &Rings) {
+        let tick = rings[own].head();
+        rings.warm_row(own, tick);
+        for read in self.reads.of(&all.reads) {
+            rings.warm_row(read.buffer as usize, tick.wrapping_sub(read.delay.into()));
+        }
+    }
+
     /// Whether it lacks a neighbour's row for `tick`.
     #[inline(never)]
     pub fn lacks_mirror_row(&self, tick: Tick, all: &Stages, rings: &Rings) -> bool {
