@@ -130,6 +130,7 @@ outdated, with the test that keeps its scenario.
 | [two-channels-tested](two-channels-tested.md) | What did testing the two channels find outside them? |
 | [cost-of-two-channels](cost-of-two-channels.md) | What was tried to make two channels cheaper? |
 | [cost-of-a-centre](cost-of-a-centre.md) | Where does a central interlocking's time go? |
+| [fewer-visits](fewer-visits.md) | What starts each datagram, and how much less often can a small host visit its peers? |
 | [wake-ups](wake-ups.md) | What does a small host pay for waking its processes? |
 | [wrong-in-both-channels](wrong-in-both-channels.md) | How could one bad instruction fool both channels? |
 
