@@ -75,8 +75,15 @@ cadence all act in calm running, and the rules that do not act cost a comparison
 
 ## The largest interlocking
 
-That of `country` 1,250 has 2,347 stages, 209,000 operations, 2,097 mirrors and 2,305 exports. **It has not come down to 4 ms.** Channel B runs 19 million instructions and misses a cache of 1 MiB 129,000 times.
-Either channel took about 6 ms in the meter, on a busy machine and with all data out of the cache. So it waits for memory, and B's dearer arithmetic hardly shows:
+That of `country` 1,250 has 2,347 stages, 209,000 operations, 2,097 mirrors and 2,305 exports. **We have not shown that it takes 4 ms.** Channel B runs 19 million instructions and misses a cache of 1 MiB 129,000 times.
+The meter replayed its samples on huge pages, with no comparator and no shared memory. These are the least and greatest medians of three runs of 30 triggers, on a shared machine:
+
+| ms a trigger | Channel A before | Channel A now | Channel B now |
+|---|---|---|---|
+| One trigger after another | 1.6 to 2.0 | 1.5 to 1.6 | 1.4 to 2.1 |
+| After 40 MB of other reads | 2.3 to 2.5 | 2.2 to 2.7 | 2.2 to 3.5 |
+
+So both channels take 3 to 6 ms, and this change's gain is within the noise. While other builds loaded the machine, one channel took 6 to 8 ms. It waits for memory, and B's dearer arithmetic hardly shows. This is B's profile at that time:
 
 | Loads and rows | Scheduling | Links and digests | Operations | Hints | Other |
 |---|---|---|---|---|---|
@@ -85,8 +92,10 @@ Either channel took about 6 ms in the meter, on a busy machine and with all data
 Gangs would shorten only the operations, so we tried their cheap half first: the planner sorted stages by depth and size (`61ae1b1e`). That saved a quarter of the mispredicted conditional branches in `callgrind`, but touched 5% more lines, and is not in use.
 The chains of a control table differ from stage to stage, so little code is shared.
 
+Hints for the rows of the stage three places ahead (`c0bcd2f8`), in place of those for all rows at the start, gained nothing in six pairs of runs.
+
 What might work is less data. A stage has about 400 bytes of records, which four passes walk, and each row has a label of 32 bytes. Booleans in words would shrink rows, loads and chains together.
 
 ## Open
 
-`plan` still prices a stage at 0.1 us, a row at 0.3 and any operation at 4 ns. The profile above suggests about 2 us, 0.8 us and 9 ns for both channels. The same prices choose the shadows, so they should change only with a run of every kind before and after.
+`plan` still prices a stage at 0.1 us, a row at 0.3 and any operation at 4 ns. That comes to about 3.3 ms for the interlocking, but by the shares above a stage costs nearer 0.8 us. Products and remainders are still priced like sums. The same prices choose the shadows, so they should change only with a run of every kind before and after.
