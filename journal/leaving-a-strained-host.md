@@ -74,7 +74,7 @@ A replayed machine does not get later when it takes guests, so real machines wil
 
 `line` was no better than the release there. It has no long cycle for a late host to hold up, so a handover may cost it more than it saves. No real run has the stewards without the windows.
 
-A link that lost 60% first moved no lead, since repeats kept its cells under 20 ms late, and three kinds of railway ran at 44 to 48 Hz in the simulator. A rule that 3 ms are enough on a link that loses 35% is written, passed the simulator at 65%, and is not yet in use.
+A link that lost 60% first moved no lead, since repeats kept its cells under 20 ms late, and three kinds of railway ran at 44 to 48 Hz in the simulator. A rule that 3 ms are enough on a link that loses 35% passes the simulator at 65%.
 
 ## Naming the cause
 
@@ -93,6 +93,5 @@ So it is a fault only while streams are slow or lamps have just fallen. Disks we
 
 - **A cut between partners on overloaded machines can still stall for long.** The first handover comes in time, but needless elections then scatter the leads over both hosts. One cause is mended: a neighbour's move cannot be announced across the cut,
   so the steward took it for pinned. With four such tests on four crowded cores, two still did not end within 30 s. We suspect homes that are kept away, which pin the leads of the other host, and the doubling waits.
-- A steward should know whether its partner has processor time for its leads, and a host to which many links have faults should leave before its neighbours do.
-- Controllers do not yet rest on a strained host. The strain is measured and announced between media, but no controller is told.
+- A host to which many links have faults should leave before its neighbours do.
 - The probes still count a leader's neighbours, as a slower fallback and for homing. The media's view could replace that, which would take the pings out of the link cells.

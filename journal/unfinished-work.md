@@ -4,7 +4,6 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 | Commit | Does | Lacks |
 |---|---|---|
-| `2a7372e0` | A relieved host stays away for two minutes, and moderate loss counts as a link's fault | A run on real machines, and the cause of two failures under load in the tests of `field` |
 | `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail |
 
 ## Checks that are still owed
