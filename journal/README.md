@@ -70,6 +70,7 @@ outdated, with the test that keeps its scenario.
 | [idle-standbys](idle-standbys.md) | What may a standby leave out of its trigger, if it is to write the same cells? |
 | [rows-encoded-once](rows-encoded-once.md) | What do link cells of fixed fields save, and what keeps a trigger from the prototype's cost? |
 | [flat-engine](flat-engine.md) | Why did flat tables save a twentieth of a trigger, where a prototype saved most of it? |
+| [calm-triggers](calm-triggers.md) | What does a trigger gain if it works only on what has changed, and if its code lies side by side? |
 | [crowded-machines](crowded-machines.md) | What happens with thousands of controllers on one machine? |
 | [cost-of-a-trigger](cost-of-a-trigger.md) | What else is cold when a process wakes, and what made links and operations cheap? |
 | [trigger-allocations](trigger-allocations.md) | How is a trigger shown to allocate nothing? |

@@ -20,3 +20,9 @@ All four tests are as strict. Both deep searches keep their seeds, their kinds o
 The liar's test has the same lies and assertions. Its old name promised more than the product now does, and it sets no bound on the peers' restarts.
 
 The scan's test replaced no earlier test. Its longer calm phase leaves the checks of values alone, but the test says little of how soon an input recovers.
+
+## A writer's demand in the linked scripts
+
+A writer now shows its control cell only when that changes. Scripts that wipe the cells and bring an old writer back had counted on its showing it at each trigger, and
+`rule_17_a_start_that_has_not_served_vouches_for_no_receipt` failed, since removing the rule did no harm. Their world now calls `Writer::show_again`, so they see what they saw before.
+No script or assertion has changed. A second reader found that it loosens nothing.
