@@ -58,7 +58,18 @@ The first two rows show how much one plan's ages vary. A receipt that leaves at 
 Some of the added time is the recorder's longer step. The last row made 46.0 and 45.2 Hz. Replayed stalls do not shrink with the load, so it can show only the cost.
 In the country, logs started 1,110 frames a second on the mean host and now start 496. A small host also repeats no cell any longer, since with its new room any loss would have doubled its frames.
 
-On 63 rented machines, before the least price and with a step of 5 ms, the median host sent 902 datagrams for the release's 1,113. **The worst sent 4,109 for 2,146**, and the next 2,506 for 2,050. That run had 42 takeovers, and we did not trace the cause.
+## On real machines
+
+These are runs of `junctions` on 63 rented machines, in turn with the release. The new build has all of this page, and cheaper controllers, drivers and recorders too.
+
+| Seed, build | UDP datagrams a second: median, most | All packets, median | Busy, median % | Hz | Age p50 | Reaction through a shared stage, p50 |
+|---|---|---|---|---|---|---|
+| 1, new | 776, 3,081 | 1,163 | 40 | 48.3 | 277 | 153 |
+| 1, release | 1,109, 3,314 | 1,656 | 55 | 47.5 | 341 | 168 |
+| 2, new | 756, 2,924 | 1,162 | 42 | 48.9 | 289 | 151 |
+| 2, release | 1,088, 2,422 | 1,663 | 57 | 48.2 | 351 | 171 |
+
+So the simulator had the median right. In an earlier run, before the least price, **the worst host sent 4,109 for the release's 2,146**. That run had 42 takeovers, and we did not trace the cause.
 In the simulator, the standby of a hub's host sends and receives 4,730 after a takeover.
 
 ## One cycle
@@ -72,7 +83,7 @@ These are single runs of real processes on four shared cores, which compare buil
 | 120 controllers on four hosts of one machine | 1,878 and 505 | 7,264 and 7,612 | 102 and 61 | 35, 64 and 38, 67 |
 | 30 controllers on six small hosts | | 4,254 and 3,432 | 500 and 307 | |
 
-On the rented machines it took 114 us for 111, since a medium there looked only every 2 ms already. A medium makes about 4,500 system calls a second in both builds, nearly all for datagrams. Its profile has no function of ours over 4%.
+On the rented machines it took 108 and 110 us for 112, since a medium there looked only every 2 ms already. A medium makes about 4,500 system calls a second in both builds, nearly all for datagrams. Its profile has no function of ours over 4%.
 **The aims for one machine, 25 us and 38,000 packets, were not measured at full size, and are probably missed.**
 
 ## What we left out
