@@ -8,7 +8,7 @@ fn no_message_has_changed_without_a_new_protocol_number() {
         "quorum: Epoch",
         "quorum: Holding::take",
         "deploy: HELLO",
-        "port: Put::put",
+        "port: Pen::put",
         "provision: Recipe",
         "planner: Options",
         "protocol: INPUTS_PER_CELL",
