@@ -1,7 +1,7 @@
 # A calm trigger
 
 **Work on change saves a leader 19% and a standby 28%, and the order of the code 4% and 6% more. The aims of 55 to 60 us and 27 us are missed.**
-With [the engine's part](flat-engine.md), the best run took 77 and 35 us, and others took up to 110 and 48.
+With [the engine's part](flat-engine.md), a leader takes [26% less than the release](#against-the-release), and a standby 37% less. The best run took 77 and 35 us.
 
 ## Problem
 
@@ -44,6 +44,19 @@ The parts of one row were not timed apart. The last three rows had Fletcher's su
 
 No format has changed. In 88 of the simulator's tests, 2,226 of 2,234 clusters wrote the same cells as before. The other eight put a controller back with its memory, and the first difference is a role that is not shown again.
 A real port never wrote that either, since it compares seals.
+
+## Against the release
+
+These are whole release builds of `f04df5c6` and of the tree with all these steps. Two runs of `scripts/bench-trigger junctions 24` shared four cores, so each left the other's caches cold.
+
+| Seed | Leader, us: release, new | Standby, us: release, new |
+|---|---|---|
+| 1 | 154, 112 | 78, 48 |
+| 2 | 157, 117 | 78, 50 |
+| 3 | 177, 131 | 88, 56 |
+
+That is hardly more than the steps above give without the engine's, and we have not found why. Those were timed from a later start, and in a smaller program.
+Three earlier pairs in turn, of `junctions` 48 and with the program that has only a controller, drowned in noise: 137 and 94, 124 and 110, and 97 and 98 for leaders.
 
 ## Where the time goes
 
