@@ -25,6 +25,8 @@ pub struct Ear {
     bytes: u64,
     counted_from_ns: u64,
     listens: bool,
+    /// In this time, the arrivals of the last count would fill half of the buffer.
+    half_full_ns: u64,
 }
 
 impl Ear {
@@ -38,7 +40,8 @@ impl Ear {
 
     fn with(period_ns: Option<u64>, buffer_bytes: usize) -> Self {
         let (buffer_bytes, listens) = (buffer_bytes as u64, true);
-        Self { period_ns, buffer_bytes, datagrams: 0, bytes: 0, counted_from_ns: 0, listens }
+        let (datagrams, bytes, counted_from_ns, half_full_ns) = Default::default();
+        Self { period_ns, buffer_bytes, datagrams, bytes, counted_from_ns, listens, half_full_ns }
     }
 
     pub fn note_arrival(&mut self, bytes: usize) {
@@ -53,9 +56,16 @@ impl Ear {
             let refreshes = counted_ns / period_ns.max(1);
             self.listens = self.datagrams < refreshes / 2
                 || self.bytes / refreshes > self.buffer_bytes / BUFFER_PARTS;
+            self.half_full_ns =
+                counted_ns.saturating_mul(self.buffer_bytes / 2) / self.bytes.max(1);
             (self.datagrams, self.bytes, self.counted_from_ns) = (0, 0, now_ns);
         }
         self.listens
+    }
+
+    /// The same for a medium that may leave refreshes out, since its host is full.
+    pub fn listens_until(&mut self, now_ns: u64, refresh_ns: u64) -> bool {
+        self.listens(now_ns) || refresh_ns.saturating_sub(now_ns) > self.half_full_ns
     }
 }
 
@@ -75,5 +85,7 @@ mod tests {
             ear.listens(now_ns)
         };
         assert_eq!([6_000, 500, 50, 500].map(after_two_ticks), [true, false, true, false]);
+        let after_a_rest = |ms: u64| ear.listens_until(now_ns, now_ns + ms * MILLISECOND_NS);
+        assert_eq!([40, 60].map(after_a_rest), [false, true]);
     }
 }

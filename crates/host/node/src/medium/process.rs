@@ -56,7 +56,8 @@ pub fn run_after(config: Config, gate: impl FnOnce()) -> Result<(), Error> {
         }
         timer.drop_triggers(2 * medium.load().dropped_by_services());
         let mut wire = |to, datagram: &[u8]| outlets.send(to, datagram);
-        let (due, listens) = (timer.next_ns(now), ear.listens(now));
+        let due = timer.next_ns(now);
+        let listens = ear.listens_until(now, due);
         let mut take = |now| {
             let arrival = socket.recv(&mut datagram).inspect(|&length| ear.note_arrival(length));
             arrival.map(|length| medium.receive(now, &datagram[..length], &mut wire)).is_ok()

@@ -43,3 +43,13 @@ fn an_idle_link_sweeps_its_cells_in_a_frame_or_two_a_second() {
     let sent = world.counts(0).sent - before;
     assert!(sent <= 30, "{sent} datagrams for 400 cells");
 }
+
+#[test]
+fn a_link_that_has_never_had_a_cell_keeps_itself_alive_and_replaces_its_keys() {
+    let mut world = World::running(2, 1, 1);
+    world.run(1_000 * MS);
+    let before = world.counts(0);
+    world.run(130_000 * MS);
+    let after = world.counts(0);
+    assert!(after.sent >= before.sent + 120 && after.greetings > before.greetings, "{after:?}");
+}
