@@ -113,7 +113,7 @@ outdated, with the test that keeps its scenario.
 | [timed-scans](timed-scans.md) | What replaced the guesses at a line's age, and at the trains of a move? |
 | [declared-meanings](declared-meanings.md) | Why has a link a version, and why does a restore ask about a backlog? |
 | [links-by-ticks](links-by-ticks.md) | Why does a link need no second source? |
-| [waking-drivers](waking-drivers.md) | What does a driver save if the medium wakes it? (unfinished) |
+| [waking-drivers](waking-drivers.md) | What does a driver save if the medium wakes it? |
 | [commands-now-or-never](commands-now-or-never.md) | How is a command kept from outliving its client? |
 | [safe-values-and-assumptions](safe-values-and-assumptions.md) | Can safe values beside readings break what the proof assumed? |
 | [two-channels-in-drivers](two-channels-in-drivers.md) | How far can software protect a driver from a bad bit? |
@@ -206,6 +206,7 @@ outdated, with the test that keeps its scenario.
 | [replayed-stalls](replayed-stalls.md) | How are the late datagrams of real machines simulated? |
 | [stalls-at-three-sites](stalls-at-three-sites.md) | What did the remedies for stalls gain on real machines, and where does the time go now? |
 | [prices-on-rented-machines](prices-on-rented-machines.md) | What do a datagram, a wake-up and a durable write cost on the rented machines? |
+| [fewer-visits-at-three-sites](fewer-visits-at-three-sites.md) | What did the cheaper tick gain at three sites and in a quarter of the country, and where does the time go now? |
 | [commit-only-changes](commit-only-changes.md) | Why is every tick committed, although few change an input? |
 | [first-savings-on-one-machine](first-savings-on-one-machine.md) | What did the first cuts in CPU and packets gain together? |
 | [unfinished-work](unfinished-work.md) | Which written changes have not landed, and which checks are owed? |

@@ -2,7 +2,165 @@
 
 ## The questions
 
-What do the flat engine, the cheaper trigger, fewer visits to peers and resting hosts gain together at three sites, and where does the time go then? That takes the target's own 63 one-core machines and a client.
-And what holds a country back, once those are in? A quarter of it, on 100 machines, is the smallest that has its shape.
+1. What do the flat engine, the cheaper trigger, fewer visits to peers and resting hosts gain together at three sites, and where does the time go then? That takes the target's own 63 one-core machines and a client.
+2. What holds a country back, once those are in? A quarter of it, on 100 machines, is the smallest that has its shape.
+3. After a stall, lamps stay at the limit for a second or two, since the planned age and a full reserve add up to 495 ms. Does a reserve of 4 or 2 rows drop fewer lamps than one of 8, and what rate does it cost?
 
-A later question for the same 63 machines: after a stall, lamps stay at the limit for a second or two, since the planned age and a full reserve add up to 495 ms. Does a reserve of 4 or 2 rows drop fewer lamps than one of 8, and what rate does it cost?
+## The answers
+
+- **On a good rental the rate is about on target, and on a bad one it is not.** `junctions` made 48.3 to 48.9 Hz where the release made 47.3 to 48.2, and 45 Hz on the bad rental.
+- **A tick costs a quarter less, where the target is 60%.** The median machine is 42% busy for 55%, and sends 30% fewer packets.
+- **`junctions` drops as many lamps as the release, or more.** Its ages are 70 ms lower, but a full reserve adds 160. `stations` dropped 59 for 51,945.
+- **Machines now mostly wait, and the bottleneck is age.** A lamp that is 280 ms old falls at any stall of 220, and single hosts stall for longer than that every minute.
+- **Some of the worst stalls were our own.** A recorder spun for 950 ms at real-time priority, in the release too. Bare probes booked that to the network.
+
+## Method
+
+It is that of [the first runs](stalls-at-three-sites.md#method). Every saved value, and every value that a driver got, equalled the reference in every run. The rows are in the order in which they ran, and times are in ms.
+Busy and packets are of the median machine, and stolen time is of the machine at the 90th percentile. Elections are those after a silence.
+
+| Build | Is |
+|---|---|
+| Release | `f04df5c6` |
+| Early | `04d91a5e`: the flat engine with its new link cells, triggers that work only on changes, drivers that the medium wakes, fewer visits to peers, and hosts that rest |
+| Later | `5278a043`: those, the recorder's direct writes and longer steps, shared hops, hot code side by side, and a cheaper supervisor |
+
+*Packets* are those of a machine's busiest device, which is the tunnel's loopback. In the first rental the median machine's own UDP was 902 datagrams a second, for the release's 1,113, and its TCP was 45 segments.
+
+## Three sites
+
+The first rental was good: bare probes under a lean load gave a delay with a p99.9 of 29 ms. Its runs took 45 s. The release did better on `junctions` here. About 650 of the early build's 806 falls came from one spin.
+
+| Kind, seed | Build | Hz | Age p50 | Age p99 | Falls | Elections | Handovers | Saved gap | us a controller-tick | Busy, % | Packets a second | Stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `junctions`, 1 | Early | 48.71 | 276 | the limit | 806 | 21 | 21 | 522 | 512 | 46 | 1,446 | 8 |
+| `junctions`, 1 | Release | 49.49 | 305 | 492 | 425 | 1 | 10 | 265 | 613 | 53 | 1,598 | 7 |
+| `line` | Early | 49.73 | 133 | 203 | 0 | 0 | 0 | 199 | 480 | 43 | 1,168 | 10 |
+
+The second rental was good too, with a p99.9 of 28 ms. Its runs took 60 s.
+
+| Kind, seed | Build | Hz | Age p50 | Age p99 | Falls | Elections | Handovers | Saved gap | us a controller-tick | Busy, % | Packets a second | Stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `junctions`, 1 | Later | 48.33 | 277 | the limit | 12,253 | 20 | 16 | 432 | 454 | 40 | 1,163 | 11 |
+| `junctions`, 1 | Release | 47.52 | 341 | the limit | 13,750 | 27 | 60 | 281 | 609 | 55 | 1,656 | 9 |
+| `junctions`, 2 | Later | 48.92 | 289 | the limit | 1,056 | 0 | 29 | 305 | 464 | 42 | 1,162 | 11 |
+| `junctions`, 2 | Release | 48.23 | 351 | the limit | 935 | 35 | 51 | 485 | 605 | 57 | 1,663 | 8 |
+| `junctions`, 3 | Later | 48.73 | 257 | the limit | 11,227 | 0 | 20 | 416 | 451 | 42 | 1,150 | 6 |
+| `junctions`, 3 | Release | 47.33 | 355 | the limit | 3,827 | 35 | 31 | 439 | 612 | 54 | 1,670 | 10 |
+| `line` | Later | 49.38 | 134 | 263 | 10 | 0 | 21 | 280 | 422 | 38 | 1,048 | 8 |
+| `line` | Release | 48.95 | 149 | 357 | 53 | 29 | 23 | 310 | 548 | 51 | 1,514 | 6 |
+| `stations` | Later | 49.32 | 302 | 463 | 59 | 10 | 40 | 224 | 443 | 42 | 1,341 | 5 |
+| `stations` | Release | 46.45 | 476 | the limit | 51,945 | 31 | 44 | 380 | 626 | 57 | 1,799 | 6 |
+
+| us a controller-tick in `junctions`, the median of three | Leaders | Standbys | Recorders | Media | Drivers | Supervisors |
+|---|---|---|---|---|---|---|
+| Release | 162 | 76 | 146 | 112 | 72 | 33 |
+| Later | 121 | 47 | 105 | 108 | 51 | 17 |
+
+The third rental was **bad**, with a p99.9 of 75 ms. The release did not run on it. Its runs took 60 s.
+
+| Kind, seed | Build | Hz | Age p50 | Age p99 | Falls | Elections | Handovers | Saved gap | us a controller-tick | Busy, % | Packets a second | Stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `junctions`, 1 | Later, reserve 4 | 44.57 | 423 | the limit | 24,565 | 10 | 103 | 370 | 524 | 42 | 1,263 | 32 |
+| `junctions`, 1 | Later | 45.17 | 436 | the limit | 34,993 | 8 | 99 | 392 | 532 | 44 | 1,273 | 38 |
+| `junctions`, 1 | Later, reserve 2 | 44.88 | 395 | the limit | 21,372 | 0 | 134 | 433 | 525 | 43 | 1,334 | 30 |
+| `junctions`, 3 | Later, reserve 4 | 45.12 | 412 | the limit | 20,116 | 10 | 131 | 663 | 518 | 44 | 1,254 | 41 |
+| `junctions`, 3 | Later | 44.92 | 388 | the limit | 34,923 | 0 | 133 | 490 | 530 | 44 | 1,262 | 38 |
+| `junctions`, 3 | Later, reserve 2 | 45.85 | 370 | the limit | 17,245 | 1 | 73 | 816 | 527 | 46 | 1,210 | 37 |
+
+**There, a reserve of 8 rows bought no rate over one of 2, and dropped 1.6 to 2 times as many lamps.** The simulator had promised 9 Hz from the wide windows. The default is unchanged, since this is one rental and two seeds, and no reserve under 2 was tried.
+In these runs the reaction's p99 was over 3 s, and so was the longest reaction in both runs of the country. We have not found out whether trains queue, or whether the benchmark pairs a missed train with the next.
+
+### A host and a site are cut off
+
+This is `line` with the later build, on the bad rental. Each cut lasted 8 s. A first try on the second rental was lost, since we gave it bundles that had begun before.
+
+| | Hz | Saved gap | Falls | Elections | Handovers |
+|---|---|---|---|---|---|
+| Calm | 45.9 | 304 | 144 | 0 | 50 |
+| The host is cut off | 47.0 | 272 | 1 | 20 | 9 |
+| It has returned | 48.1 | 308 | 39 | 0 | 10 |
+| The site is cut off | 44.9 | 618 | 204 | 199 | 0 |
+| It has returned | 45.7 | **1,503** | 2,131 | 0 | 52 |
+
+The targets are 200 and 300 ms with no fall, and no gap at a return. Before hosts could rest, the site's loss and return left 6 and 16 s, on another bad rental.
+
+## A quarter of the country
+
+It had 1,250 controllers on 100 machines of 1 to 8 cores, with the generated round trips between all eight sites and 0.1% loss. The rental was bad, with a p99.9 of 85 ms. The early build ran for 55 s, and the release for 40.
+Four hosts started 10 s late in both, by our script's mistake, and the deployment began once they were up. The early run also had a profiler on five machines, and three commands of an operator.
+
+| Kind, seed | Build | Hz | Age p50 | Age p99 | Falls | Elections | Handovers | Saved gap | us a controller-tick | Busy, % | Packets a second | Stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `country` | Early | 48.04 | 293 | the limit | 2,573 | 15 | 131 | 390 | 456 | 29 | 1,256 | 16 |
+| `country` | Release | 44.30 | 335 | the limit | 2,058 | 23 | 43 | 330 | 613 | 34 | 1,615 | 10 |
+
+Reaction through a centre had a p99 of 304 ms, for 343. The busiest recorder wrote 235 GB a day, for 263. `status` answered in 0.56 s and `events` in 0.46.
+Several leads moved because a leader "lacked a driver" or was "out of touch" after a single stall, and one pair passed its leads back and forth.
+
+## Where the time goes
+
+The limit is the clocks' 20 ms a tick. This is `junctions` with seed 2 and the later build, on the second rental.
+
+```text
+where the time goes                                   50%      90%     last
+calm: 2950 ticks, ms (limit 59000)                  60219    60240    60270  h60
+machines: busy, % of their cores                       42       60       71  machine 2
+  computing: controllers and standbys                   8       12       14  machine 2
+  sending: media                                        5        7       11  machine 2
+  saving: recorders                                     5        6        7  machine 20
+  drivers                                               3        3        3  machine 20
+  supervisors and the rest of ours                      1        1        7  machine 0
+  interrupts, which overlap those                       3        5        6  machine 2
+idle while the disk works, %                            3        3        4  machine 32
+idle otherwise, %                                      50       63       69  machine 8
+taken by the hypervisor, %                              2       11       34  machine 27
+packets sent a second                                1162     2340     2719  machine 2
+this program, ms of CPU a second                       14       16       18  machine 30
+bare timer's worst delay, ms                           10       38       98  machine 16
+bare fsync's worst time, ms                            17       58      279  machine 54
+bare datagrams' worst delay, ms                        34      103      273  machine 54
+among the last: h60, 60270 ms; 55% busy, 1% stolen; worst timer 10, fsync 10, network 23 ms
+among the last: h62, 60262 ms; 49% busy, 15% stolen; worst timer 50, fsync 63, network 103 ms
+among the last: h52, 60251 ms; 39% busy, 11% stolen; worst timer 49, fsync 38, network 60 ms
+among the last: h58, 60245 ms; 39% busy, 3% stolen; worst timer 6, fsync 14, network 72 ms
+among the last: h48, 60242 ms; 44% busy, 1% stolen; worst timer 5, fsync 17, network 26 ms
+ticks that the mean stream lost: 56; 12 beside the network of machine 54, 12 beside the fsync of machine 6, 6 beside no late probe, 5 beside the network of machine 16, 5 beside the network of machine 0
+```
+
+This is the quarter of the country, with the early build.
+
+```text
+where the time goes                                   50%      90%     last
+calm: 2650 ticks, ms (limit 53000)                  55072    55113    55180  east-24
+machines: busy, % of their cores                       29       45       55  machine 34
+  computing: controllers and standbys                   9       15       23  machine 77
+  sending: media                                        4        6        7  machine 77
+  saving: recorders                                     0        3        8  machine 7
+  drivers                                               3        4        6  machine 77
+  supervisors and the rest of ours                      1        1        3  machine 7
+  interrupts, which overlap those                       2        3        3  machine 65
+idle while the disk works, %                            0        2        7  machine 7
+idle otherwise, %                                      66       81       93  machine 9
+taken by the hypervisor, %                              1       16       51  machine 82
+packets sent a second                                1256     2739     9566  machine 2
+this program, ms of CPU a second                       17       21       33  machine 39
+bare timer's worst delay, ms                            3       32      104  machine 18
+bare fsync's worst time, ms                            11       94      260  machine 34
+bare datagrams' worst delay, ms                        32      175      352  machine 20
+among the last: east-24, 55180 ms; 55% busy, 4% stolen; worst timer 32, fsync 260, network 226 ms
+among the last: east-25, 55132 ms; 37% busy, 0% stolen; worst timer 1, fsync 8, network 100 ms
+among the last: east-23, 55132 ms; 35% busy, 0% stolen; worst timer 0, fsync 4, network 20 ms
+among the last: east-21, 55132 ms; 20% busy, 3% stolen; worst timer 3, fsync 6, network 15 ms
+among the last: east-20, 55132 ms; 32% busy, 10% stolen; worst timer 4, fsync 4, network 30 ms
+ticks that the mean stream lost: 102; 13 beside the network of machine 34, 13 beside the network of machine 88, 10 beside the fsync of machine 34, 8 beside the network of machine 82, 8 beside the network of machine 62
+```
+
+Neither has a tail, since all hosts wait for the same late machines. In profiles of three one-core machines, our processes took 15 to 28% of the core, the tunnel 6 to 12%, and the kernel's workers 3 to 7%.
+
+## What stands in the way
+
+1. [Age](where-the-age-goes.md), and the second or two for which a full reserve keeps it at the limit after a stall.
+2. Machines that lose a third of their core or more. On the bad rental a tenth of them did, so many pairs and zones had no sound host to turn to.
+3. The media, which cost as much as before, and the hubs' hosts, which still send over twice the median's datagrams.
+4. A site's return, which still leaves 1.5 s.

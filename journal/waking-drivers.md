@@ -1,4 +1,4 @@
-# Waking a driver at each proof (unfinished)
+# Waking a driver at each proof
 
 ## The problem
 
@@ -15,7 +15,7 @@ By the code, a leader's port is sampled at its trigger, at its proof and for its
 
 ## What was built
 
-Commit `b06c51f5` has it. **It is not in the product**, since the tests of real processes have not run on it.
+Commits `a329e556` and `e3d816f3` have it.
 
 - The medium raises a count for each port with a new proof, in one shared file, and then writes a byte to a fifo. Each driver waits for that fifo with an edge-triggered `epoll` and never reads it, so one write wakes them all.
 - Each port has its own deadline: the end of a value or a lead, or else 40 ms. `Lookout` is gone.
@@ -25,7 +25,10 @@ We rejected a futex on paper, since a driver must wait for its scans too, and wo
 
 ## What it gains
 
-The only runs were on three cores of a machine with a load average of over 100, where no variant held 45 Hz. So they show a direction at most. Each has the driver's us a controller-tick, and then its share of the controller's cost in the same run. Every value was right.
+**At three sites a driver takes 51 us a controller-tick, where the release takes 72**, in [three runs of each in turn](fewer-visits-at-three-sites.md#three-sites). Those builds differ in much else, and the medium's share of the work was not measured alone.
+A third of what remains is the kernel's, mostly for wake-ups, and no routine of ours has over 5%.
+
+The first runs were on three cores of a machine with a load average of over 100, where no variant held 45 Hz. So they show a direction at most. Each has the driver's us a controller-tick, and then its share of the controller's cost in the same run. Every value was right.
 
 | Variant | 90 controllers | 45 | 45 again | The medium's us, in the last two |
 |---|---|---|---|---|
@@ -33,7 +36,7 @@ The only runs were on three cores of a machine with a load average of over 100, 
 | Counts and deadlines, with a look each millisecond | 82, 0.35 | 131, 0.50 | 149, 0.47 | 197, 202 |
 | And woken by the medium | 137, 0.60 | 104, 0.34 | 130, 0.41 | 234, 229 |
 
-That suggests about a third less, which would be 50 us and not 30. The medium may pay some of it back, and the woken variant had the lower rate beside "before" in all three. "Before" is also an earlier commit in other parts. Measure all three on a quiet machine before it goes in.
+That suggests about a third less, which would be 50 us and not 30. The medium may pay some of it back, and the woken variant had the lower rate beside "before" in all three. "Before" is also an earlier commit in other parts.
 
 ## A trap
 
