@@ -158,7 +158,16 @@ async fn judge(
     let verdict = tokio::task::spawn_blocking(move || {
         let (summary, _turn) = (net::unpack(&body, MAX_SUMMARY_BYTES), turn);
         let summary = summary.map_err(|error| Error::BadRequest(error.to_string()))?;
-        Ok(shared.reader.judge(&summary))
+        let judge = || shared.reader.judge(&summary);
+        if host.is_none() {
+            return Ok(judge());
+        }
+        // A peer's memory grows until it has the verdict.
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().name(crate::loan::JUDGE.into());
+            let thread = thread.spawn_scoped(scope, judge).map_err(Error::Thread)?;
+            Ok(thread.join().expect("a read does not panic"))
+        })
     });
     verdict.await.expect("a read does not panic").map(Json)
 }

@@ -5,18 +5,21 @@
 
 use crate::error::{Error, Result};
 use cells::priority::{Rank, raise_thread};
-use rustix::process::{Pid, getpid};
+use rustix::process::Pid;
 use rustix::thread::gettid;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 /// The longest that a commit or a trigger waits for those threads.
 const TURN: Duration = Duration::from_millis(2);
 /// Between two turns. A third of the time is more than sealing needs beside the work that makes the entries.
 const PAUSE_FOR_A_VOLUME: Duration = Duration::from_millis(4);
-/// A tenth is enough for short answers, and leaves the railway its core when a peer or a client asks for much.
-const PAUSE_FOR_ANSWERS: Duration = Duration::from_millis(18);
+/// A ninth is enough for short answers, and leaves the railway its core when a peer or a client asks for much.
+const PAUSE_FOR_ANSWERS: Duration = Duration::from_millis(16);
+/// The names of the threads that get a volume's share. No client can keep them busy.
+pub const SEALER: &str = "sealer";
+pub const JUDGE: &str = "judge";
 /// The thread for HTTP counts as starved once a request has waited for it through so many steps, and for so many more.
 const PATIENCE: u32 = 6;
 const TERM: u32 = 400;
@@ -45,16 +48,22 @@ impl Need {
 }
 
 impl Loan {
-    /// Nothing is lent where the kernel gives no priority.
+    /// For the committing thread. Nothing is lent where the kernel gives no priority.
     pub fn new() -> Result<Self> {
-        let (lender, pauses) = mpsc::channel();
+        let ((lender, pauses), committer) = (mpsc::channel(), gettid());
         let lend = move || {
             // It must be able to end a turn.
             let mut pause = raise_thread(gettid(), Rank::Medium).then_some(None)?;
+            let mut since_all = Duration::ZERO;
             loop {
                 match pauses.recv_timeout(pause.unwrap_or(Duration::MAX)) {
                     Ok(new) => pause = new,
-                    Err(RecvTimeoutError::Timeout) => give_a_turn(),
+                    Err(RecvTimeoutError::Timeout) => {
+                        since_all += pause? + TURN;
+                        let is_for_all = since_all >= PAUSE_FOR_ANSWERS + TURN;
+                        since_all *= u32::from(!is_for_all);
+                        give_a_turn(committer, is_for_all);
+                    }
                     Err(RecvTimeoutError::Disconnected) => return Some(()),
                 }
             }
@@ -72,11 +81,16 @@ impl Loan {
     }
 }
 
-/// To all threads but the committing one and the caller. Those that have chosen a low priority keep it.
-fn give_a_turn() {
-    let tasks = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+/// To those that make a volume, or to all but the committing one and the caller. One that has chosen a low priority keeps it.
+fn give_a_turn(committer: Pid, is_for_all: bool) {
+    let seals = |task: &fs::DirEntry| {
+        let name = fs::read_to_string(task.path().join("comm"));
+        name.is_ok_and(|it| [SEALER, JUDGE].contains(&it.trim_end()))
+    };
+    let tasks = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let tasks = tasks.filter(|it| is_for_all || seals(it));
     let threads = tasks.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
-    let ranked = [getpid(), gettid()];
+    let ranked = [committer, gettid()];
     let raised = threads.filter(|&it| !ranked.contains(&it) && raise_thread(it, Rank::Service));
     let raised = Vec::from_iter(raised);
     thread::sleep(TURN);

@@ -54,6 +54,8 @@ struct Work {
     offers: [Option<Offer>; quorum::SEATS],
     /// When it last tried to move the chain on, or had no need to.
     since: Instant,
+    /// Whether that try has given no volume. The next then waits for its usual time.
+    has_failed: bool,
 }
 
 impl Sealer {
@@ -64,14 +66,14 @@ impl Sealer {
         reports: Sender<Result<Report>>,
     ) -> Result<Self> {
         let sender = reader.jobs.clone();
-        let mut work =
-            Work { reader, file, reports, offers: Default::default(), since: Instant::now() };
+        let (offers, since, has_failed) = (Default::default(), Instant::now(), false);
+        let mut work = Work { reader, file, reports, offers, since, has_failed };
         let run = move || {
             if let Err(error) = work.run(&jobs) {
                 let _ = work.reports.send(Err(error));
             }
         };
-        let thread = std::thread::Builder::new().name("sealer".into()).spawn(run);
+        let thread = std::thread::Builder::new().name(crate::loan::SEALER.into()).spawn(run);
         Ok(Self(sender, Some(thread.map_err(Error::Thread)?)))
     }
 
@@ -142,8 +144,8 @@ impl Work {
                 .map(|it| it.len())
                 .sum::<usize>()
         };
-        // A try that has failed is not repeated at once.
-        if self.since.elapsed() >= TURN / 2
+        if !self.has_failed
+            && self.since.elapsed() >= TURN / 2
             && values() >= VALUES + VALUES_A_TURN * usize::from(self.reader.identity.seat)
         {
             return true;
@@ -162,7 +164,7 @@ impl Work {
 
     /// Returns the head, unless a log has a gap, or times that may be late, or no peer agrees with the volume.
     fn seal(&mut self, seal: &Seal, is_needed: bool) -> Result<Option<Name>> {
-        self.since = Instant::now();
+        (self.since, self.has_failed) = (Instant::now(), true);
         let Ok(Some(rest)) = self.reader.with_true_times(|| self.reader.unsealed()) else {
             let sealed = self.reader.mirror().sealed.clone();
             return self.write(sealed).map(|()| None);
@@ -180,6 +182,7 @@ impl Work {
         }
         let name = sealed.head.as_ref().map(|head| head.name);
         self.write(sealed)?;
+        self.has_failed = false;
         self.reader.announce_head();
         Ok(name)
     }
@@ -261,7 +264,7 @@ impl Work {
             !self.reader.is_in_chain(new.name, own.name, own.contents.number)
         });
         self.write(chain)?;
-        self.since = Instant::now();
+        (self.since, self.has_failed) = (Instant::now(), false);
         self.reader.repair.note_adoption(lost, has_left);
         if is_outvoted {
             return Err(Error::Faulty(
