@@ -4,11 +4,11 @@ use crate::api;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use axum::{Router, routing::post};
+use flume::Receiver;
 use protocol::RecorderImage;
 use quorum::Entry;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, sync_channel};
 use tokio::sync::oneshot;
 
 /// Some logs, each with any length that is asked for, and who waits for their lengths and their last entries.
@@ -20,7 +20,7 @@ pub(crate) fn routes(
     image: &RecorderImage,
     wake: impl Fn() + Clone + Send + Sync + 'static,
 ) -> (Router, Receiver<Wish>) {
-    let ((wish, wishes), image) = (sync_channel::<Wish>(OPEN_REQUESTS), Arc::new(image.clone()));
+    let ((wish, wishes), image) = (flume::bounded::<Wish>(OPEN_REQUESTS), Arc::new(image.clone()));
     let answer = async move |body: Bytes| {
         let asked: BTreeMap<u32, Option<u64>> =
             postcard::from_bytes(&body).or(Err(StatusCode::BAD_REQUEST))?;

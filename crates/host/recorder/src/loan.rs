@@ -5,9 +5,9 @@
 
 use crate::error::{Error, Result};
 use cells::priority::{Rank, raise_thread};
+use flume::{RecvTimeoutError, Sender};
 use rustix::process::Pid;
 use rustix::thread::gettid;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -50,13 +50,14 @@ impl Need {
 impl Loan {
     /// For the committing thread. Nothing is lent where the kernel gives no priority.
     pub fn new() -> Result<Self> {
-        let ((lender, pauses), committer) = (mpsc::channel(), gettid());
+        let ((lender, pauses), committer) = (flume::unbounded(), gettid());
         let lend = move || {
             // It must be able to end a turn.
             let mut pause = raise_thread(gettid(), Rank::Medium).then_some(None)?;
             let mut since_all = Duration::ZERO;
             loop {
-                match pauses.recv_timeout(pause.unwrap_or(Duration::MAX)) {
+                let wait = |pause| pauses.recv_timeout(pause);
+                match pause.map_or_else(|| Ok(pauses.recv()?), wait) {
                     Ok(new) => pause = new,
                     Err(RecvTimeoutError::Timeout) => {
                         since_all += pause? + TURN;

@@ -4,7 +4,7 @@
 use net::Directory;
 use net::linking::Notice;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use flume::{Receiver, RecvTimeoutError, Sender, unbounded};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -29,7 +29,7 @@ impl Archive {
         let path = dir.join(FILE);
         let kept = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
         let (kept, (orders, inbox), (outbox, news)) =
-            (kept.unwrap_or_default(), channel(), channel());
+            (kept.unwrap_or_default(), unbounded(), unbounded());
         let stored = Vec::clone(&kept);
         thread::Builder::new()
             .name("archive".into())

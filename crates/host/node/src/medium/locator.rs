@@ -1,8 +1,8 @@
 //! Follows the directory of hosts on a thread of its own, since files can block.
 
 use super::{Config, Station};
+use flume::Receiver;
 use std::net::{IpAddr, Ipv4Addr};
-use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -18,7 +18,7 @@ pub fn spawn(config: &Config) -> io::Result<Receiver<Station>> {
     let here = Some(config.listen.ip()).filter(|it| !it.is_unspecified());
     let here = here.unwrap_or(Ipv4Addr::LOCALHOST.into());
     let (book, mut pause) = (net::AddressBook::of(&directory), FIRST_PAUSE);
-    let (sender, receiver) = channel();
+    let (sender, receiver) = flume::unbounded();
     thread::Builder::new().name("locator".into()).spawn(move || {
         loop {
             let hosts = directory.all();

@@ -14,12 +14,13 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use flume::{Receiver, Sender};
 use quorum::{Address, Ending, Epoch, Reply, Request, SEATS, Setback};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -120,7 +121,7 @@ pub struct Peers {
     detours: [Places; SEATS],
     /// Each request holds a copy until the runtime's thread gets to it.
     waiting: Arc<()>,
-    post: SyncSender<Message>,
+    post: Sender<Message>,
     pub inbox: Receiver<Message>,
 }
 
@@ -136,7 +137,7 @@ impl Peers {
         host: u32,
         runtime: Handle,
     ) -> Result<Self, Error> {
-        let (post, inbox) = mpsc::sync_channel(2 * OPEN_REQUESTS * SEATS * endpoints.len());
+        let (post, inbox) = flume::bounded(2 * OPEN_REQUESTS * SEATS * endpoints.len());
         let free = || std::array::from_fn(|_| Places::new());
         let (places, detours) = (endpoints.keys().map(|&zone| (zone, free())).collect(), free());
         let zones = Arc::new(Zones { directory: network.directory.clone(), endpoints });
@@ -235,7 +236,7 @@ impl Peers {
 }
 
 async fn answer(
-    State((zones, post)): State<(Arc<Zones>, SyncSender<Message>)>,
+    State((zones, post)): State<(Arc<Zones>, Sender<Message>)>,
     Extension(sender): Extension<net::Sender>,
     body: Bytes,
 ) -> Result<Vec<u8>, StatusCode> {

@@ -66,7 +66,7 @@ use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 use trail::Trail;
 use volumes::{Name, Sources};
@@ -120,7 +120,7 @@ pub struct Store {
     /// By log, the most entries that any chain on the shelf has.
     archived: Vec<u64>,
     updates: Sender<Update>,
-    reports: Receiver<Result<Report>>,
+    reports: flume::Receiver<Result<Report>>,
     settings: Settings,
     /// In a stopped zone: where the volumes are, and by seat the heads of its peers.
     peers: Option<(Sources, [Option<Name>; quorum::SEATS])>,
@@ -229,7 +229,7 @@ impl Store {
             .repair
             .has_all
             .store(has_all && (state.disk.whole || settings.inherited.is_empty()), Relaxed);
-        let (reporter, reports) = mpsc::channel();
+        let (reporter, reports) = flume::unbounded();
         Ok(Self {
             sealer: Sealer::spawn(reader.clone(), checkpoint.clone(), inbox, reporter)?,
             unsealed_bytes: state.bytes_beyond(&sealed.cuts),

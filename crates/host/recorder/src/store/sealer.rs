@@ -49,7 +49,7 @@ pub struct Sealer(Sender<Job>, Option<JoinHandle<()>>);
 struct Work {
     reader: Arc<Reader>,
     file: Arc<CheckpointFile>,
-    reports: Sender<Result<Report>>,
+    reports: flume::Sender<Result<Report>>,
     /// By seat.
     offers: [Option<Offer>; quorum::SEATS],
     /// When it last tried to move the chain on, or had no need to.
@@ -63,7 +63,7 @@ impl Sealer {
         reader: Arc<Reader>,
         file: Arc<CheckpointFile>,
         jobs: Receiver<Job>,
-        reports: Sender<Result<Report>>,
+        reports: flume::Sender<Result<Report>>,
     ) -> Result<Self> {
         let sender = reader.jobs.clone();
         let (offers, since, has_failed) = (Default::default(), Instant::now(), false);
