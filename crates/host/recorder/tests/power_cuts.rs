@@ -20,10 +20,17 @@ type Fsync = (usize, Vec<u8>);
 thread_local! {
     /// Those so far, while they are being watched.
     static SYNCS: RefCell<Option<Vec<Fsync>>> = const { RefCell::new(None) };
+    /// What is written over the file during the next.
+    static OLD_COPY: RefCell<Option<Vec<u8>>> = const { RefCell::new(None) };
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: c_int) -> c_int {
+    if let Some(old) = OLD_COPY.take() {
+        // Older kernels date a file only by their tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        fs::write(format!("/proc/self/fd/{file}"), old).unwrap();
+    }
     SYNCS.with_borrow_mut(|syncs| {
         let Some(syncs) = syncs else { return };
         let path = fs::read_link(format!("/proc/self/fd/{file}")).unwrap();
@@ -138,4 +145,13 @@ fn growth_that_a_failed_fsync_has_lost_never_looks_like_damage() {
         records.push(b"after".into());
         assert_eq!(replayed(other.path(), &read(), 1).unwrap().1, records);
     }
+}
+
+#[test]
+fn a_commit_fails_if_an_old_copy_comes_during_its_fsync() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut journal = Journal::create(dir.path(), 1).unwrap();
+    journal.append(b"first").unwrap();
+    OLD_COPY.set(fs::read(dir.path().join(NAMES[0])).ok());
+    assert!(matches!(journal.append(b"second"), Err(Error::Changed(_))));
 }

@@ -1,10 +1,10 @@
 //! Keeps a linker's notices over its restarts, and reads its host's news of replacements. A thread of its own does
 //! that, since files can block.
 
+use flume::{Receiver, RecvTimeoutError, Sender, unbounded};
 use net::Directory;
 use net::linking::Notice;
 use std::path::{Path, PathBuf};
-use flume::{Receiver, RecvTimeoutError, Sender, unbounded};
 use std::time::Duration;
 use std::{fs, io, thread};
 

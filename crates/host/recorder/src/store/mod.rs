@@ -380,7 +380,7 @@ impl Store {
     }
 
     fn check_journal(&self) -> Result<()> {
-        self.custody.check_open(self.journal.paths()[0], self.journal.metadata()?.into())
+        self.custody.check_open(self.journal.paths()[0], self.journal.stamp()?)
     }
 
     fn note_empty_record(&mut self) -> Result<()> {

@@ -127,7 +127,7 @@ fn a_record_whose_stream_has_lost_its_start_is_not_read_by_way_of_an_earlier_str
     assert!(matches!(is_right, Err(Error::Damaged(_))), "{is_right:?}");
 }
 
-/// Only a store compares the file's times, and a copy that comes during a commit leaves those as the commit does.
+/// Only a store compares the file's times between commits, and a copy that comes just before a write leaves those as the write does.
 #[test]
 fn an_old_copy_over_the_open_file_is_found_within_32_commits_or_when_they_end() {
     for (before, later) in (33..=64).step_by(8).flat_map(|it| [(it, &[7][..]), (it, &[])]) {

@@ -1,5 +1,6 @@
 //! One of the journal's two files.
 
+use super::super::custody::Stamp;
 use super::frame::{self, Frame, Header, Layout, PAGE, Remnant};
 use super::pages::Pages;
 use crate::error::{At, Error, Result};
@@ -44,9 +45,10 @@ pub struct Found {
 impl Half {
     pub fn create(path: PathBuf, seed: u64) -> Result<Self> {
         let mut half = Self::new(File::create_new(&path).at(&path)?, path, seed)?;
-        half.bypass_cache();
         half.blank(0, GROWTH)?;
-        half.file.sync_all().at(&half.path).map(|()| half)
+        half.file.sync_all().at(&half.path)?;
+        half.bypass_cache();
+        Ok(half)
     }
 
     pub fn open(path: PathBuf, seed: u64) -> Result<Self> {
@@ -66,7 +68,12 @@ impl Half {
 
     /// From now on it reads and writes only [`Pages`]. A refusal only costs time, since each commit is synced anyway.
     pub fn bypass_cache(&self) {
-        let _ = fcntl_setfl(&self.file, OFlags::DIRECT);
+        // Some disks refuse only the first use, if their blocks are larger than a page.
+        if fcntl_setfl(&self.file, OFlags::DIRECT | OFlags::NOATIME).is_ok()
+            && self.page(PAGE).is_err()
+        {
+            let _ = fcntl_setfl(&self.file, OFlags::NOATIME);
+        }
     }
 
     /// As much of a page as the file has, and zeros.
@@ -156,8 +163,20 @@ impl Half {
         Ok(())
     }
 
+    pub fn stamp(&self) -> Result<Stamp> {
+        self.file.metadata().at(&self.path).map(Stamp::from)
+    }
+
+    /// Returns once the pages are durable at the offset. It fails if anything else has written the file meanwhile.
+    pub fn write(&self, pages: &Pages) -> Result<()> {
+        self.file.write_all_at(pages, self.offset as u64).at(&self.path)?;
+        let written = self.stamp()?;
+        self.file.sync_data().at(&self.path)?;
+        (self.stamp()? == written).then_some(()).ok_or_else(|| Error::Changed(self.path.clone()))
+    }
+
     /// Takes note of the record just written. Now and then, and when it comes to rest, it sees that an earlier one is
-    /// there still. An old copy that is written over the open file during a commit leaves no other sign.
+    /// there still. An old copy that comes at the very time of a write leaves no other sign.
     pub fn follow(&mut self, frame: &Frame) -> Result<()> {
         let new = (frame.header().number, self.offset, frame.checksum());
         let (number, offset, checksum) = *self.anchor.get_or_insert(new);

@@ -12,12 +12,12 @@ mod packing;
 mod pages;
 
 use super::checked;
+use super::custody::Stamp;
 use crate::error::{At, Error, Result};
 use frame::{Frame, HEADER, Layout, Remnant};
 use half::Half;
 use packing::{Budget, Packer, SPAN, Unpacker};
 use pages::Pages;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 const NAMES: [&str; 2] = ["journal-0", "journal-1"];
@@ -210,8 +210,7 @@ impl Journal {
 
     fn write(&mut self) -> Result<()> {
         let half = &mut self.halves[0];
-        half.file.write_all_at(&self.pages, half.offset as u64).at(&half.path)?;
-        half.file.sync_data().at(&half.path)?;
+        half.write(&self.pages)?;
         half.follow(&self.frame)?;
         self.next += 1;
         (half.offset, half.end) = (half.offset + self.pages.len(), self.next);
@@ -224,8 +223,8 @@ impl Journal {
     }
 
     /// Of the file that is being filled.
-    pub(super) fn metadata(&self) -> Result<std::fs::Metadata> {
-        self.halves[0].file.metadata().at(&self.halves[0].path)
+    pub(super) fn stamp(&self) -> Result<Stamp> {
+        self.halves[0].stamp()
     }
 
     /// The bytes of the records since the last mark, on the disk or in memory, whichever is more.
