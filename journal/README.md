@@ -148,6 +148,8 @@ outdated, with the test that keeps its scenario.
 | [commits-of-one-page](commits-of-one-page.md) | How does a recorder write a quarter as much? |
 | [recorder-cpu](recorder-cpu.md) | What can a recorder spare without a longer step, and what holds it up? |
 | [steps-with-news](steps-with-news.md) | What does a recorder gain by touching only the logs with news, and who gets the core first? |
+| [rarer-steps](rarer-steps.md) | What does a commit cost, and which way of writing is cheapest? |
+| [spinning-channels](spinning-channels.md) | Why did one recorder hold its host for a second? |
 | [memory-in-a-burst](memory-in-a-burst.md) | What keeps a recorder small when every value changes, or when no core is free? |
 | [slow-disks](slow-disks.md) | Why did a slow fsync cost rate, and not only reaction? |
 | [one-zone-a-machine](one-zone-a-machine.md) | How many recorders does one machine need? |

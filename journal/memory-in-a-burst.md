@@ -33,7 +33,26 @@ In the first row, real-time work took all four cores, and the kernel leaves othe
 **That did not bound it**, as the last row shows, though memory now falls again between peaks. The sealer, the peers' judges and the HTTP threads still share a twentieth of each core with the committing threads and every other program.
 The aim is met only while real-time work leaves some time over. Controllers that rest under strain would give that, and otherwise entries must be refused.
 
+## A loan of the priority
+
+Giving up the priority also [stopped the railway](returning-site.md#on-full-machines), so it is gone. A thread of the highest rank now lends a real-time priority to the others for 2 ms at a time. That has neither fault of the first option, since no tick waits for longer, and it reaches the judges too.
+The measure is now the bytes that are in no volume. The journal's length had counted padding, and began again at a checkpoint that freed nothing.
+
+These are single runs of the same burst, with its scans dated as drivers must now date them.
+
+| Build | Cores | Largest recorder, MB |
+|---|---|---|
+| The loan, from 16 MiB on | 4, full | 330 in the first 40 s, and the run did not end in time |
+| The loan from 8 MiB on, and a volume after 600,000 values | 4, full | 218 |
+| That, with the cheaper controllers and media, and a burst of 60 s | 4 | 124 |
+| A later build, in the whole case, with every value right | 4 | 98 |
+| The third row's build, in a burst of 30 s | 2, full | 265, after the burst, and the run did not end in time |
+
+So the aim is met on four cores, and just missed on two, where the case asks for five.
+
+**K118's script now fails, although memory is less.** Three recorders had 130 to 134 MiB in calm running and 292 to 325 under load, where they had 255 and 473, and the limit is twice. Volumes keep coming, and no journal has over 7 MiB, so it is no backlog.
+One arena for `malloc` changed nothing. Memory rises in two steps. The first has the size of the caches of volumes, which a starved checker would fill, and the second may be its large answers. We did not prove either, nor that it ends there.
+
 ## Not done
 
-- Sealing at 8 MiB would halve all of it. But an ordinary large zone would then seal every few seconds, and each volume has an index of all its columns.
 - The two copies of the entries could share their payloads. They are apart so that no client holds what a commit needs.

@@ -90,3 +90,26 @@ ticks was rejected on paper: one disturbance would restart the wait of all its n
 
 That pace is too slow for three tests in `quorum`'s `tests/recorder.rs`, which fill a disk beside a running zone within a limit. They were not changed. Its gain is unknown: in both timed runs the machine itself stalled for 200 ms
 every 1.6 s, and a third was not healthy 24 s after the heal, for a cause that was not found. The next try should pace only while the host's medium finds its link late. Volumes are copied at full speed too.
+
+## On full machines
+
+At three sites, with no era opened, every stream still stood for 6 s after a return. We expected catching up to be the cause, and found no sign of that. Three one-core hosts ran `line` with 36 controllers, and one was cut off for 8 s. A real-time loop took a share of one or both others' cores.
+
+| Load on the hosts that stay | Build | While the site is away: Hz, saved gap in ms | After its return | What the trace showed |
+|---|---|---|---|---|
+| 40% of both | Before | 48.3, 176 | 49.2, 224 | Catching up took a serving recorder about 50 ms, once. |
+| 58% of both | Before | 46.5, 278 | 48.0, 313 | |
+| 66% of both, and an ordinary busy loop | Before | 25.5, 878 | 32.4, 785 | The returning recorder was starting for 5 s. |
+| 66% of one, and twelve such loops | Before | 24.3, 1,305 | 47.5, 245 | **That host's recorder had no priority from the third second on, and got 5 ms a second.** |
+| The same | With the loan, rarer steps and the flat engine | 39.0, 440 | 48.3, 136 | It kept its priority, and its other threads got three times as much. |
+| The same | With all that, and hosts that rest | 48.6, 212 | 49.6, 97 | |
+
+These are single runs, and no two builds differ by the loan alone.
+
+A full host starves its ordinary threads, which did two things. Its sealer made no checkpoint, so after 22 MiB of journal the recorder [gave up its own priority](memory-in-a-burst.md#a-sealer-with-no-core). Even a small zone writes that much padding in 27 s.
+And its thread for HTTP answered late, while a returning recorder needs two answers from both peers. So the zone depended on a recorder that hardly ran, until the third had started.
+
+That fits the real stop, whose full machines held recorders of the stalled zones, but the longest gap here was 1.3 s and not 6. A [spinning channel](spinning-channels.md) may have added to it. The [loan of a priority](memory-in-a-burst.md#a-loan-of-the-priority) mends both faults.
+The pace of `d9bdfc24` would have slowed the very recorder that the zone was waiting for, so it stays out. Narrow links still lack one.
+
+**A late report restarted every replay.** A replay is named by its recorders, and a third disk that tied with the chosen one took its place. A recorder that has begun now stays. A late disk with a longer log still restarts them, since the logs to replay have changed.

@@ -4,7 +4,7 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 | Commit | Does | Lacks |
 |---|---|---|
-| `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail |
+| `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail, and [only narrow links need it](returning-site.md#on-full-machines) |
 
 ## Checks that are still owed
 
