@@ -250,17 +250,22 @@ impl Standing {
             return None;
         }
         let is_last_resort = faults.values().any(|&it| it >= LAST_RESORT);
-        let mut elsewhere = BTreeMap::new();
+        let (mut elsewhere, mut has_guest) = (BTreeMap::new(), false);
         // A successor that lacks a driver would latch safe values, as if trains had come.
         let leaders = instances.iter().filter_map(|it| {
             let Health { summary, other, .. } = health(it.node)?;
             elsewhere.extend(summary.stands_by.then_some((it.controller, partner)));
+            has_guest |= summary.running && other.is_away;
             let is_fit =
                 !other.lacks_more && !other.is_away && (is_last_resort || !other.is_faulty);
             (summary.running && summary.hold.is_none() && is_fit).then_some((it, other.moved))
         });
         let mut group = Group(leaders.collect(), elsewhere);
         let is_for_link = group.is_held_up_by(|it| faults.contains_key(&it));
+        // The partner has come here. If this host left too, each would keep the other's leads for as long as the fault lasts.
+        if has_guest && faults.contains_key(&partner) {
+            return None;
+        }
         // Only a fault that more work cannot cause is worth filling the partner. Its own leads return first.
         if !is_for_link && (excess? != Excess::Gross || view.own.is_full) {
             group.0.sort_by_key(|it| !it.0.node.is_standby());

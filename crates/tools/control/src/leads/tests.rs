@@ -74,6 +74,29 @@ fn a_leader_follows_a_neighbour_that_has_gone_across_a_cut_unannounced() {
     assert_eq!(order, Some(Order::Leave { leaders, partner: 1, reason }));
 }
 
+#[test]
+fn a_host_does_not_leave_across_a_cut_for_a_partner_that_has_left_for_it() {
+    let leaves = |is_away| {
+        let guest = Paired { node: NodeId::Standby(5), controller: 5, ..Paired::beside(1) };
+        let (mut standing, instances) = (Standing::default(), [Paired::beside(1), guest]);
+        let mut view = View::default();
+        view.faults.insert(1, LinkFault { late_ms: 900, overdue_ms: 900 });
+        view.peers.entry(2).or_default().late_ms.insert(1, 0);
+        let mut health = |node: NodeId| {
+            let other =
+                OtherInstance { is_away: is_away && node.is_standby(), ..Default::default() };
+            let summary = Summary { running: true, ..Summary::default() };
+            Some(Health { summary, other, ..Health::default() })
+        };
+        (0..200).any(|look| {
+            let look = Look { now: PERIOD * look, view: &view, host: 0, partner: 1 };
+            standing.observe(&look);
+            standing.leave(&look, false, &instances, &mut health).is_some()
+        })
+    };
+    assert_eq!([false, true].map(leaves), [true, false]);
+}
+
 /// When host 0 has how many of its ten leaders resign in 20 s, and whether its homes are away after five minutes.
 /// It has the `later` strain from then on.
 fn relief([own, later]: [Strain; 2], partners: Strain) -> (Vec<(u64, usize)>, bool) {
