@@ -11,7 +11,7 @@ use rustix::thread::gettid;
 pub enum Rank {
     /// No real-time priority.
     Ordinary = 0,
-    /// Work that may keep the core for many ticks: a large controller, with its replays, or a recorder that catches up.
+    /// Work that may keep the core for many ticks: a large controller, or a recorder that catches up.
     Bulk = 1,
     Controller = 2,
     /// A recorder that serves, a driver or a feeder. Many controllers wait for each, and a trigger costs as much when
@@ -27,6 +27,38 @@ impl Rank {
 
     pub fn of_controller(file_bytes: u64) -> Self {
         if file_bytes < Self::LARGE_BYTES { Self::Controller } else { Self::Bulk }
+    }
+}
+
+/// A controller's rank. A large one has no real-time priority until its replay is over, since that would starve the
+/// kernel's workers, for which every commit waits.
+pub struct Ranking {
+    is_large: bool,
+    /// The triggers for which it has led.
+    led: u8,
+}
+
+impl Ranking {
+    /// A new leader replays within so many triggers.
+    const REPLAYING: u8 = 15;
+
+    pub fn new(rank: Rank) -> Self {
+        let is_large = rank == Rank::Bulk;
+        raise(if is_large { Rank::Ordinary } else { rank });
+        Self { is_large, led: 0 }
+    }
+
+    /// Before each trigger.
+    #[inline]
+    pub fn follow(&mut self, leads: impl FnOnce() -> bool) {
+        if self.is_large {
+            let led = if leads() { Self::REPLAYING.min(self.led + 1) } else { 0 };
+            match [std::mem::replace(&mut self.led, led), led].map(|it| it == Self::REPLAYING) {
+                [false, true] => raise(Rank::Bulk),
+                [true, false] => raise(Rank::Ordinary),
+                _ => {}
+            }
+        }
     }
 }
 
@@ -68,4 +100,26 @@ pub fn lower(process: Pid, niceness: i32) {
     let param = libc::sched_param { sched_priority: 0 };
     // SAFETY: the call only reads `param`.
     unsafe { libc::sched_setscheduler(process.as_raw_pid(), libc::SCHED_BATCH, &param) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn priority() -> u32 {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').nth(37).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn a_large_controller_has_its_rank_only_while_it_leads_and_has_replayed() {
+        let is_given = u32::from(may_rise(gettid()) && !is_refused());
+        let mut ranking = Ranking::new(Rank::Bulk);
+        let steps = [(false, 50), (true, 14), (true, 1), (true, 500), (false, 1)];
+        let priorities = steps.map(|(leads, triggers)| {
+            (0..triggers).for_each(|_| ranking.follow(|| leads));
+            priority()
+        });
+        assert_eq!(priorities, [0, 0, is_given, is_given, 0]);
+    }
 }

@@ -9,6 +9,7 @@ use crate::mark::Mark;
 use crate::medium::Load;
 use cells::NodeSide;
 use cells::code::{self, Rotation};
+use cells::priority::{Rank, Ranking};
 pub use comparator::Job;
 use comparator::{Boot, CHECKS, Comparator, Copies, Host, Loaded};
 use rustix::process::Signal;
@@ -90,7 +91,7 @@ impl Process {
 
     /// Fires at every trigger until the process is ended, or finds a fault.
     #[inline(never)]
-    pub fn run(&mut self) -> ! {
+    pub fn run(&mut self, rank: Rank) -> ! {
         let resigns = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(RESIGN.as_raw(), resigns.clone()).expect("it may be handled");
         let must_look = Arc::new(AtomicBool::new(true));
@@ -107,9 +108,10 @@ impl Process {
             machine,
             code,
         } = self;
-        let mut load = Load::default();
+        let (mut load, mut ranking) = (Load::default(), Ranking::new(rank));
         loop {
             let is_idle = channels.is_idle();
+            ranking.follow(|| channels.controller().writer().committed() > 0);
             // The last trigger has announced this rest.
             timer.drop_triggers(load.dropped(is_idle));
             timer.wait_at(port);

@@ -33,7 +33,7 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
     let be = || match kind {
         Kind::Controller => {
             let rank = Rank::of_controller(file.metadata().map_or(0, |it| it.len()));
-            at(rank, load_controller(&file, wait)?).run()
+            load_controller(&file, wait)?.run(rank)
         }
         Kind::Medium => anyhow::Ok(node::medium::run_after(deploy::read(&file)?, || {
             pass_gate(wait);
