@@ -104,4 +104,6 @@ The two builds differ in other changes too. What is left is mostly the main thre
 - No test of real processes in CI makes a host full, since a real-time thief would disturb the tests beside it.
 - Rest has not been tried without real-time priority, so `crowding.rs` is still there.
 - A driver does not rest.
+- The canary also waits behind other ordinary programs. Many of those could make real-time nodes rest in vain.
+- In an outage a resting leader has only the time-out that its earlier rests have taught the recorders.
 - One trial of 16 hosts on four cores did not begin, with the first version of rest. It began with the last, and we did not find the cause.

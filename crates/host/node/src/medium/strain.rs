@@ -223,11 +223,16 @@ impl HostMeter {
         self.governor.load(self.strain.is_strained()).with_links(self.has_fault, self.is_outage)
     }
 
-    /// Takes by how much the receipt is overdue on each link to another host.
-    pub fn note_links(&mut self, has_fault: bool, overdue_ms: impl Iterator<Item = u32> + Clone) {
+    /// Takes by how much the receipt is overdue on each link to another host, and whether it still `hears` any.
+    pub fn note_links(
+        &mut self,
+        has_fault: bool,
+        hears: bool,
+        overdue_ms: impl Iterator<Item = u32> + Clone,
+    ) {
         let just_silent = overdue_ms.clone().filter(|it| OUTAGE_MS.contains(it)).count();
         self.has_fault = has_fault;
-        self.is_outage = just_silent >= OUTAGE_LINKS.max(overdue_ms.count() / 16);
+        self.is_outage = hears && just_silent >= OUTAGE_LINKS.max(overdue_ms.count() / 16);
     }
 
     /// At each refresh. Gives the time at which its cells count as written: in the middle of any delay.
@@ -337,11 +342,13 @@ mod tests {
         let mut meter = HostMeter::new(Default::default());
         let cases = [(&[60; 2][..], 20), (&[60], 6), (&[60; 3], 400), (&[60, 10, 900, 900], 20)];
         let outages = cases.map(|(overdue_ms, links)| {
-            meter.note_links(true, overdue_ms.iter().copied().chain([0; 400]).take(links));
+            meter.note_links(true, true, overdue_ms.iter().copied().chain([0; 400]).take(links));
             assert!(!meter.load().is_calm() && !meter.load().is_strained());
             meter.load().is_outage()
         });
         assert_eq!(outages, [true, false, false, false]);
+        meter.note_links(true, false, [60; 20].into_iter());
+        assert!(!meter.load().is_outage());
     }
 
     #[test]
