@@ -92,6 +92,6 @@ So it is a fault only while streams are slow or lamps have just fallen. Disks we
 ## Unfinished
 
 - **A cut between partners on overloaded machines can still stall for long.** The first handover comes in time, but needless elections then scatter the leads over both hosts. One cause is mended: a neighbour's move cannot be announced across the cut,
-  so the steward took it for pinned. With four such tests on four crowded cores, two still did not end within 30 s. We suspect homes that are kept away, which pin the leads of the other host, and the doubling waits.
+  so the steward took it for pinned. With four such tests on four crowded cores, two still did not end within 30 s. [A second](resting.md#a-cut-between-partners) is mended too, and the doubling waits remain.
 - A host to which many links have faults should leave before its neighbours do.
 - The probes still count a leader's neighbours, as a slower fallback and for homing. The media's view could replace that, which would take the pings out of the link cells.

@@ -86,9 +86,28 @@ A lost site always has such hosts. So while several links fall silent together, 
 
 The two runs were cut at different moments. No leader was deposed in the two seconds after either cut. The target of 300 ms is missed on these stalls, and we did not run quieter ones.
 
+On a good rental at three sites, with all other changes of that day, two runs of `junctions` had 20 and 0 such elections, and 16 and 29 handovers. The release had 27 and 35, and 60 and 51. The supervisor took 17 us a controller-tick for 32.
+
+## A large controller's replay
+
+In `replay-starves-neighbours`, a controller that takes half a core is killed six times beside a small one. Each row is one run.
+
+| | The small stream's longest gaps, ms | Hz |
+|---|---|---|
+| No rest | 320, 267, 221 | 50.0 |
+| Rest | 567, 458, 380 | 47.3 |
+| Rest, and a replay at the ordinary priority | 113, 75, 60 | 50.0 |
+
+Rest made it worse, since a real-time replay starves the canary. We take the gaps without rest to be commits that waited for the kernel's workers. The case's limit of 100 ms is still missed by one gap.
+
+## A cut between partners
+
+`streams_go_on_while_the_link_between…` exceeded its 30 s on crowded cores. Reading gave a deadlock, which a unit test now shows. One end leaves, and a needless election splits the leads again. The other end then hands over its own, and both keep their homes away.
+So a host now stays if it leads for homes that are kept away across that link. Four copies of the test side by side took 11 to 12 s. We did not catch the deadlock in a real run, so it may not be the only cause.
+
 ## The supervisor's own cost
 
-Samples of a rented machine showed 0.54% of its core in threads that looked up every neighbour's name each second. Only silent neighbours are now looked up so often, which we have not measured.
+Samples of a rented machine showed 0.54% of its core in threads that looked up every neighbour's name each second. Only silent neighbours are now looked up so often.
 A calm steward no longer decodes its links, and polls send no TCP probes. With ten hosts on one machine, and with numeric addresses:
 
 | A second | Before | After |

@@ -11,7 +11,6 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 - The idle standby has had no outside test.
 - An audit that needs no replay still leaves an unreadable log out of its counts (`audit/mod.rs`). To refuse there would stop every linked zone, and every reader of a stopped run, for one log.
 - The reserve has been tested from outside only in the simulator, and the recorder's new elections not at all but on rented machines.
-- `streams_go_on_while_the_link_between…` exceeded its 30 s in two of four crowded runs. Homes that are kept away, and the doubling waits, are suspected.
 - Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.
 - These tests changed, and are in no other list. Three tests of the diagnosis set a strain in place of `late_percent`, and `upgrade.rs` also accepts the cause `late_host`. `await_nothing_goes_on` ignores lines about lateness.
   The test of a flipped format and the helpers that forge files use the checksum of format 9, and tests that take a safe value or a driver away give `--unprotect`.
