@@ -24,3 +24,4 @@ pub static CADENCE: Knob = Knob(AtomicI64::new(1));
 /// For how many triggers one counts at which a queue has four rows, and for how many latches a lead of 80 ms.
 pub static DEEP_QUEUE: Knob = Knob(AtomicI64::new(1));
 pub static LONG_LEAD: Knob = Knob(AtomicI64::new(1));
+pub static MOST_GATED_CELLS: Knob = Knob(AtomicI64::new(32));

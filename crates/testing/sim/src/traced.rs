@@ -167,6 +167,9 @@ impl<'a> Paths<'a> {
                 add(parts, &format!("7 held at a {}", self.kind(at)), made - taken);
             }
             if from.controller != at.controller {
+                if self.kind(from) == "sensor" {
+                    add(parts, &format!("pair {} {}", from.controller, at.controller), taken - sent);
+                }
                 let kind = if is_tether { "tether" } else { self.kind(from) };
                 add(parts, &format!("6 hop, {kind} to {}", self.kind(at)), taken - sent);
             }

@@ -90,6 +90,8 @@ struct Args {
     deep_queue: i64,
     #[arg(long, default_value_t = 1)]
     long_lead: i64,
+    #[arg(long, default_value_t = 32)]
+    gated_cells: i64,
     /// Then one host receives nothing for so many milliseconds, and four more seconds are measured.
     #[arg(long)]
     jam_ms: Option<f64>,
@@ -104,6 +106,7 @@ fn main() -> Result<()> {
     protocol::knobs::CADENCE.set(args.cadence);
     protocol::knobs::DEEP_QUEUE.set(args.deep_queue);
     protocol::knobs::LONG_LEAD.set(args.long_lead);
+    protocol::knobs::MOST_GATED_CELLS.set(args.gated_cells);
     let generated = tempfile::tempdir()?;
     let mut folder = PathBuf::from(&args.railway);
     if !folder.is_dir() {

@@ -49,6 +49,22 @@ pub fn print_budget(site: &Site, field: &Field, span: &Range<u64>) {
                 *sum = (sum.0 + us, sum.1 + times);
             }
         }
+        let mut pairs = Vec::from_iter(sums.split_off("pair"));
+        pairs.sort_by_key(|it| -it.1.1);
+        for (name, (us, times)) in pairs.iter().take(6) {
+            let stages = &site.planned.plan.stages;
+            let ends = Vec::from_iter(name.split(' ').filter_map(|it| it.parse::<u32>().ok()));
+            let [from, to] = [ends[0], ends[1]].map(|controller| {
+                stages.stages.iter().position(|it| it.controller == controller).unwrap_or(0) as u32
+            });
+            let hosts = [ends[0], ends[1]].map(|it| stages.hosts.of_controller[it as usize]);
+            let delay = stages.delay(from, to, &site.planned.options.conditions);
+            let program = &site.planned.plan.programs[ends[0] as usize];
+            let exports = program.buffers.iter().flat_map(|it| &it.exports);
+            let readers = std::collections::BTreeSet::from_iter(exports.map(|it| it.mirror.controller));
+            let (ms, readers) = (us / times / 1_000, readers.len());
+            println!("      {name}: {times} times {ms} ms; hosts {hosts:?}; {readers} readers; {delay:?}");
+        }
         let total = sums.values().map(|it| it.0).sum::<i64>() as f64 / 1e3 / count;
         println!("    percentiles {from} to {to}: {total:.0} ms, of {count} values");
         for (name, (us, times)) in sums {
