@@ -38,7 +38,7 @@ pub struct Railway<'a> {
     pub deployment: &'a Deployment,
     /// The directory with the bundles of its areas, if it has been deployed.
     pub bundles: Option<&'a Path>,
-    /// For a change of one area: the linked outputs whose edits are said to keep their meaning.
+    /// For a change or a restore of one area: the linked outputs whose edits are said to keep their meaning.
     pub same_meaning: Option<&'a [String]>,
 }
 

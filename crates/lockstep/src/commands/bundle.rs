@@ -31,6 +31,9 @@ pub struct Args {
     /// Write only this area, into the --out that has the railway's other areas.
     #[arg(long, value_name = "NAME")]
     area: Option<String>,
+    /// Confirm that this linked output of the restored model means what other areas take it for: a name, or a prefix and `*`.
+    #[arg(long, value_name = "OUTPUT", requires_all = ["area", "from"])]
+    same_meaning: Vec<String>,
 }
 
 /// An area's plan, and what it takes over from.
@@ -41,7 +44,7 @@ struct Draft {
     past: Option<(Handover, Cluster)>,
 }
 
-pub fn run(Args { launch, hosts, out, from, restore, area }: Args) -> Result<()> {
+pub fn run(Args { launch, hosts, out, from, restore, area, same_meaning }: Args) -> Result<()> {
     let deployment = Deployment::load(&hosts)?;
     let is_new_railway = area.is_none() && !deployment.areas().is_empty();
     if is_new_railway && from.is_some() {
@@ -51,7 +54,9 @@ pub fn run(Args { launch, hosts, out, from, restore, area }: Args) -> Result<()>
     if earlier.is_some() && area.is_none() {
         bundles::scratch(&out)?;
     }
-    let areas = launch.on(&deployment, &out).divide(area.as_deref(), earlier.as_ref())?;
+    let same_meaning = Some(&same_meaning[..]);
+    let areas = crate::areas::Railway { same_meaning, ..launch.on(&deployment, &out) }
+        .divide(area.as_deref(), earlier.as_ref())?;
     let drafts = Vec::from_par_iter(
         areas.into_par_iter().map(|area| Draft::new((&launch, restore), area, earlier.as_ref())),
     );

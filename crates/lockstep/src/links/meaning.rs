@@ -95,23 +95,21 @@ pub fn check<'a>(
     confirmed: &[String],
 ) -> Result<()> {
     let (old, mut edited) = (running(&own.area), Vec::new());
-    if new.sources_if_kept(old, outputs).is_some() {
-        return Ok(());
-    }
+    let has_edits = new.sources_if_kept(old, outputs).is_none();
     let crossing = || new.links.values().filter(|it| crosses(it));
     for link in crossing().filter(|it| it.output.area == own.area) {
         let reader = running(&link.input.area);
         let is_awaited = !old.has(link) && reader.graph.computes_as(new.graph);
-        if reader.has(link)
-            && !is_awaited
-            && new.sources_if_kept(old, [&*link.output.signal]).is_none()
-        {
+        let differs = |from| new.sources_if_kept(from, [&*link.output.signal]).is_none();
+        // A row that this area takes up again, as from a stale file, means what it does in the reader's model.
+        let is_edited = || has_edits && differs(old) || !old.has(link) && differs(reader);
+        if reader.has(link) && !is_awaited && is_edited() {
             edited.push(link);
         }
     }
     // This area is to read what the others still compute in their old way, perhaps through several links in a row.
-    let (mut open, mut seen) =
-        (Vec::from_iter(crossing().filter(|it| it.input.area == own.area)), HashSet::new());
+    let incoming = crossing().filter(|it| has_edits && it.input.area == own.area);
+    let (mut open, mut seen) = (Vec::from_iter(incoming), HashSet::new());
     while let Some(link) = open.pop() {
         let source = running(&link.output.area);
         if link.output.area != own.area && source.has(link) && seen.insert(&link.input.signal) {

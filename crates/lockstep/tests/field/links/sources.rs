@@ -153,19 +153,33 @@ fn a_link_whose_meaning_is_inverted_at_both_ends_is_down_between_the_changes_or_
             site.expect(2, "--same-meaning busy_w", &(change(area) + " --same-meaning count_w"));
         }
     }
+    site.ok(&format!("backup --dir {WEST} --out copy"));
+    let restore = format!(
+        "bundle {FILES} {DECLARED} --hosts hosts.toml --area west --from copy --out bundles"
+    );
     let inverted = model.replace("not key_w", "key_w").replace("not first", "first");
-    for (version, model, areas) in [(1, &inverted, ["west", "east"]), (2, &model, ["east", "west"])]
+    for (version, text, areas) in [(1, &inverted, ["west", "east"]), (2, &model, ["east", "west"])]
     {
-        site.write("model.lus", model);
+        site.write("model.lus", text);
         let links = links.replace("output,input", "output,input,version");
         let raised = |links: String, it| links.replace(it, &format!("{it},{version}"));
-        site.write("links.csv", &["first", "second"].into_iter().fold(links, raised));
+        let (stale, links) =
+            (read("links.csv"), ["first", "second"].into_iter().fold(links, raised));
         for (area, state) in areas.into_iter().zip(["fallen", "live"]) {
+            site.write("links.csv", &links);
             site.ok(&change(area));
+            if state == "fallen" {
+                site.write("links.csv", &stale);
+                site.expect(2, "`one` to `first`", &change(area));
+            }
             let has_both = |it: &_| link_states(it) == ["live", state, "live", state];
             eventually(&format!("both links are {state}"), || {
                 site.status_of(EAST).filter(has_both)
             });
+        }
+        if version == 1 {
+            site.write("model.lus", &model);
+            site.expect(2, "`one` to `first`", &restore);
         }
     }
     assert!(site.ok(&format!("events --dir {EAST}")).contains("in area west, version 2"));
