@@ -139,7 +139,7 @@ impl Device {
         }
         troubles.tell_ended();
         let memory = outputs.driver.catalogues()[0].ports.first().and_then(|it| it.path.parent());
-        self.report.update(memory, &troubles.server, troubles.faults());
+        self.report.update(memory, &troubles.server, troubles.faults(), since_boot());
         if self.cycle.timing() != self.cells.monitor.timing {
             self.cells.note_fault(None);
         }

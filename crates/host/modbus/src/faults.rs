@@ -2,6 +2,7 @@
 //!
 //! A gateway has no connection to the supervisor. For each device that it serves, it leaves a file beside the controllers'
 //! ports, which are in memory, so no disk can hold it up. It locks that file, so the report ends with the gateway.
+//! And it gives the file another date each second, so a gateway that stands still counts as none.
 
 use crate::map::{Map, Row};
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tempfile::NamedTempFile;
 
 /// A file that vanished from among the ports themselves would count as a lost port.
@@ -37,16 +38,22 @@ pub struct DeviceFault {
 pub(crate) struct Report {
     causes: Causes,
     file: Option<NamedTempFile>,
+    /// The one since the boot in which the file was last dated.
+    second: Option<u64>,
 }
 
 impl Report {
     /// `memory` has the ports. A file that cannot be made now is tried again at the next call.
-    pub fn update(&mut self, memory: Option<&Path>, device: &str, causes: Causes) {
+    pub fn update(&mut self, memory: Option<&Path>, device: &str, causes: Causes, now: Duration) {
         let Some(memory) = memory else { return };
         let is_there = |it: &NamedTempFile| it.path().starts_with(memory);
         if causes != self.causes || !self.file.as_ref().is_some_and(is_there) {
             self.file = create(&memory.join(DIR), &(device, &causes)).ok();
-            self.causes = causes;
+            (self.causes, self.second) = (causes, None);
+        }
+        if let Some(file) = self.file.as_ref().filter(|_| self.second != Some(now.as_secs())) {
+            let dated = file.as_file().set_modified(SystemTime::UNIX_EPOCH + now);
+            self.second = dated.ok().map(|()| now.as_secs());
         }
     }
 }
@@ -59,15 +66,19 @@ fn create(dir: &Path, report: &(&str, &Causes)) -> io::Result<NamedTempFile> {
     file.write_all(&serde_json::to_vec(report)?).map(|()| file)
 }
 
-/// By device. It removes the reports of gateways that were killed.
-fn reports(memory: &Path) -> BTreeMap<String, Causes> {
-    let mut all = BTreeMap::<_, Causes>::new();
+/// By device, with their latest date. It removes the reports of gateways that were killed.
+fn reports(memory: &Path) -> BTreeMap<String, (Causes, Option<SystemTime>)> {
+    let mut all = BTreeMap::<_, (Causes, Option<SystemTime>)>::new();
     for path in fs::read_dir(memory.join(DIR)).into_iter().flatten().flatten().map(|it| it.path()) {
         let Ok(file) = File::open(&path) else { continue };
         let report = serde_json::from_reader::<_, (String, Causes)>(io::BufReader::new(&file));
         match report {
             Ok(_) if file.try_lock_shared().is_ok() => drop(fs::remove_file(path)),
-            Ok((device, causes)) => all.entry(device).or_default().extend(causes),
+            Ok((device, causes)) => {
+                let (known, date) = all.entry(device).or_default();
+                known.extend(causes);
+                *date = file.metadata().and_then(|it| it.modified()).ok().max(*date);
+            }
             Err(_) => {}
         }
     }
@@ -85,6 +96,8 @@ struct Unit {
     /// When a gateway was last seen to serve it, and when it was last seen to have a fault.
     served: Instant,
     failed: Instant,
+    /// That of the last report.
+    date: Option<SystemTime>,
 }
 
 impl DeviceWatch {
@@ -103,6 +116,7 @@ impl DeviceWatch {
                 fault,
                 served: now,
                 failed: now,
+                date: None,
             }));
         }
         Self { units }
@@ -115,15 +129,17 @@ impl DeviceWatch {
     /// Reads the reports beside the ports in `memory`. Gives the faults that have begun, and those that have ended.
     pub fn look(&mut self, memory: &Path, now: Instant) -> [Vec<DeviceFault>; 2] {
         let (reports, [mut begun, mut ended]) = (reports(memory), [Vec::new(), Vec::new()]);
-        for Unit { fault, served, failed } in &mut self.units {
-            let cause = match reports.get(&fault.device) {
-                Some(causes) => {
-                    *served = now;
-                    causes.get(&fault.unit).map(String::as_str)
-                }
+        for Unit { fault, served, failed, date } in &mut self.units {
+            let report = reports.get(&fault.device);
+            if let Some(&(_, latest)) = report.filter(|it| it.1 != *date) {
+                (*served, *date) = (now, latest);
+            }
+            let cause = match report {
+                Some(_) if now >= *served + UNSERVED => Some("its gateway stands still"),
+                None if now >= *served + UNSERVED => Some("no gateway serves it"),
+                Some((causes, _)) => causes.get(&fault.unit).map(String::as_str),
                 // Whatever was wrong is not mended by its gateway's end.
-                None if now < *served + UNSERVED && !fault.cause.is_empty() => Some(&*fault.cause),
-                None => (now >= *served + UNSERVED).then_some("no gateway serves it"),
+                None => Some(&*fault.cause).filter(|it| !it.is_empty()),
             };
             if let Some(cause) = cause.map(String::from) {
                 let is_new = std::mem::replace(&mut fault.cause, cause).is_empty();
@@ -139,5 +155,29 @@ impl DeviceWatch {
 
     pub fn faults(&self) -> Vec<DeviceFault> {
         self.units.iter().map(|it| &it.fault).filter(|it| !it.cause.is_empty()).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_that_stands_still_is_a_fault_until_it_goes_on() {
+        let (memory, start) = (tempfile::tempdir().unwrap(), Instant::now());
+        let (device, cause, signals) = ("head".into(), String::new(), vec!["aspect".into()]);
+        let fault = DeviceFault { device, unit: 1, cause, signals };
+        let unit = Unit { fault, served: start, failed: start, date: None };
+        let (mut watch, mut report) = (DeviceWatch { units: vec![unit] }, Report::default());
+        let mut causes = Vec::new();
+        for second in 0..12 {
+            let time = Duration::from_secs(second);
+            if !(6..10).contains(&second) {
+                report.update(Some(memory.path()), "head", Causes::new(), time);
+            }
+            watch.look(memory.path(), start + time);
+            causes.extend(watch.faults().into_iter().map(|it| (second, it.cause)));
+        }
+        assert_eq!(causes, [8, 9].map(|it| (it, String::from("its gateway stands still"))));
     }
 }
