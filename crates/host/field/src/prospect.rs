@@ -61,3 +61,50 @@ impl Prospect {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::{Value, json};
+
+    fn column(name: &str) -> Value {
+        json!({"name": name, "kind": "Bool"})
+    }
+
+    /// That of a host whose `outputs` are all linked, under this `version`.
+    fn catalogue(dir: &Path, inputs: &[&str], outputs: &[&str], version: u32) -> Vec<u8> {
+        let signal = |name: &&str| json!({"column": column(name)});
+        let link = |name: &&str| json!({"column": column(name), "input": "x", "version": version});
+        let places = Vec::from_iter(0..inputs.len());
+        let port = json!({
+            "controller": "hut", "instance": "Home", "path": dir.join("hut"), "is_paired": false,
+            "inputs": places, "input_steps": places, "streams": [], "steps": [], "linked": [],
+        });
+        let network = json!({
+            "trust": [], "notices": [], "listen": "127.0.0.1:0", "own": ["west", 1], "peers": [],
+        });
+        let links = json!({
+            "area": "west", "sources": {}, "outputs": Vec::from_iter(outputs.iter().map(link)),
+            "limit": {"oldest_ms": 500, "same_tick_ms": 500}, "network": network,
+        });
+        let whole = json!({
+            "format": catalogue::FORMAT, "run": version, "clock_offsets": "", "max_age_ms": 500,
+            "inputs": Vec::from_iter(inputs.iter().map(signal)), "numbers": places, "fed": [],
+            "streams": Vec::from_iter(outputs.iter().map(signal)), "modbus": [],
+            "ports": [port], "links": links,
+        });
+        serde_json::to_vec(&whole).unwrap()
+    }
+
+    #[test]
+    fn an_output_that_is_here_already_is_offered_only_under_the_present_plans_links() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = folder.path();
+        let present = catalogue::text(dir, &catalogue(dir, &[], &["busy"], 0)).unwrap();
+        fs::write(dir.join(catalogue::FILE), present).unwrap();
+        let next = catalogue(dir, &["track"], &["busy", "moved"], 1);
+        let links = Prospect::new(dir, &next).unwrap().unwrap().catalogue.links.unwrap();
+        let offered = links.outputs.iter().map(|it| (&*it.column.name, it.version));
+        assert_eq!(Vec::from_iter(offered), [("busy", 0), ("moved", 1)]);
+    }
+}

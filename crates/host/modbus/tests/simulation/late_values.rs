@@ -1,9 +1,12 @@
 //! Streams that are later than their unit's watchdog allows, and a gateway that may die at any moment.
 
 use crate::world::*;
+use rand::prelude::*;
 
 const LIMIT: u64 = 500;
 const WATCHDOG: u64 = 300;
+/// From one gateway's last write until the next one begins.
+const GAPS: [u64; 5] = [60, 120, 180, 200, 270];
 const CROWDED: Map = Map { heads: 4, ..GATEWAY };
 
 /// All is Green at the default settings, with values of this `age`.
@@ -102,6 +105,25 @@ fn a_new_gateway_does_not_feed_the_watchdog_for_a_lamp_that_the_last_one_has_lef
     }
 }
 
+#[test]
+fn random_trains_stalls_and_delays_trip_no_watchdog_and_a_death_after_them_keeps_the_limit() {
+    for (map, seed) in [DEVICE, CROWDED].into_iter().flat_map(|it| (0..300).map(move |at| (it, at)))
+    {
+        let (mut world, random) = (world(map, 100), &mut SmallRng::seed_from_u64(seed));
+        for _ in 0..random.random_range(1..40) {
+            let lamp = world.field.lamps.choose_mut(random).unwrap();
+            match random.random_range(0..3) {
+                0 => lamp.aspect = random.random_range(0..3),
+                1 => lamp.is_stalled = random.random(),
+                _ => lamp.delay = random.random_range(0..200),
+            }
+            world.run(random.random_range(0..100));
+        }
+        assert!(world.field.units.iter().all(|it| it.unfed < WATCHDOG), "{map:?}, seed {seed}");
+        assert_eq!(kill(&mut world), 0, "{map:?}, seed {seed}");
+    }
+}
+
 /// The other host has led and written until now. This one begins to lead after a `gap`, with streams that stand still.
 fn take_over(map: Map, moment: u64, gap: u64) -> World {
     let mut world = world(map, 120);
@@ -143,5 +165,20 @@ fn a_new_leader_or_gateway_with_no_value_of_one_lamp_puts_that_out_in_time_and_k
         world.run(LIMIT);
         let (first, others) = world.field.lamps.split_first().unwrap();
         assert!((first.shown, first.late) == (RED, 0) && others.iter().all(|it| it.falls == 0));
+    }
+}
+
+#[test]
+fn a_new_leader_or_gateway_keeps_the_limit_of_a_lamp_with_no_value_after_any_gap() {
+    for (map, gap) in [DEVICE, CROWDED].into_iter().flat_map(|it| GAPS.map(|gap| (it, gap))) {
+        for moment in 0..120 {
+            let mut world = take_over(map, moment / 2, gap);
+            if moment % 2 == 1 {
+                world.restart();
+            }
+            world.field.lamps[1..].iter_mut().for_each(|lamp| lamp.is_stalled = false);
+            world.run(LIMIT);
+            assert_eq!(world.lateness(|_| true), 0, "{map:?}, {gap} ms, at {moment}");
+        }
     }
 }

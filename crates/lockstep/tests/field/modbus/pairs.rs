@@ -146,3 +146,14 @@ fn with_a_gateway_on_each_host_no_read_is_made_whose_answer_could_be_another_rea
     device.set(Table::Input.at(0), &[1; 3]);
     await_words(&device, RED, &[1]);
 }
+
+#[test]
+fn two_gateways_that_end_together_leave_red_if_the_lead_was_at_rest() {
+    let pair = Pair::new(Limits::default());
+    let mut gateways = [0, 1].map(|side| pair.gateway(side));
+    pair.settle();
+    gateways.iter().for_each(|it| signal(it.pid(), Signal::TERM));
+    assert_eq!(gateways.each_mut().map(Background::exit_code), [Some(0); 2]);
+    let last = take_writes(&pair.device).into_iter().rfind(|it| it.port != WATCHDOG).unwrap();
+    assert_eq!([RED, GREEN].map(|it| last.word(it)), [Some(1), Some(0)]);
+}
