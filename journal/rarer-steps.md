@@ -60,6 +60,8 @@ Two deployments of `junctions` ran side by side on the same four cores, each on 
 So **direct writes gain nothing that we can show here, and rarer steps gain a quarter. The aim of 20 us is missed by far.** All rows but the first also have the new medium and engine, whose smaller load leaves warmer caches.
 Reaction on one controller had a p99 of 39, 34 and 30 ms, against 38, 31 and 31. The saved gap at three deaths of a host was 128, 104 and 133 ms, against 120, 100 and 120, which is worse by about a step.
 
+At three sites, recorders then took 105 us against the release's 146, and wrote 70 to 78 GB a day, as the release did.
+
 Compression took 1.5 to 2% of a rented core, or a quarter of its recorder, in zones that write little. We first spared records of two pages, and then whole zones under 122 GB a day. That was not timed by itself.
 
 ## Bytes
