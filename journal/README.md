@@ -51,6 +51,7 @@ outdated, with the test that keeps its scenario.
 | [gatherers](gatherers.md) | How are the lamps at a junction kept off slow routes? |
 | [direct-cores](direct-cores.md) | Which routes does a large core's traffic take? |
 | [even-ticks](even-ticks.md) | Why does a stage stay a tick late, and what does that cost in reaction? |
+| [where-the-age-goes](where-the-age-goes.md) | What lies on the critical path of a lamp's age, what is the limit, and what should be built next? |
 | [ages-at-three-sites](ages-at-three-sites.md) | What makes up a lamp's age, and which levers gained nothing? |
 | [country](country.md) | What is a country's roofline, and how is a centre with 500 field controllers planned? |
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |
