@@ -120,15 +120,21 @@ fn a_repair_does_not_let_a_stream_go_on_that_has_ended() {
 }
 
 #[test]
-fn a_repair_fails_on_a_spare_whose_ports_it_cannot_use_and_takes_another() {
-    let mut it = with_spares(NEW, 2);
-    let address = format!("{}.4", it.subnet());
+fn a_repair_fails_on_a_spare_whose_disk_or_ports_it_cannot_use_and_takes_another() {
+    let mut it = with_spares(NEW, 3);
+    let fill = r#"head -c 30M /dev/zero > small/filler; exec "$0" host h4 --data small/data"#;
+    let Some(nearly_full) = it.with_a_small_disk(fill) else { return };
+    it.kill(4);
+    it.hosts[3] = Some(Background::spawn(nearly_full));
+    let address = format!("{}.5", it.subnet());
     let _taken = Vec::from_iter((7401..7432).map(|port| TcpListener::bind((&*address, port))));
-    it.wipe(1);
     let service = it.spawn(REPAIR);
-    await_line(&service, "spare h4 is unfit: it needs port 74");
+    await_line(&service, "spares that are ready: h4, h5, h6");
+    it.wipe(1);
+    await_line(&service, "MiB of disk, and has");
+    await_line(&service, "spare h5 is unfit: it needs port 74");
     await_line(&service, "repaired host h1");
-    assert_eq!(machines(&it), [5, 2, 3, 4, 1]);
+    assert_eq!(machines(&it), [6, 2, 3, 4, 5, 1]);
 }
 
 /// The silent host and the disk that is put back may be the only two with the last saved ticks.

@@ -56,7 +56,7 @@ pub const MOVES: &str = "/v1/moves";
 /// `POST` the [`Moves`] of a repair. The host stores them unless one of its zones still counts on a machine that they
 /// replace. It answers whether it waits for a [post](crate::post).
 pub const RELIEVE: &str = "/v1/plan/relieve";
-/// `POST` a number of ports to a spare: fails unless it can bind those, and write to its disk.
+/// `POST` numbers of ports and of bytes to a spare: fails unless it can bind those, and has room for these on its disk.
 pub const FIT: &str = "/v1/plan/fit";
 /// `POST` a bundle's files as postcard to a machine that waits for a post. As for [`FIT`], the path ends in a warrant.
 pub const POST: &str = "/v1/plan/post";

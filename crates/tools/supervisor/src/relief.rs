@@ -14,6 +14,9 @@ use std::path::Path;
 use std::sync::Arc;
 use tokio::sync::{Mutex, Notify};
 
+/// What a spare's disk needs beside the history, for a bundle and its recorders' journals.
+const ROOM: u64 = 16 << 20;
+
 type Refusal = (StatusCode, String);
 
 fn refusal(cause: impl std::fmt::Display) -> Refusal {
@@ -21,19 +24,27 @@ fn refusal(cause: impl std::fmt::Display) -> Refusal {
 }
 
 pub(crate) fn routes(host: Arc<Host>) -> Router {
-    let fit = async |State(host): State<Arc<Host>>, Tail(token): Tail<String>, Json(ports)| {
+    let fit = async |State(host): State<Arc<Host>>, Tail(token): Tail<String>, Json(needs)| {
         change::authorize(&host, &token)?;
+        let (ports, history): (u16, u64) = needs;
         let bundle = &host.bundle;
-        let ports = bundle.share.ports..u16::min(ports, u16::MAX - bundle.host().base_port);
+        let ports = bundle.share.ports..ports.min(u16::MAX - bundle.host().base_port);
         change::check_ports(bundle, ports).map_err(|it| refusal(format!("it needs {it}")))?;
         let data = bundle.data.clone();
-        let probe = tokio::task::spawn_blocking(|| tempfile::tempfile_in(data)?.sync_all());
+        let probe = tokio::task::spawn_blocking(move || check_disk(&data, history));
         probe.await.map_err(refusal)?.map(Json).map_err(refusal)
     };
     Router::new()
         .route(api::RELIEVE, post(relieve))
         .route(&format!("{}/{{token}}", api::FIT), post(fit))
         .with_state(host)
+}
+
+fn check_disk(data: &Path, history: u64) -> anyhow::Result<()> {
+    let free = rustix::fs::statvfs(data).map(|it| it.f_bavail.saturating_mul(it.f_frsize))?;
+    let [free, needed] = [free, history.saturating_add(ROOM)].map(|it| it >> 20);
+    anyhow::ensure!(free >= needed, "it needs {needed} MiB of disk, and has {free}");
+    Ok(tempfile::tempfile_in(data)?.sync_all()?)
 }
 
 /// The service has asked the recorders too, but may have been held up since.

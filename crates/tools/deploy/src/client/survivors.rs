@@ -48,6 +48,17 @@ pub async fn can_do_without(client: &Client, zone: [Endpoint; SEATS], seat: usiz
     judge.await.is_some()
 }
 
+/// What a new disk in that seat will copy: as much as the smaller of the other two holds.
+pub async fn bytes_to_copy(client: &Client, zone: [Endpoint; SEATS], seat: usize) -> u64 {
+    let route = recorder::agreement::route(client, PACKED_STATUS);
+    let ask = async |step: usize| {
+        let status = client.get_packed::<Status>(zone[(seat + step) % SEATS], &route, LIMIT).await;
+        status.ok().map(|it| it.disk.used_bytes)
+    };
+    let (one, other) = tokio::join!(ask(1), ask(2));
+    one.into_iter().chain(other).min().unwrap_or(0)
+}
+
 /// Whether both have committed all that either had stored. Before the write-off, one may have committed that with the third.
 fn have_caught_up(before: &[Vec<Progress>; 2], now: &[Vec<Progress>; 2]) -> bool {
     let has = |(before, now): (&Progress, &Progress)| {

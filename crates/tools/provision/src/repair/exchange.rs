@@ -5,7 +5,7 @@ use crate::replacement::{Successor, bring_up_to_date, leave_hints};
 use crate::revocation::{OldMachine, Parting};
 use crate::{Arrangement, bundles, next_plan, roster};
 use deploy::api::{self, Moves};
-use deploy::survivors::can_do_without;
+use deploy::survivors::{bytes_to_copy, can_do_without};
 use deploy::{At, Cluster, Error, names, stored};
 use futures_util::future::join_all;
 use net::{Client, Directory, Host, Network, Tenure};
@@ -80,8 +80,10 @@ pub fn exchange(
         |number, place| Successor::new((root, cluster, &authority), number, &hosts[&place], serial);
     let (moved, relieved) = (successor(dead, spare)?, successor(spare, dead)?);
     let path = format!("{}/{}", api::FIT, authority.warrant(&hosts[&spare])?);
-    let fit =
-        client.post_json::<()>(api::supervisor(spare), &path, &moved.first.share.ports, LIMIT);
+    let copies = zones.iter().map(|&(zone, seat)| bytes_to_copy(&client, zone, seat));
+    let bytes: u64 = runtime.block_on(join_all(copies)).into_iter().sum();
+    let needs = (moved.first.share.ports, bytes);
+    let fit = client.post_json::<()>(api::supervisor(spare), &path, &needs, LIMIT);
     if let Err(cause) = runtime.block_on(fit) {
         return Ok(Outcome::Unfit(cause.to_string()));
     }
