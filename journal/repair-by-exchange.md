@@ -28,7 +28,7 @@ The log's model check has a fault `Repair`, which empties the third seat and all
 |---|---|
 | The service's rules alone: two recorders' hosts answer | A saved entry is lost in 11 steps. A and C commit, A is put back, and the zone rightly waits for C, which the repair then empties. A change could not do that, since it needs a zone that serves. |
 | Both survivors have written the third off. This was the first design. | Lost in 13 steps. A and C commit, both write C off before B has that entry, C is emptied, and A is put back. |
-| **The same, and both have the same entries** | It holds, in 4.3 million states with the old disk afterwards. That takes eight minutes, so CI runs only the two failures above. |
+| **The same, and both have the same entries** | It holds, in 4.3 million states with the old disk afterwards. That takes eight minutes. |
 
 Real logs never stand level. So the code looks twice, and wants each survivor to have committed all that either had stored. The hosts of the zone check that again before they store the exchange, since the service may have been paused.
 
@@ -37,7 +37,7 @@ The price is that a host whose processes are frozen, while its kernel still acce
 ## Homes with no drivers
 
 The spare gets the homes of wired controllers too. Such a home does not ask for the lead while it lacks a driver. A change would have given it the lead, so `change` now treats its host as it does a faulty host.
-A new era still lets it lead until its standby's better note deposes it. That case has not been measured.
+A new era still lets it lead until its standby's better note deposes it. [That costs no substitute](outside-check-0.7.md#a-home-with-no-drivers).
 
 ## Measured
 
@@ -57,4 +57,4 @@ A host in a network namespace of its own was cut off, repaired, and joined again
 ## Open
 
 `a_repair_is_finished_whenever_its_service_or_a_machine_crashes_or_is_put_back` failed in one of two runs with `STRIDE=1`, beside four other tests. After some crashes, the spare waited for its post, and neither crashed nor got that within 60 s.
-The cause is unknown, since the test does not print the service's lines. Suspect first a delivery that hangs, whose limit is 60 s too, and during which the service calls no roll.
+[The outside check](outside-check-0.7.md#finds) has the likely cause, which is mended.
