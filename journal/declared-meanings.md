@@ -23,7 +23,7 @@ Three cases shaped the rule, and our first sketch got each wrong.
 - **Skipping the question if the reader already has the new text.** A relaying area takes that text unasked, since its own equations stay, and its reader would then be misled. So the output's area always asks, unless the link is new to it.
 - **A rescue.** An area that is moved off dead hosts, with files that differ only elsewhere, must not be held up. Nothing is asked if all its own outputs stay.
 
-While adding the version we found that a host's prospect offered the next plan's links with the present plan's values, if an output of that name was there already. It no longer does. We found that by reading, and it has no test.
+While adding the version we found that a host's prospect offered the next plan's links with the present plan's values, if an output of that name was there already. It no longer does. We found that by reading. [An outside check](outside-check-of-declarations.md) added its test, and found that a lowered version and a restore got past the question.
 
 What is left is a wrong confirmation, and a meaning that changes with no edit.
 

@@ -4,6 +4,7 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 | Commit | Does | Lacks |
 |---|---|---|
+| `7490fc10` | An audit with no replay fails a zone that has an unreadable log | The tests of `sim` and `service`, and a fresh build of `cluster`'s. Its own test and `upgrade`'s pass. Such a log, or one recorder's bad summary, then stops all linked zones and their readers, and `status` calls the disks old. |
 | `f25a1e58`, `999ddd07` | The simulator [traces each lamp's age](where-the-age-goes.md), and tries levers against it | The removal of its trial constants, the lints, and a test |
 | `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail, and [only narrow links need it](returning-site.md#on-full-machines) |
 

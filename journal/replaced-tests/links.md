@@ -34,4 +34,7 @@ With [versions](../declared-meanings.md), `a_link_whose_meaning_is_inverted_at_b
 The refusals name the link, where they named its reader. An edit that adds a condition at each end passed, and is now refused too. Five tests that edit a linked output give `--same-meaning`.
 
 `an_area_that_no_root_has_signed_is_believed_only_under_a_plan_that_names_it` replaces the two tests of hearsay, one of which was expected to fail. `a_host_with_no_end_of_a_link_listens_for_its_area_too` went with its code.
-`a_restore_plays_no_backlog_of_readings_unasked` replaces the test of a backlog that was expected to fail. `every_backup_can_be_restored_while_each_zone_in_turn_is_slow` gives `--backlog replay`. No second reader has checked these changes.
+`a_restore_plays_no_backlog_of_readings_unasked` replaces the test of a backlog that was expected to fail. `every_backup_can_be_restored_while_each_zone_in_turn_is_slow` gives `--backlog replay`.
+
+A second reader found the tests of these last two paragraphs as strict as the old ones. They refuse all that the old ones refused, and the test of a backlog now checks both choices. The junction whose links trade
+their numbers has left the test of inverted links, and the test of traded names has that refusal. No test lowered a version or restored an area across one, and [both gave a wrong Green](../outside-check-of-declarations.md).

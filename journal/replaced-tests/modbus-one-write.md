@@ -22,3 +22,16 @@ Tests in which no instance leads have a device with a real watchdog, and ask for
 | `a_gateway_that_has_accepted_the_stored_ages_of_links_bars_no_repair` | `a_map_that_was_accepted_for_the_stored_ages_of_links_bars_no_repair` | A repair does not check the map, so it no longer says that it keeps the old ages. |
 | `a_new_leader_puts_out_a_dead_gateways_lamp_for_which_it_has_no_value` | The same | Every write must set that lamp, where one of the first ten had to, and none may light it too late for the watchdog. |
 | `chaos --trains` | The same | Each controller's lamps are a unit with a real watchdog, written every 30 ms. |
+
+## Second reading
+
+A reader who wrote none of them compared the simulation's `lamps.rs`, `late_values.rs` and `random.rs`, and the real processes' `handovers.rs`, `heads.rs`, `lost_writes.rs`, `pairs.rs`, `panels.rs` and `random.rs`, with what they replace.
+Of the other files, only the names of the tests were compared. The table holds, but for these rows.
+
+| Test | Finding | Now |
+|---|---|---|
+| `a_unit_whose_lamps_take_one_write_keeps_the_limit_whenever_its_gateway_dies` | It was deleted and not listed, although its maps are still allowed. It also demanded that no watchdog trips under the default limit. | Back, with its 300 seeds, as `random_trains_stalls_and_delays_trip_no_watchdog…`. |
+| The two that begin with `a_new_leader` | Looser than the table says. They have one gap of 80 ms, where the old ones had 60 to 270, and one of them has only one map. | `a_new_leader_or_gateway_keeps_the_limit…after_any_gap` demands the limit at all those gaps, with both maps. |
+| `a_switch_keeps_a_lamp_lit_whose_first_value_takes_200_ms` | It has no successor. A new leader waits for half the watchdog's time, so the promise is now 150 ms for a watchdog of 300. | Weaker by design. The manual gives that wait. |
+| `one_unit_that_keeps_dying_…` | Its bound rose from one cycle to the watchdog's time, as listed, and its seed 646 fails even so. CI does not reach that seed. | Open. |
+| `end_gateways` | With two gateways it accepts a dark head. Its ailing unit keeps the lead moving, so it cannot demand more. | `two_gateways_that_end_together_leave_red_if_the_lead_was_at_rest` demands Red. |
