@@ -44,7 +44,7 @@ A bare program wrote one page every 3 ms or so, with the variants in turns of 20
 [On rented machines](prices-on-rented-machines.md), direct writes cost 120 and 95 us against 300, though the least of nine machines was the same for all three. We took `O_DIRECT` on that evidence.
 `O_DSYNC` gains no more, and every tool that fails or delays a disk hooks `fdatasync`. The mapping avoids the inode, but only a file system with no journal gains, and a bad disk would raise a signal in place of an error.
 
-Direct writes cost something. A restart reads its journal from the disk. And the read of the last record, which showed an old copy at once, would be a fourth wait. So the file's size and time are compared around each write, and one record in 32 is read back.
+Direct writes cost something. A restart reads its journal from the disk. And the read of the last record, which showed an old copy at once, would be a fourth wait. We first compared the file's size and time around each write, and read only one record in 32 back. That let a recorder give receipts over an old copy for a while, so every record is read back again. The figures here, and the runs at three sites with `5278a043`, lack the cost of that read.
 
 ## What each change gains
 

@@ -129,16 +129,15 @@ fn a_record_whose_stream_has_lost_its_start_is_not_read_by_way_of_an_earlier_str
 
 /// Only a store compares the file's times between commits, and a copy that comes just before a write leaves those as the write does.
 #[test]
-fn an_old_copy_over_the_open_file_is_found_within_32_commits_or_when_they_end() {
-    for (before, later) in (33..=64).step_by(8).flat_map(|it| [(it, &[7][..]), (it, &[])]) {
+fn an_old_copy_over_the_open_file_is_found_at_the_next_commit() {
+    for (before, later) in [1, 2, 33, 64].into_iter().flat_map(|it| [(it, &[7][..]), (it, &[])]) {
         let dir = tempfile::tempdir().unwrap();
         let (mut journal, path) =
             (Journal::create(dir.path(), 1).unwrap(), dir.path().join("journal-0"));
         let old = fs::read(&path).unwrap();
         (0..before).for_each(|_| journal.append(&[7]).unwrap());
         fs::write(&path, old).unwrap();
-        let outcome =
-            (0..if later.is_empty() { 1 } else { 32 }).try_for_each(|_| journal.append(later));
+        let outcome = journal.append(later);
         assert!(matches!(outcome, Err(Error::Changed(_))), "{before}: {outcome:?}");
     }
 }

@@ -16,8 +16,6 @@ const GROWTH: usize = 64 * PAGE;
 /// Pages are made ready this far ahead, so that a commit seldom needs an fsync for that.
 const MARGIN: usize = 16 * PAGE;
 const READ_AHEAD: usize = 16 * PAGE;
-/// Each read waits for the disk, so only one record in so many is read back.
-const READ_BACK: u64 = 32;
 
 pub struct Half {
     pub file: File,
@@ -30,8 +28,8 @@ pub struct Half {
     pub offset: usize,
     /// One more than the number of the last record in this file that is still needed, or 0.
     pub end: u64,
-    /// The number, offset and checksum of the record that is to be read back.
-    pub anchor: Option<(u64, usize, [u8; 8])>,
+    /// The offset and checksum of the last record.
+    pub anchor: Option<(usize, [u8; 8])>,
 }
 
 /// Where a sound record lies.
@@ -175,15 +173,12 @@ impl Half {
         (self.stamp()? == written).then_some(()).ok_or_else(|| Error::Changed(self.path.clone()))
     }
 
-    /// Takes note of the record just written. Now and then, and when it comes to rest, it sees that an earlier one is
-    /// there still. An old copy that comes at the very time of a write leaves no other sign.
+    /// Takes note of the record just written, once the one before is seen to be there still. An old copy that comes at
+    /// the very time of a write leaves no other sign.
     pub fn follow(&mut self, frame: &Frame) -> Result<()> {
-        let new = (frame.header().number, self.offset, frame.checksum());
-        let (number, offset, checksum) = *self.anchor.get_or_insert(new);
-        if new.0 == number || new.0 < number + READ_BACK && !frame.body().is_empty() {
+        let Some((offset, checksum)) = self.anchor.replace((self.offset, frame.checksum())) else {
             return Ok(());
-        }
-        self.anchor = Some(new);
+        };
         let is_there = self.page(offset).at(&self.path)?.starts_with(&checksum);
         is_there.then_some(()).ok_or_else(|| Error::Changed(self.path.clone()))
     }
