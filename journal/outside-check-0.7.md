@@ -32,7 +32,7 @@ A first run, with 624,340 right values, had no readings, since the rig's scans l
 | `events` lists a stall of 3 s, while no saved gap is over 0.4 s. | A host that a `change` goes on without is back before the switch. It runs the old plan, and finds the others silent. | Open. It showed in two loads and in 1 of 2 aimed trials, and in 0 of 2 trials of 0.6.0. |
 
 The leak probably explains [the spare that waited a minute](repair-by-exchange.md#open). The crash test opens the bundle every 50 ms, so it left hundreds of threads. Each of them asked for the moved host every second, at the waiting spare's address, where each handshake fails. The service's knock there has one second.
-With the mend the test process has at most 27 threads, and the test passed with `STRIDE=1` in its one run. The failure was never reproduced, so this is an argument. The same holds for the six other tests that failed once: they share that process, and all passed after the mend.
+With the mend the test process has at most 27 threads, and the test passed with `STRIDE=1` in its one run. The earlier test program, against the mended product and beside a `chaos` trial, reached 615 threads and failed in just that way, in its one run. The six other tests that failed once share that process, and all passed after the mend. Their failures were not reproduced.
 
 ## A home with no drivers
 
