@@ -212,6 +212,7 @@ outdated, with the test that keeps its scenario.
 | [fewer-visits-at-three-sites](fewer-visits-at-three-sites.md) | What did the cheaper tick gain at three sites and in a quarter of the country, and where does the time go now? |
 | [commit-only-changes](commit-only-changes.md) | Why is every tick committed, although few change an input? |
 | [first-savings-on-one-machine](first-savings-on-one-machine.md) | What did the first cuts in CPU and packets gain together? |
+| [a-third-cheaper-on-one-machine](a-third-cheaper-on-one-machine.md) | What do the flat engine and the cheaper services gain together, and what do they cost? |
 | [unfinished-work](unfinished-work.md) | Which written changes have not landed, and which checks are owed? |
 | [real-machines](real-machines.md) | What broke on 16, 64 and 670 separate machines? |
 | [three-sites](three-sites.md) | What limits 63 real one-core machines at three sites? |

@@ -8,7 +8,8 @@
 
 ## The answers
 
-- **On a good rental the rate is about on target, and on a bad one it is not.** `junctions` made 48.3 to 48.9 Hz where the release made 47.3 to 48.2, and 45 Hz on the bad rental.
+- **On a good rental the rate is about on target, and on a bad one it is not.** `junctions` made 48.3 to 48.9 Hz where the release made 47.3 to 48.2, and 41 to 46 Hz on the bad rentals, where the release made 39 to 44.
+- **A quarter of the country made 48.5 Hz on a good rental, for the release's 43.6**, but still dropped 4,370 lamps in a minute. A data centre's return stopped nothing.
 - **A tick costs a quarter less, where the target is 60%.** The median machine is 42% busy for 55%, and sends 30% fewer packets.
 - **`junctions` drops as many lamps as the release, or more.** Its ages are 70 ms lower, but a full reserve adds 160. `stations` dropped 59 for 51,945.
 - **Machines now mostly wait, and the bottleneck is age.** A lamp that is 280 ms old falls at any stall of 220, and single hosts stall for longer than that every minute.
@@ -24,6 +25,7 @@ Busy and packets are of the median machine, and stolen time is of the machine at
 | Release | `f04df5c6` |
 | Early | `04d91a5e`: the flat engine with its new link cells, triggers that work only on changes, drivers that the medium wakes, fewer visits to peers, and hosts that rest |
 | Later | `5278a043`: those, the recorder's direct writes and longer steps, shared hops, hot code side by side, and a cheaper supervisor |
+| Last | `8dd3cbd9`: those, no spinning channels, and every journal record read back again |
 
 *Packets* are those of a machine's busiest device, which is the tunnel's loopback. In the first rental the median machine's own UDP was 902 datagrams a second, for the release's 1,113, and its TCP was 45 segments.
 
@@ -68,12 +70,32 @@ The third rental was **bad**, with a p99.9 of 75 ms. The release did not run on 
 | `junctions`, 3 | Later | 44.92 | 388 | the limit | 34,923 | 0 | 133 | 490 | 530 | 44 | 1,262 | 38 |
 | `junctions`, 3 | Later, reserve 2 | 45.85 | 370 | the limit | 17,245 | 1 | 73 | 816 | 527 | 46 | 1,210 | 37 |
 
-**There, a reserve of 8 rows bought no rate over one of 2, and dropped 1.6 to 2 times as many lamps.** The simulator had promised 9 Hz from the wide windows. The default is unchanged, since this is one rental and two seeds, and no reserve under 2 was tried.
+**There, a reserve of 8 rows bought no rate over one of 2, and dropped 1.6 to 2 times as many lamps.** The simulator had promised 9 Hz from the wide windows. The next rental did not repeat that, so the default is unchanged.
 In these runs the reaction's p99 was over 3 s, and so was the longest reaction in both runs of the country. We have not found out whether trains queue, or whether the benchmark pairs a missed train with the next.
+
+The fourth rental was **bad** too, with a p99.9 of 82 ms. Its runs took 60 s.
+
+| Kind, seed | Build | Hz | Age p50 | Age p99 | Falls | Elections | Handovers | Saved gap | us a controller-tick | Busy, % | Packets a second | Stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `junctions`, 1 | Last | 41.33 | 417 | the limit | 18,730 | 8 | 69 | 497 | 544 | 40 | 1,301 | 31 |
+| `junctions`, 1 | Release | 43.58 | 453 | the limit | 31,683 | 57 | 91 | 450 | 674 | 51 | 1,724 | 22 |
+| `junctions`, 1 | Last, reserve 2 | 41.78 | 468 | the limit | 29,174 | 0 | 135 | 678 | 532 | 39 | 1,237 | 25 |
+| `junctions`, 2 | Last | 45.58 | 363 | the limit | 34,514 | 0 | 74 | 451 | 492 | 41 | 1,213 | 31 |
+| `junctions`, 2 | Release | 38.72 | the limit | the limit | 64,307 | 98 | 149 | 746 | 726 | 49 | 1,702 | 30 |
+| `junctions`, 2 | Last, reserve 2 | 43.38 | 431 | the limit | 31,068 | 13 | 96 | 777 | 523 | 40 | 1,232 | 30 |
+| `junctions`, 3 | Last | 44.20 | 432 | the limit | 44,592 | 7 | 113 | 831 | 511 | 40 | 1,284 | 40 |
+| `junctions`, 3 | Release | 42.85 | 416 | the limit | 24,527 | 70 | 82 | 785 | 673 | 51 | 1,680 | 28 |
+| `junctions`, 3 | Last, reserve 2 | 46.98 | 350 | the limit | 10,620 | 0 | 72 | 434 | 481 | 40 | 1,249 | 31 |
+
+- The medians are 44.2 Hz and 34,514 falls, against the release's 42.9 and 31,683. The rental changed more from minute to minute than the builds differ, and the release won one pair of three.
+- Elections fell to a tenth, from a median of 70 to 7.
+- No recorder spun in the seven runs of the last build, and two did in the release's three.
+- **Some lamps stayed dark for 18 s and 9 s** in two runs of the last build, where the release's worst was 3.6 s. A railway that is held under its rate keeps its reserve full. With 2 rows the worst was 3.7 s here, but 6.3 on the third rental.
+- The recorders took 119 to 133 us, for the release's 161 to 170.
 
 ### A host and a site are cut off
 
-This is `line` with the later build, on the bad rental. Each cut lasted 8 s. A first try on the second rental was lost, since we gave it bundles that had begun before.
+This is `line` with the later build, on the third rental. Each cut lasted 8 s. A first try on the second rental was lost, since we gave it bundles that had begun before.
 
 | | Hz | Saved gap | Falls | Elections | Handovers |
 |---|---|---|---|---|---|
@@ -82,6 +104,16 @@ This is `line` with the later build, on the bad rental. Each cut lasted 8 s. A f
 | It has returned | 48.1 | 308 | 39 | 0 | 10 |
 | The site is cut off | 44.9 | 618 | 204 | 199 | 0 |
 | It has returned | 45.7 | **1,503** | 2,131 | 0 | 52 |
+
+This is the last build, on the fourth rental.
+
+| | Hz | Saved gap | Falls | Elections | Handovers |
+|---|---|---|---|---|---|
+| Calm | 48.3 | 198 | 0 | 0 | 40 |
+| The host is cut off | 47.3 | 288 | 1 | 10 | 10 |
+| It has returned | 48.8 | 255 | 0 | 0 | 0 |
+| The site is cut off | 41.1 | **872** | 1,406 | 232 | 11 |
+| It has returned | 47.9 | 272 | 107 | 10 | 40 |
 
 The targets are 200 and 300 ms with no fall, and no gap at a return. Before hosts could rest, the site's loss and return left 6 and 16 s, on another bad rental.
 
@@ -97,6 +129,21 @@ Four hosts started 10 s late in both, by our script's mistake, and the deploymen
 
 Reaction through a centre had a p99 of 304 ms, for 343. The busiest recorder wrote 235 GB a day, for 263. `status` answered in 0.56 s and `events` in 0.46.
 Several leads moved because a leader "lacked a driver" or was "out of touch" after a single stall, and one pair passed its leads back and forth.
+
+A second rental of the same shape was good, with a p99.9 of 30 ms. The last build ran calmly for 63 s, and then a data centre was cut off for 8 s. The release ran calmly for 60 s. Each ran once.
+
+| Kind, seed | Build | Hz | Age p50 | Age p99 | Falls | Elections | Handovers | Saved gap | us a controller-tick | Busy, % | Packets a second | Stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `country` | Last | 48.52 | 262 | the limit | 4,370 | 0 | 93 | 376 | 432 | 29 | 1,193 | 15 |
+| `country` | Release | 43.62 | 347 | the limit | 5,556 | 27 | 83 | 390 | 642 | 41 | 1,581 | 12 |
+
+| The last build | Hz | Saved gap | Falls | Elections |
+|---|---|---|---|---|
+| The data centre is cut off | 48.3 | 334 | 1,158 | 1 |
+| It has returned | 48.3 | 376 | 1,022 | 1 |
+
+The return left no longer a gap than calm running did. In the calm time, reaction through a centre had a p99 of 212 ms, for the release's 304, and the busiest recorder wrote 174 GB a day, for 640. That release figure is over twice its other one, and we do not know why.
+A lamp was dark for up to 2.6 s, against the release's 0.7.
 
 ## Where the time goes
 
@@ -128,32 +175,34 @@ among the last: h48, 60242 ms; 44% busy, 1% stolen; worst timer 5, fsync 17, net
 ticks that the mean stream lost: 56; 12 beside the network of machine 54, 12 beside the fsync of machine 6, 6 beside no late probe, 5 beside the network of machine 16, 5 beside the network of machine 0
 ```
 
-This is the quarter of the country, with the early build.
+This is the quarter of the country, with the last build. The two rows of faults are the cut and the return.
 
 ```text
 where the time goes                                   50%      90%     last
-calm: 2650 ticks, ms (limit 53000)                  55072    55113    55180  east-24
-machines: busy, % of their cores                       29       45       55  machine 34
-  computing: controllers and standbys                   9       15       23  machine 77
-  sending: media                                        4        6        7  machine 77
-  saving: recorders                                     0        3        8  machine 7
-  drivers                                               3        4        6  machine 77
-  supervisors and the rest of ours                      1        1        3  machine 7
-  interrupts, which overlap those                       2        3        3  machine 65
-idle while the disk works, %                            0        2        7  machine 7
-idle otherwise, %                                      66       81       93  machine 9
-taken by the hypervisor, %                              1       16       51  machine 82
-packets sent a second                                1256     2739     9566  machine 2
-this program, ms of CPU a second                       17       21       33  machine 39
-bare timer's worst delay, ms                            3       32      104  machine 18
-bare fsync's worst time, ms                            11       94      260  machine 34
-bare datagrams' worst delay, ms                        32      175      352  machine 20
-among the last: east-24, 55180 ms; 55% busy, 4% stolen; worst timer 32, fsync 260, network 226 ms
-among the last: east-25, 55132 ms; 37% busy, 0% stolen; worst timer 1, fsync 8, network 100 ms
-among the last: east-23, 55132 ms; 35% busy, 0% stolen; worst timer 0, fsync 4, network 20 ms
-among the last: east-21, 55132 ms; 20% busy, 3% stolen; worst timer 3, fsync 6, network 15 ms
-among the last: east-20, 55132 ms; 32% busy, 10% stolen; worst timer 4, fsync 4, network 30 ms
-ticks that the mean stream lost: 102; 13 beside the network of machine 34, 13 beside the network of machine 88, 10 beside the fsync of machine 34, 8 beside the network of machine 82, 8 beside the network of machine 62
+calm: 3050 ticks, ms (limit 61000)                  62767    62801    62832  north-04
+fault: 400 ticks, ms (limit 8000)                    8156     8204     8244  north-07
+fault: 700 ticks, ms (limit 14000)                  14332    14403    14480  middle-02
+machines: busy, % of their cores                       29       42       68  machine 51
+  computing: controllers and standbys                  10       14       25  machine 51
+  sending: media                                        4        5        8  machine 51
+  saving: recorders                                     0        3        6  machine 7
+  drivers                                               3        4        6  machine 51
+  supervisors and the rest of ours                      1        1        2  machine 7
+  interrupts, which overlap those                       2        3        4  machine 51
+idle while the disk works, %                            0        2        6  machine 7
+idle otherwise, %                                      67       79       91  machine 14
+taken by the hypervisor, %                              1       15       60  machine 57
+packets sent a second                                1193     2724     9627  machine 2
+this program, ms of CPU a second                       16       22       41  machine 57
+bare timer's worst delay, ms                            3       30       82  machine 69
+bare fsync's worst time, ms                            12       71      199  machine 57
+bare datagrams' worst delay, ms                        43       99      298  machine 57
+among the last: north-04, 62832 ms; 43% busy, 1% stolen; worst timer 8, fsync 11, network 18 ms
+among the last: north-07, 62830 ms; 27% busy, 2% stolen; worst timer 3, fsync 6, network 16 ms
+among the last: middle-02, 62825 ms; 41% busy, 15% stolen; worst timer 21, fsync 118, network 67 ms
+among the last: north-06, 62824 ms; 34% busy, 1% stolen; worst timer 2, fsync 3, network 16 ms
+among the last: middle-01, 62816 ms; 24% busy, 3% stolen; worst timer 5, fsync 6, network 16 ms
+ticks that the mean stream lost: 88; 14 beside the network of machine 73, 11 beside the network of machine 57, 10 beside the network of machine 48, 9 beside the fsync of machine 27, 7 beside the network of machine 27
 ```
 
 Neither has a tail, since all hosts wait for the same late machines. In profiles of three one-core machines, our processes took 15 to 28% of the core, the tunnel 6 to 12%, and the kernel's workers 3 to 7%.
@@ -161,6 +210,6 @@ Neither has a tail, since all hosts wait for the same late machines. In profiles
 ## What stands in the way
 
 1. [Age](where-the-age-goes.md), and the second or two for which a full reserve keeps it at the limit after a stall.
-2. Machines that lose a third of their core or more. On the bad rental a tenth of them did, so many pairs and zones had no sound host to turn to.
+2. Machines that lose a third of their core or more. On the bad rentals a tenth of them did, so many pairs and zones had no sound host to turn to.
 3. The media, which cost as much as before, and the hubs' hosts, which still send over twice the median's datagrams.
-4. A site's return, which still leaves 1.5 s.
+4. A site's loss, which leaves 600 to 900 ms on a bad rental. Strained hosts have a long time-out, which we suspect.

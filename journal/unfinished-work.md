@@ -10,7 +10,7 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 ## Checks that are still owed
 
-- The idle standby has had no outside test.
+- The idle standby and resting hosts have been [tested from outside](outside-check-0.7.md) only with 12 controllers. The read-back of every journal record, `efc95643`, has had no second reader.
 - An audit that needs no replay still leaves an unreadable log out of its counts (`audit/mod.rs`). To refuse there would stop every linked zone, and every reader of a stopped run, for one log.
 - The reserve has been tested from outside only in the simulator, and the recorder's new elections not at all but on rented machines.
 - Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.

@@ -1,0 +1,23 @@
+# A third cheaper, on one machine
+
+`lockstep-bench run junctions --seconds 15 --warm-up 3 --deaths 1` ran `f04df5c6` and `8dd3cbd9` in turn, on an otherwise idle machine of 32 cores. Each pair had the same fresh seed. Every value equalled the reference, and no lamp fell.
+Times are in ms, and CPU is in us a controller-tick.
+
+| Build | Hz | Age p99 | Reaction p99: local, and through a shared stage | Saved gap and lamp gap at a death | CPU | Leaders, standbys, recorders, media, drivers | Packets a second | The busiest recorder, GB a day |
+|---|---|---|---|---|---|---|---|---|
+| `f04df5c6` | 49.87 | 119 | 30, 61 | 125, 145 | 369 | 127, 53, 72, 62, 48 | | 87 |
+| `8dd3cbd9` | 49.87 | 133 | 31, 68 | 130, 190 | 240 | 90, 32, 41, 45, 26 | 56,000 | 115 |
+| `f04df5c6` | 49.87 | 125 | 29, 68 | 115, 141 | 346 | 122, 51, 61, 59, 47 | | 86 |
+| `8dd3cbd9` | 49.87 | 126 | 32, 69 | 128, 148 | 230 | 86, 32, 39, 43, 25 | 53,200 | 115 |
+| `f04df5c6` | 49.40 | 169 | 32, 88 | 140, 151 | 358 | 120, 52, 70, 61, 49 | | 91 |
+| `8dd3cbd9` | 49.60 | 169 | 32, 94 | 120, 169 | 230 | 81, 33, 42, 42, 27 | 52,000 | 124 |
+
+- **A tick takes 64% of the release's CPU, where the target is 40%.** The limit is 54 us. The machine's host counted 72% over the whole run, which includes planning and the benchmark.
+- **The datagrams have risen again.** The release's own benchmark does not count them, but it sent about 58,000 [before](first-savings-on-one-machine.md), when our build sent 47,000. The target is a third fewer than the release's.
+- **The busiest recorder writes a third more.** We take that to be the end of compression in small zones, but did not vary it.
+- **Reaction through a shared stage is 1 to 7 ms worse, and the lamps' gap at a death 7 to 45 ms**, in all three pairs. Neither was to be worse.
+
+## What stands between this and the limit
+
+A leader and its standby take 118 us, of which two bare timers and the model are 54. A leader's channel runs [37,000 instructions](rows-encoded-once.md), where the prototype with fewer duties runs 15,000.
+The services take 108 us, where a bare prototype of recorders and media took 44 to 65. Each tick of each controller still becomes three entries, three receipts and a proof, and [committing only changes is unsafe](commit-only-changes.md).
