@@ -21,3 +21,14 @@ Times are in ms, and CPU is in us a controller-tick.
 
 A leader and its standby take 118 us, of which two bare timers and the model are 54. A leader's channel runs [37,000 instructions](rows-encoded-once.md), where the prototype with fewer duties runs 15,000.
 The services take 108 us, where a bare prototype of recorders and media took 44 to 65. Each tick of each controller still becomes three entries, three receipts and a proof, and [committing only changes is unsafe](commit-only-changes.md).
+
+## A repair and two changes
+
+The same build ran each once at 640 controllers, on another idle machine of 32 cores. Every value equalled the reference.
+
+| `lockstep-bench run junctions` with | Saved gap, ms | Falls | Target |
+|---|---|---|---|
+| `--spares 1 --repair` | 64 at the repair, and 57 when the dead host returned as a spare | 0 | 100, and no fall |
+| `--changes 2` | 349 and 404 | 0 and 293 | 200, and no fall |
+
+After the repair, `events` said that its list had a gap. We did not look into whether that is only the dead host's share.
