@@ -70,7 +70,7 @@ The third rental was **bad**, with a p99.9 of 75 ms. The release did not run on 
 | `junctions`, 3 | Later | 44.92 | 388 | the limit | 34,923 | 0 | 133 | 490 | 530 | 44 | 1,262 | 38 |
 | `junctions`, 3 | Later, reserve 2 | 45.85 | 370 | the limit | 17,245 | 1 | 73 | 816 | 527 | 46 | 1,210 | 37 |
 
-**There, a reserve of 8 rows bought no rate over one of 2, and dropped 1.6 to 2 times as many lamps.** The simulator had promised 9 Hz from the wide windows. The next rental did not repeat that, so the default is unchanged.
+**There, a reserve of 8 rows bought no rate over one of 2, and dropped 1.6 to 2 times as many lamps.** The simulator had promised 9 Hz from the wide windows. On the next rental 2 rows dropped fewer lamps in two pairs of three. No good rental has been tried, so the default is unchanged.
 In these runs the reaction's p99 was over 3 s, and so was the longest reaction in both runs of the country. We have not found out whether trains queue, or whether the benchmark pairs a missed train with the next.
 
 The fourth rental was **bad** too, with a p99.9 of 82 ms. Its runs took 60 s.
