@@ -49,7 +49,7 @@ fn most_are_accepted_the_rest_are_refused_by_name_and_no_proved_property_breaks(
     let mut paths = models_in(&root);
     if paths.is_empty() {
         // The test harness would hide an `eprintln!`.
-        return writeln!(std::io::stderr(), "skipped: there are no models at {}", root.display())
+        return writeln!(std::io::stderr(), "skipped: there is no corpus at {}", root.display())
             .unwrap();
     }
     paths.sort();
