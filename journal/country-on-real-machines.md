@@ -102,3 +102,8 @@ With the cycle gone, wider windows and tolerant links both seem to help. Toleran
 The windows add 29 ms to the planned age, which a whole country cannot spare. The rule about queues protects narrow lines, and we had no trial of those without it. Both are the next things to try.
 
 No variant reached 48.5 Hz, so the whole country was not run.
+
+## The whole country, at `8dd3cbd9`
+
+A quarter now [holds the rate](fewer-visits-at-three-sites.md#a-quarter-of-the-country), though lamps still fall. What does the whole show that a quarter does not? We want its rate, what its falls coincide with,
+the cost of its servers and supervisors, the loss and return of a data centre, and the time that an operator's commands take. Only 400 machines have its fan-out, and as many chances of a stall.

@@ -3,18 +3,16 @@
 use crate::observer::is_echo;
 use crate::program::{Process, output};
 use crate::record::{self, Entry, MILESTONE_TICKS, Record, select};
-use crate::sensors::{SCAN_MS, Sensors};
+use crate::sensors::{Readings, SCAN_MS, Sensors};
 use crate::trial::{SafeSignals, Trial};
 use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::ops::Range;
 use std::process::Stdio;
 
-/// The ticks in which a change already starts processes and holds controllers.
-const BEFORE_A_CHANGE: u64 = 200;
 /// How long after it has left a train may still be saved.
 const LATE_TRAIN_SCANS: u64 = 25;
 
@@ -28,22 +26,22 @@ pub fn finish(trial: &Trial) -> Result<()> {
     let mut saved = Reader::from_reader(saved);
     // The outputs are now fixed, so the inputs that are exported next cover them all.
     saved.headers()?;
-    let (inputs, pipe) = Process::piped(trial.client("export").arg("--inputs"))?;
+    let (inputs, marked) =
+        Process::piped(trial.client("export").args(["--inputs", "--times", "--substitutes"]))?;
     let mut command = trial.command("reference");
-    command.arg(trial.dir.join("model.lus")).arg("--inputs=/dev/stdin").stdin(pipe);
+    command.arg(trial.dir.join("model.lus")).arg("--inputs=/dev/stdin").stdin(Stdio::piped());
     command.stderr(File::create(trial.records.join("+reference.log"))?);
-    let (reference, mut expected) = Process::piped(&mut command)?;
-    drop(command);
+    let (mut reference, mut expected) = Process::piped(&mut command)?;
+    let plain = reference.child.stdin.take().expect("it was piped");
+    let sensors = HashMap::from_iter(Sensors::all(trial)?.0);
+    let passer =
+        std::thread::spawn(move || pass_inputs(Reader::from_reader(marked), plain, &sensors));
     let safe = SafeSignals::read(&trial.dir)?;
     let is_followed = |name: &str| safe.has(name) || is_echo(name);
-    let findings = compare(saved, Reader::from_reader(&mut expected), window, is_followed)?;
+    let mut findings = compare(saved, Reader::from_reader(&mut expected), window, is_followed)?;
     std::io::copy(&mut expected, &mut std::io::sink())?;
     [export, inputs, reference].into_iter().try_for_each(Process::succeed)?;
-
-    if let Some(tick) = select!(entries, Entry::Change { tick } => *tick).min() {
-        let [count, marks] = count_substitutes(trial, tick.saturating_sub(BEFORE_A_CHANGE))?;
-        record.write([Entry::Substitutes(count), Entry::Marks(marks)])?;
-    }
+    findings.extend(passer.join().expect("the inputs' thread panicked")?);
 
     // After a host's death, `events` may exit 1 to say that its list may be incomplete.
     let events = trial.client("events").arg("--json").stderr(Stdio::inherit()).output()?.stdout;
@@ -55,24 +53,32 @@ pub fn finish(trial: &Trial) -> Result<()> {
     Ok(())
 }
 
-/// The second count has every mark. The first leaves out a real train that the leader's own driver had not shown, since that is marked in the same way.
-/// Any input has trains if it sometimes reads its safe value.
-fn count_substitutes(trial: &Trial, from: u64) -> Result<[u64; 2]> {
-    let mut command = trial.client("export");
-    command.args(["--inputs", "--times", "--substitutes", &format!("--from={from}")]);
-    let (export, inputs) = Process::piped(&mut command)?;
-    let (mut inputs, mut row, mut count) = (Reader::from_reader(inputs), ByteRecord::new(), [0; 2]);
-    let names = inputs.headers()?.clone();
-    let sensors = HashMap::<_, _>::from_iter(Sensors::all(trial)?.0);
-    while inputs.read_byte_record(&mut row)? {
+/// Passes the inputs on without their times and marks, and counts the substitutes. A real train that the leader's own driver
+/// had not shown is marked too, but is not needless. Any input has trains if it sometimes reads its safe value.
+fn pass_inputs(
+    mut marked: Reader<impl Read>,
+    plain: impl Write,
+    sensors: &HashMap<String, Readings>,
+) -> Result<Vec<Entry>> {
+    let (mut plain, names) = (csv::Writer::from_writer(plain), marked.headers()?.clone());
+    let (mut row, mut counts) = (names.as_byte_record().clone(), BTreeMap::<_, (u64, u64)>::new());
+    loop {
+        plain.write_record(row.iter().take(1).chain(row.iter().skip(1).step_by(3)))?;
+        if !marked.read_byte_record(&mut row)? {
+            break;
+        }
         for value in (1..row.len()).step_by(3).filter(|&it| &row[it + 2] == b"true") {
-            let scan = str::from_utf8(&row[value + 1])?.parse::<u64>()? / SCAN_MS;
+            let time = str::from_utf8(&row[value + 1])?.parse::<u64>()?;
             let has_read_it = |it| sensors[&names[value]].at(it).as_bytes() == &row[value];
-            let is_train = (scan - LATE_TRAIN_SCANS..=scan).any(has_read_it);
-            count = [count[0] + u64::from(!is_train), count[1] + 1];
+            let is_train = (time / SCAN_MS - LATE_TRAIN_SCANS..=time / SCAN_MS).any(has_read_it);
+            let (needless, marked) = counts.entry(time / 1_000).or_default();
+            *needless += u64::from(!is_train);
+            *marked += 1;
         }
     }
-    export.succeed().map(|()| count)
+    plain.flush()?;
+    let entry = |(second, (needless, marked))| Entry::Substitutes { second, needless, marked };
+    Ok(counts.into_iter().map(entry).collect())
 }
 
 struct Stream {
@@ -171,6 +177,17 @@ mod tests {
     fn a_saved_value_is_wrong_if_the_reference_has_another_or_none() {
         let entries = findings("tick,a,a@ms\n0,1,1000\n1,2,1020\n2,3,1040\n", "tick,a\n0,1\n1,7\n");
         assert!(matches!(entries[0], Entry::Compared { values: 3, wrong: 2, .. }));
+    }
+
+    #[test]
+    fn a_substitute_is_needless_unless_its_sensor_had_read_that_value() {
+        let marked = "tick,a,a@ms,a@substitute\n0,1,2000,true\n1,2,2020,true\n2,2,2040,false\n";
+        let sensors = HashMap::from([("a".into(), Readings::Trace(vec![(0, "1".into())]))]);
+        let mut plain = Vec::new();
+        let counts = pass_inputs(Reader::from_reader(marked.as_bytes()), &mut plain, &sensors);
+        assert_eq!(plain, b"tick,a\n0,1\n1,2\n2,2\n");
+        let counts = counts.unwrap();
+        assert!(matches!(counts[..], [Entry::Substitutes { second: 2, needless: 1, marked: 2 }]));
     }
 
     #[test]

@@ -91,11 +91,9 @@ impl<'a> Conductor<'a> {
 
         self.begin_phase(format!("change {number}"), true)?;
         let began = Instant::now();
-        let tick = output(&mut command).with_context(|| format!("see {}", log_path.display()))?;
-        let (tick, ms) =
-            (str::from_utf8(&tick)?.trim().parse()?, began.elapsed().as_millis() as u64);
-        let client = Entry::Client { verb: "change".into(), ms, failure: None };
-        self.record.write([Entry::Change { tick }, client])?;
+        output(&mut command).with_context(|| format!("see {}", log_path.display()))?;
+        let ms = began.elapsed().as_millis() as u64;
+        self.record.write([Entry::Client { verb: "change".into(), ms, failure: None }])?;
         sleep(AFTER_A_CHANGE);
         Ok(())
     }

@@ -15,13 +15,24 @@ pub enum Outcome {
     Unknown,
 }
 
-pub struct Break {
+pub struct Break<'a> {
+    pub lamp: &'a str,
+    pub host: &'a str,
     pub second: u64,
     pub outcome: Outcome,
     /// The wait for the next live value from either driver, if one came.
     pub gap_ms: Option<u64>,
     /// How much longer the last value would have lasted, if the lamp went to another host.
     pub spare_ms: Option<u64>,
+    /// When a lamp that fell went dark, and when it was lit again, if ever.
+    pub dark: Option<(u64, Option<u64>)>,
+}
+
+impl Break<'_> {
+    /// How long the lamp was dark before this time.
+    pub fn dark_ms(&self, end: u64) -> u64 {
+        self.dark.map_or(0, |(from, to)| to.unwrap_or(end).min(end).saturating_sub(from))
+    }
 }
 
 /// A time during which one driver gave a lamp live values.
@@ -38,7 +49,7 @@ struct End {
     wrote_safe: bool,
 }
 
-pub fn breaks(entries: &[Entry]) -> Vec<Break> {
+pub fn breaks(entries: &[Entry]) -> Vec<Break<'_>> {
     let mut lamps = HashMap::<_, Vec<Span>>::new();
     for entry in entries {
         match *entry {
@@ -55,13 +66,25 @@ pub fn breaks(entries: &[Entry]) -> Vec<Break> {
         }
     }
     lamps.values_mut().for_each(|spans| spans.sort_by_key(|it| it.lit));
-    lamps.values().flat_map(|spans| spans.iter().filter_map(|it| judge(it, spans))).collect()
+    lamps
+        .iter()
+        .flat_map(|(lamp, spans)| spans.iter().filter_map(|it| judge(lamp, it, spans)))
+        .collect()
 }
 
-fn judge(span: &Span, spans: &[Span]) -> Option<Break> {
+fn judge<'a>(lamp: &'a str, span: &Span<'a>, spans: &[Span]) -> Option<Break<'a>> {
+    let host = span.host;
     let Some(End { last, until, wrote_safe }) = span.end else {
         let second = spans.iter().find(|it| it.lit > span.lit)?.lit / 1_000;
-        return Some(Break { second, outcome: Outcome::Unknown, gap_ms: None, spare_ms: None });
+        return Some(Break {
+            lamp,
+            host,
+            second,
+            outcome: Outcome::Unknown,
+            gap_ms: None,
+            spare_ms: None,
+            dark: None,
+        });
     };
     let next = spans.iter().find(|it| it.end.map_or(it.lit > span.lit, |end| end.last > last));
     let outcome = match next.filter(|it| it.lit <= until) {
@@ -72,7 +95,8 @@ fn judge(span: &Span, spans: &[Span]) -> Option<Break> {
     let second = next.map_or(until, |it| it.lit.min(until).max(last)) / 1_000;
     let gap_ms = next.map(|it| it.lit.saturating_sub(last));
     let spare_ms = next.filter(|it| it.host != span.host).map(|it| until.saturating_sub(it.lit));
-    Some(Break { second, outcome, gap_ms, spare_ms })
+    let dark = (outcome == Outcome::Fell).then(|| (until, next.map(|it| it.lit)));
+    Some(Break { lamp, host, second, outcome, gap_ms, spare_ms, dark })
 }
 
 /// Counts the values that drivers were given, up to the last tick that was compared with the
@@ -100,22 +124,23 @@ mod tests {
     use super::*;
 
     /// The first driver's last value came at 1,000, and lasted until 1,400.
-    fn outcome(wrote_safe: bool, next: Option<(&str, u64)>) -> (Outcome, Option<u64>) {
+    fn outcome(wrote_safe: bool, next: Option<(&str, u64)>) -> (Outcome, Option<u64>, u64) {
         let lit =
             |(host, time): (&str, u64)| Entry::Lit { host: host.into(), lamp: "a".into(), time };
         let unlit = Entry::Unlit { lamp: "a".into(), last: 1_000, until: 1_400, wrote_safe };
         let entries = Vec::from_iter([lit(("old", 0)), unlit].into_iter().chain(next.map(lit)));
         let only = breaks(&entries).pop().unwrap();
-        (only.outcome, only.gap_ms)
+        let dark_ms = only.dark_ms(2_000);
+        (only.outcome, only.gap_ms, dark_ms)
     }
 
     #[test]
     fn a_lamp_falls_unless_a_live_value_comes_before_its_last_is_too_old() {
-        assert_eq!(outcome(false, Some(("new", 1_200))), (Outcome::Kept, Some(200)));
-        assert_eq!(outcome(true, Some(("new", 1_200))), (Outcome::Blinked, Some(200)));
-        assert_eq!(outcome(false, Some(("new", 1_401))), (Outcome::Fell, Some(401)));
-        assert_eq!(outcome(true, Some(("old", 1_400))), (Outcome::Fell, Some(400)));
-        assert_eq!(outcome(false, None), (Outcome::Fell, None));
+        assert_eq!(outcome(false, Some(("new", 1_200))), (Outcome::Kept, Some(200), 0));
+        assert_eq!(outcome(true, Some(("new", 1_200))), (Outcome::Blinked, Some(200), 0));
+        assert_eq!(outcome(false, Some(("new", 1_401))), (Outcome::Fell, Some(401), 1));
+        assert_eq!(outcome(true, Some(("old", 1_400))), (Outcome::Fell, Some(400), 0));
+        assert_eq!(outcome(false, None), (Outcome::Fell, None, 600));
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod program;
 mod record;
 mod report;
 mod sensors;
+mod spells;
 mod trial;
 mod usage;
 

@@ -35,14 +35,13 @@ pub enum Entry {
         label: String,
         is_fault: bool,
     },
-    /// With the new plan's first tick.
-    Change {
-        tick: u64,
+    /// How many values of inputs that were saved in this second were substitutes with no train behind them, and how many were
+    /// marked as substitutes whatever the cause.
+    Substitutes {
+        second: u64,
+        needless: u64,
+        marked: u64,
     },
-    /// How many values of inputs were substitutes with no train behind them, from shortly before the first change on.
-    Substitutes(u64),
-    /// How many were marked as substitutes in that time, whatever the cause.
-    Marks(u64),
     Client {
         verb: String,
         ms: u64,

@@ -4,6 +4,7 @@ use crate::breakdown::Breakdown;
 use crate::histogram::Histogram;
 use crate::lamps::{self, Break, Outcome};
 use crate::record::{self, Entry, Path, Probe, select};
+use crate::spells;
 use crate::trial::Setup;
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, HashSet};
@@ -23,7 +24,7 @@ struct Report<'a> {
     entries: &'a [Entry],
     setup: &'a Setup,
     window: Range<u64>,
-    breaks: Vec<Break>,
+    breaks: Vec<Break<'a>>,
 }
 
 /// Fails after printing if a value was wrong, a client failed or a host's record is missing. With no list of `faults`, it
@@ -46,6 +47,7 @@ pub fn print(dirs: &[PathBuf], faults: Option<&[f64]>) -> Result<()> {
     println!("{}", setup.title.trim_end());
     println!("bundle: {:.1} s; begin: {:.1} s", setup.bundle_seconds, *begin_ms as f64 / 1e3);
     report.print_phases(&phases);
+    spells::print(entries, setup, &report.breaks, &report.window);
     report.print_calm(&phases[0].seconds);
     report.print_costs(&phases[0].seconds);
     report.print_clients();
@@ -152,9 +154,10 @@ impl Report<'_> {
 
     fn print_phases(&self, phases: &[Phase]) {
         println!(
-            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network"
+            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  dark s  blinks  takeovers  timer  fsync  network"
         );
         let (mut fault_gaps, mut unknown, mut moves) = (Histogram::default(), 0, Vec::new());
+        let mut substitutes = Vec::new();
         for Phase { label, seconds, is_fault } in phases {
             let mut seen = self.seen(seconds);
             let breaks = self.breaks.iter().filter(|it| seconds.contains(&it.second));
@@ -179,16 +182,21 @@ impl Report<'_> {
             });
             let saved_gap = gaps.filter_map(within).max();
             println!(
-                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8}",
+                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7.1} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8}",
                 seconds.start - self.window.start,
                 or_dash(self.slowest(seconds).map(|it| format!("{:.2}", it.0))),
                 or_dash(seen.ages.percentile(99)),
                 or_dash(saved_gap),
                 count(Outcome::Fell),
+                breaks.clone().map(|it| it.dark_ms(self.window.end * 1_000)).sum::<u64>() as f64
+                    / 1e3,
                 count(Outcome::Blinked),
                 elections + handovers,
             );
             moves.push(format!("{elections} and {handovers} ({label})"));
+            let (needless, marked) = select!(self.entries, Entry::Substitutes { second, needless, marked } if seconds.contains(second) => (needless, marked))
+                .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            substitutes.push(format!("{needless} and {marked} ({label})"));
             unknown += count(Outcome::Unknown);
             saved_gap.into_iter().filter(|_| *is_fault).for_each(|it| fault_gaps.add(it));
         }
@@ -196,12 +204,7 @@ impl Report<'_> {
         if phases.len() > 1 {
             println!("saved gap at a fault or a change: {fault_gaps}");
         }
-        if let Some(count) = select!(self.entries, Entry::Substitutes(count) => count).next_back() {
-            println!("substitutes from the first change on: {count}");
-        }
-        if let Some(count) = select!(self.entries, Entry::Marks(count) => count).next_back() {
-            println!("the same, with those that a train may explain: {count}");
-        }
+        println!("needless substitutes, and all: {}", substitutes.join(", "));
         if unknown > 0 {
             println!("{unknown} more lamps may have fallen: their old hosts' records break off");
         }
