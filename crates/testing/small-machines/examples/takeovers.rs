@@ -1,141 +1,114 @@
-//! Simulates a railway with standbys on small machines. Prints the takeovers of calm running, and
-//! then what the deaths of machines do to streams and lamps.
+//! Simulates a railway at three sites, and prints what each of some faults does to its lamps and leads.
+//! Every value and age is checked.
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use planner::Options;
-use port::NodeId;
 use railway::{Kind, Railway};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Hardware, Site, Trial, one_core_hosts};
-use std::cmp::Reverse;
+use small_machines::{Field, Figures, Hardware, Queue, Site, Stalls, Timeline, Trial};
 
 #[derive(Parser)]
 struct Args {
     kind: Kind,
-    #[arg(long, default_value_t = 640)]
-    controllers: usize,
-    #[arg(long, default_value_t = 640)]
+    faults: Vec<Fault>,
+    /// Each has one core and ten controllers.
+    #[arg(long, default_value_t = 12)]
     hosts: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The time of calm running.
-    #[arg(long, default_value_t = 30)]
-    seconds: u64,
-    #[arg(long, default_value_t = 2.0)]
+    /// Between two sites.
+    #[arg(long, default_value_t = 10.0)]
     round_trip_ms: f64,
-    #[arg(long, default_value_t = 0.0)]
+    #[arg(long, default_value_t = 0.1)]
     loss_percent: f64,
-    /// The period of every medium.
-    #[arg(long, default_value_t = 2.0)]
-    medium_ms: f64,
-    /// How many machines lose half their core.
-    #[arg(long, default_value_t = 0)]
-    bad: usize,
-    /// Every third is of the busiest machines, which have the hubs and the recorders.
-    #[arg(long, default_value_t = 30)]
-    deaths: usize,
+    #[arg(long, default_value_t = 400)]
+    stall_ms: u64,
+    /// Replays the stalls in `FOLDER/h0/FILE`, `FOLDER/h1/FILE` and so on.
+    #[arg(long, num_args = 2, value_names = ["FOLDER", "FILE"])]
+    stalls: Option<Vec<String>>,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Fault {
+    /// Twenty seconds with none.
+    Calm,
+    Death,
+    /// A host stands still.
+    Freeze,
+    /// What it should receive waits.
+    Deaf,
+    /// What it sends waits.
+    Mute,
+    /// A whole site is cut off.
+    Site,
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let mut site = site(&args)?;
-    site.cluster.run_to(1, 30 * SECOND)?;
-    site.cluster.run_for(SECOND)?;
-    let at_start = leaders(&site).iter().filter(|it| it.is_standby()).count();
-
-    let from_ns = site.cluster.now_ns();
-    let mut stalls_ms =
-        Vec::from_iter(watch(&mut site, args.seconds * SECOND)?.into_iter().map(|deposed| {
-            let host = site.nodes.iter().position(|nodes| nodes.contains(&deposed));
-            site.longest_stall_ns(host.expect("it has a host")) / MILLISECOND
-        }));
-    stalls_ms.sort_unstable();
-    let hertz = site.cluster.saved().outputs.iter().map(|it| it.rate_hz(from_ns));
-    let (hertz, (gap_ms, age_ms)) = (hertz.fold(f64::MAX, f64::min), worst(&site, from_ns));
-    println!(
-        "{}: {at_start} takeovers at the start; calm {hertz:.1} Hz, gap {gap_ms} ms, age {age_ms} ms, {} takeovers",
-        args.kind,
-        stalls_ms.len()
-    );
-    if let Some(least) = stalls_ms.first() {
-        println!("  each from a machine that has stood still for {least} ms or more");
-    }
-
-    let datagrams = site.datagrams();
-    let mut busiest = Vec::from_iter(0..args.hosts);
-    busiest.sort_by_key(|&host| Reverse(datagrams[host]));
-    let (mut gaps, mut ages, mut others) = (Vec::new(), Vec::new(), 0);
-    for death in 0..args.deaths {
-        let host = if death % 3 == 0 { busiest[death / 3] } else { death * 7_919 % args.hosts };
-        site.cluster.run_for(death as u64 * 37 % 400 * MILLISECOND)?;
-        let from_ns = site.cluster.now_ns();
-        site.power_off(host);
-        let deposed = watch(&mut site, SECOND)?;
-        site.cluster.run_on(1, 10 * SECOND)?;
-        others += deposed.iter().filter(|it| !site.nodes[host].contains(it)).count();
-        let (gap_ms, age_ms) = worst(&site, from_ns);
-        gaps.push(gap_ms);
-        ages.push(age_ms);
-        site.power_on(host)?;
-        site.cluster.run_for(2 * SECOND)?;
-    }
-    if args.deaths > 0 {
-        println!(
-            "  deaths: gaps {}; ages {}; {others} other takeovers",
-            spread(gaps),
-            spread(ages)
-        );
-    }
-    Ok(check::equals_reference(&site.cluster, &site.model)?)
-}
-
-fn site(args: &Args) -> Result<Site> {
-    let railway = Railway::new(args.kind, args.controllers, args.seed)?;
-    let mut options = Options::default();
-    options.conditions.medium_ms = args.medium_ms;
+    let (railway, folder) = (Railway::new(args.kind, 10 * args.hosts, args.seed)?, tempfile::tempdir()?);
+    railway.write(folder.path(), 1_500)?;
     let trial = Trial {
         model: &railway.model(),
         placement: &railway.placement(),
-        hosts: &one_core_hosts(args.hosts, args.round_trip_ms / 2.0),
-        options,
-        hardware: Hardware { loss: args.loss_percent / 100.0, bad: args.bad, ..Hardware::QUIET },
+        hosts: &three_sites(args.hosts, args.round_trip_ms / 2.0),
+        options: Options::default(),
+        hardware: Hardware { loss: args.loss_percent / 100.0, ..Hardware::QUIET },
         seed: args.seed,
     };
-    Site::new(&trial, trial.plan()?)
-}
-
-/// For each controller, the instance with the latest epoch.
-fn leaders(site: &Site) -> Vec<NodeId> {
-    let leader = |controller| {
-        let instances = [NodeId::Controller(controller), NodeId::Standby(controller)];
-        let reports = instances.iter().filter_map(|&it| site.cluster.health_of(it));
-        instances[reports.map(|it| it.summary.latest).max().unwrap_or_default().instance() as usize]
-    };
-    (0..site.planned.plan.programs.len() as u32).map(leader).collect()
-}
-
-/// Runs for a while, and returns each instance that has lost the lead.
-fn watch(site: &mut Site, duration_ns: u64) -> Result<Vec<NodeId>> {
-    let (mut before, mut deposed) = (leaders(site), Vec::new());
-    for _ in 0..duration_ns / (100 * MILLISECOND) {
-        site.cluster.run_for(100 * MILLISECOND)?;
-        let now = leaders(site);
-        deposed.extend(before.iter().zip(&now).filter(|(old, new)| old != new).map(|it| *it.0));
-        before = now;
+    let mut site = Site::new(&trial, trial.plan()?)?;
+    if let Some([folder, file]) = args.stalls.as_deref() {
+        site.replay(&Stalls::read(folder.as_ref(), file)?, args.seed);
     }
-    Ok(deposed)
+    let mut field = Field::new(&mut site, folder.path())?;
+    field.light(&mut site, 30 * SECOND)?;
+    field.run(&mut site, 3 * SECOND)?;
+    for (turn, &fault) in (args.seed as usize..).zip(&args.faults) {
+        let (host, name) = (turn * 5 % args.hosts, format!("{fault:?}"));
+        field.run(&mut site, turn as u64 * 14 % 20 * MILLISECOND)?;
+        let mut hold_up = |queues: &[Queue]| site.hold_up(host, queues, args.stall_ms * MILLISECOND);
+        match fault {
+            Fault::Calm => {
+                measure(&name, (&mut site, &mut field), 20)?;
+                continue;
+            }
+            Fault::Freeze => hold_up(&[Queue::Process, Queue::Incoming, Queue::Disk]),
+            Fault::Deaf => hold_up(&[Queue::Incoming]),
+            Fault::Mute => hold_up(&[Queue::Outgoing]),
+            Fault::Death => site.power_off(host),
+            Fault::Site => site.cut_off(Some(turn as u32 % 3)),
+        }
+        measure(&name, (&mut site, &mut field), 2)?;
+        match fault {
+            Fault::Death => site.power_on(host)?,
+            Fault::Site => site.cut_off(None),
+            _ => site.stall(host, Stalls::none()),
+        }
+        measure("  Back", (&mut site, &mut field), 2)?;
+        site.switch_home();
+        measure("  Home", (&mut site, &mut field), 2)?;
+    }
+    check::equals_reference(&site.cluster, &site.model)?;
+    Ok(check::ages_are_never_understated(&site.cluster, &site.planned.graph)?)
 }
 
-/// The longest gap in any stream, and the greatest age that any lamp has gone by, in milliseconds.
-fn worst(site: &Site, from_ns: u64) -> (u64, u64) {
-    let streams = || site.cluster.saved().outputs.iter();
-    let gap_ns = streams().map(|it| it.longest_gap_ns(from_ns)).max().unwrap_or(0);
-    (gap_ns / MILLISECOND, streams().filter_map(|it| it.oldest_ms(from_ns)).max().unwrap_or(0))
+fn three_sites(hosts: usize, network_ms: f64) -> String {
+    let within = (0..3).map(|it| format!("[[delay]]\nbetween = ['s{it}', 's{it}']\nms = {}\n", network_ms.min(1.0)));
+    let host = |it| format!("[[host]]\nname = 'h{it}'\ncores = 1\ndomain = 's{}'\n", 3 * it / hosts);
+    let tables = String::from_iter(within.chain((0..hosts).map(host)));
+    format!("standby = true\nnetwork_ms = {network_ms:?}\n{tables}")
 }
 
-fn spread(mut times_ms: Vec<u64>) -> String {
-    times_ms.sort_unstable();
-    let (median, worst) = (times_ms[times_ms.len() / 2], times_ms[times_ms.len() - 1]);
-    format!("median {median} ms, worst {worst} ms")
+fn measure(title: &str, (site, field): (&mut Site, &mut Field), seconds: u64) -> Result<()> {
+    let (timeline, span) = Timeline::record(site, field, seconds * SECOND)?;
+    let gaps = site.cluster.saved().outputs.iter().map(|it| it.longest_gap_ns(span.start));
+    let departures = site.departures.iter().filter(|it| span.contains(&it.at_ns));
+    println!(
+        "{title}: {}; saved gap {} ms; {} deposed, {} handed over; {timeline}",
+        Figures::new(field, &span),
+        gaps.max().unwrap_or(0) / MILLISECOND,
+        site.depositions_ns.iter().filter(|it| span.contains(it)).count(),
+        departures.map(|it| it.leads).sum::<usize>(),
+    );
+    Ok(())
 }

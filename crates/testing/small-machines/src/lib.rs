@@ -244,6 +244,12 @@ impl Site {
         self.machines.borrow_mut().processors[host].stalls = stalls;
     }
 
+    /// From now on, and again whenever the host's stalls repeat.
+    pub fn hold_up(&mut self, host: usize, queues: &[Queue], length_ns: u64) {
+        let stalls = &mut self.machines.borrow_mut().processors[host].stalls;
+        queues.iter().for_each(|&it| stalls.hold_up(it, self.cluster.now_ns(), length_ns));
+    }
+
     /// From now on, for the media's datagrams that go this one way.
     pub fn set_line(&mut self, from: usize, to: usize, line: Line) {
         self.machines.borrow_mut().network.lines.insert((from, to), (line, 0));

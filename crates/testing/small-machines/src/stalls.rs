@@ -104,6 +104,12 @@ impl Stalls {
         at_ns + (f64::from(waits[queue as usize]) * 1e6) as u64
     }
 
+    /// Nothing leaves `queue` in that time.
+    pub(crate) fn hold_up(&mut self, queue: Queue, from_ns: u64, length_ns: u64) {
+        let (first, ms) = ((from_ns / MILLISECOND) as usize, (length_ns / MILLISECOND) as usize);
+        (0..ms).for_each(|it| self.0[(first + it) % LENGTH_MS][queue as usize] = (ms - it) as f32);
+    }
+
     fn stand_still(&mut self, queue: Queue, at_ms: f64, ms: f64) {
         self.join(queue, &[(at_ms, ms), (at_ms + ms, 0.0)]);
     }
