@@ -49,7 +49,8 @@ fn main() -> Result<()> {
     let timed = names.iter().map(|name| client::find_stream(&cluster.manifest, name));
     let timed = timed.collect::<Result<HashSet<_>, _>>()?;
     let streams = if args.watch_all { Vec::new() } else { names };
-    let options = Options { streams, from: Start::Latest, to: None, stall_after: PATIENCE };
+    let options =
+        Options { streams, from: Start::Latest, stall_after: PATIENCE, ..Options::default() };
     let mut watch = Watch::new(&cluster, &options)?;
     let end = Instant::now() + Duration::from_secs(args.seconds);
 

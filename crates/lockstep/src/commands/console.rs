@@ -20,6 +20,7 @@ const NICENESS: i32 = 10;
 /// Below those that runs take for their nodes, and with none that browsers refuse.
 const PORTS: std::ops::Range<u16> = 11_300..16_384;
 const ATTEMPTS: u64 = 8;
+const MOST_THREADS: usize = 4;
 
 /// Serve the live page, the HTTP API and metrics, and print the page's address.
 #[derive(clap::Args)]
@@ -56,12 +57,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let _ = writeln!(io::stdout(), "{address}{controls}");
     };
     if !deploy::areas::list(&args.run.dir)?.is_empty() {
-        return Ok(net::runtime()?.block_on(
+        return Ok(runtime()?.block_on(
             RailwayConsole::bind(&args.run.dir, args.listen, &ports)?.serve(announce),
         )?);
     }
     let console = Console::bind(&args.run.dir, args.listen, &ports)?;
-    net::runtime()?.block_on(async {
+    runtime()?.block_on(async {
         let mut dismissal = args.parent.map(|_| signal(SignalKind::terminate())).transpose()?;
         let dismissed = async {
             match &mut dismissal {
@@ -71,6 +72,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         Ok(console.serve(announce, dismissed).await?)
     })
+}
+
+/// Each value for each client is a system call, and thousands of clients need a second core for those.
+fn runtime() -> io::Result<tokio::runtime::Runtime> {
+    let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
 }
 
 /// A directory's console comes back on the same port, so that an open page finds it again.

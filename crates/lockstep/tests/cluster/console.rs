@@ -111,7 +111,7 @@ fn a_change_needs_the_token_and_bad_requests_name_their_cause() {
         (console.post("/v1/nodes/c1/explode", ""), 400, "explode"),
         (console.post("/v1/inputs/step", "10"), 400, "outside the range"),
         (console.get("/v1/why/aa"), 404, "no output stream `aa`"),
-        (console.get("/v1/values?streams=aa"), 404, "no output stream `aa`"),
+        (console.get("/v1/values?streams=aa"), 404, "no input or output stream `aa`"),
         (console.get("/v1/values?stream=a"), 400, "unknown field"),
     ] {
         assert!(status == expected && text.contains(cause), "{status} {text}");

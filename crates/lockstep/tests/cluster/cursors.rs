@@ -333,6 +333,6 @@ fn an_id_stays_with_its_stream_when_the_name_becomes_an_arrays() {
         assert!(sent.contains("no such stream now") && sent.contains("event: end"), "{sent}");
     }
     let (_, sent) = get("s&from=0", "");
-    assert!(sent.contains("s[1]") && !sent.contains("id: "), "{sent}");
+    assert!(sent.contains("s[1]"), "{sent}");
     assert_eq!(get("s*", &id).0, 400);
 }

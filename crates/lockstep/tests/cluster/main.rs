@@ -11,6 +11,7 @@ mod endings;
 mod events;
 mod far;
 mod faulty_machines;
+mod feed;
 mod fixture;
 mod histories;
 mod hosts;

@@ -57,7 +57,7 @@ fn find(what: &'static str, names: &[&str], name: &str) -> Result<u32, Error> {
     position.map(|n| n as u32).ok_or_else(|| unknown(what, names, name))
 }
 
-fn unknown(what: &'static str, names: &[&str], name: &str) -> Error {
+pub(crate) fn unknown(what: &'static str, names: &[&str], name: &str) -> Error {
     Error::Unknown { what, name: name.into(), hint: Hint::new(name, names.iter().copied()) }
 }
 

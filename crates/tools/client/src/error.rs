@@ -73,6 +73,20 @@ pub enum Error {
     FirstState { tick: u64, cause: reference::UnreadableCheckpoint },
     #[error("the state at tick {0} needs inputs that are not saved")]
     UnknownState(u64),
+    #[error(
+        "the client has read too slowly, and has fallen behind; it can resume from its last id"
+    )]
+    Slow,
+    /// It does not fit the request.
+    #[error("{0}")]
+    Cursor(String),
+    #[error("the id is another run's")]
+    OtherRun,
+    #[error("saved ticks have been lost: the signals have another history than this client saw")]
+    OtherHistory,
+    /// That of a watch which a subscription depends on.
+    #[error("{0}")]
+    Relayed(String),
     #[error(transparent)]
     Volume(#[from] volumes::Error),
     #[error(transparent)]
@@ -88,6 +102,7 @@ impl Error {
             self,
             Self::Unknown { .. }
                 | Self::Value { .. }
+                | Self::Cursor(_)
                 | Self::NotManual(_)
                 | Self::Field(_)
                 | Self::Linked(_)

@@ -1,6 +1,6 @@
 //! What a client does with a cluster: follow, export and verify its streams, and set its inputs.
 //!
-//! Every call blocks its thread, so async code calls it through `spawn_blocking`.
+//! Every call but those of a [`feed`] blocks its thread, so async code calls it through `spawn_blocking`.
 
 mod archive;
 mod columns;
@@ -8,6 +8,7 @@ mod disks;
 pub mod ending;
 mod error;
 pub mod export;
+pub mod feed;
 mod gaps;
 mod libraries;
 pub mod moment;
@@ -15,6 +16,7 @@ mod outvoted;
 pub mod replay;
 pub mod rows;
 mod set;
+mod signal;
 pub mod timeline;
 pub mod verify;
 pub mod watch;
@@ -25,6 +27,7 @@ pub use error::Error;
 pub use gaps::{Gaps, gaps};
 pub use libraries::{Libraries, at_once};
 pub use set::{CommandLog, Doubt, Latched, Setter};
+pub use signal::Signal;
 
 /// How long a running recorder gets to learn of a commit that a controller has already acted on.
 pub const COMMIT_SPREAD: std::time::Duration = std::time::Duration::from_millis(50);

@@ -41,6 +41,17 @@ pub enum Detail {
     Times,
     /// Of streams.
     Pedigrees,
+    All,
+}
+
+impl Detail {
+    pub(crate) fn has_times(self) -> bool {
+        matches!(self, Self::Times | Self::All)
+    }
+
+    pub(crate) fn has_pedigrees(self) -> bool {
+        matches!(self, Self::Pedigrees | Self::All)
+    }
 }
 
 #[derive(Clone)]

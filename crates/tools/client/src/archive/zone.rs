@@ -86,7 +86,7 @@ impl<'a> Zone<'a> {
     }
 
     pub fn read(&mut self, spans: &[Span], detail: Detail) -> Result<Vec<Series>, Error> {
-        let (times, pedigrees) = (detail == Detail::Times, detail == Detail::Pedigrees);
+        let (times, pedigrees) = (detail.has_times(), detail.has_pedigrees());
         let mut whole: Vec<_> =
             spans.iter().map(|span| Series::empty(span.column, span.from)).collect();
         loop {

@@ -76,6 +76,25 @@ impl<'a> Setter<'a> {
         self.command((name, value, true), limit)
     }
 
+    /// Fails if this input takes its values from elsewhere.
+    pub fn can_set(cluster: &Cluster, name: &str) -> Result<(), Error> {
+        if cluster.settings.field.is_linked(name) {
+            return Err(Error::Linked(name.into()));
+        } else if cluster.settings.field.is_field(name) {
+            return Err(Error::Field(name.into()));
+        } else if let Some(input) = cluster.settings.field.flagged_by(name) {
+            return Err(Error::Flag { flag: name.into(), input: input.clone() });
+        }
+        match cluster.settings.inputs {
+            InputMode::File { .. } => Err(Error::NotManual("a file")),
+            InputMode::Random => Err(Error::NotManual("random sensors")),
+            InputMode::Manual if cluster.settings.field.lacks_source(name) => {
+                Err(Error::Sourceless(name.into()))
+            }
+            InputMode::Manual => Ok(()),
+        }
+    }
+
     fn command(&self, wanted: (&str, &str, bool), limit: Duration) -> Result<u64, Error> {
         let deadline = self.asked_at.unwrap_or_else(Instant::now) + limit;
         loop {
@@ -110,21 +129,7 @@ impl<'a> Setter<'a> {
             .kind
             .parse(value)
             .map_err(|cause| Error::Value { input: name.into(), cause })?;
-        if cluster.settings.field.is_linked(name) {
-            return Err(Error::Linked(name.into()));
-        } else if cluster.settings.field.is_field(name) {
-            return Err(Error::Field(name.into()));
-        } else if let Some(input) = cluster.settings.field.flagged_by(name) {
-            return Err(Error::Flag { flag: name.into(), input: input.clone() });
-        }
-        match cluster.settings.inputs {
-            InputMode::File { .. } => return Err(Error::NotManual("a file")),
-            InputMode::Random => return Err(Error::NotManual("random sensors")),
-            InputMode::Manual if cluster.settings.field.lacks_source(name) => {
-                return Err(Error::Sourceless(name.into()));
-            }
-            InputMode::Manual => {}
-        }
+        Self::can_set(cluster, name)?;
         let Self { is_recorded, is_given_up, .. } = *self;
         let setting = Setting { input, bits, is_pulse };
         let call = Call { cluster, client, setting, deadline, is_recorded, is_given_up };

@@ -7,7 +7,7 @@ mod track;
 pub use track::{Piece, Track};
 
 use crate::columns::{look_up, merge};
-use crate::{Archive, Detail, Error, Libraries, at_once, rows};
+use crate::{Archive, Detail, Error, Libraries, Signal, at_once, rows};
 use deploy::Cluster;
 use deploy::outline::Prunes;
 use deploy::past::{Base, Chapter, Ended, Kept, Past};
@@ -20,7 +20,7 @@ use trace::Kind;
 use track::Source;
 use volumes::{Library, Name, Run, Shelf};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Side {
     Inputs,
     Streams,
@@ -190,6 +190,23 @@ impl<'a> Timeline<'a> {
         self.with_logs([(side, self.past(side, columns))]).map(|[tracks]| tracks)
     }
 
+    /// The same for inputs and streams together.
+    pub fn tracks_of(&mut self, signals: &[Signal]) -> Result<Vec<Track>, Error> {
+        self.with_logs(self.past_by_side(signals)).map(|tracks| interleave(signals, tracks))
+    }
+
+    /// The [past](Self::past) of inputs and streams together.
+    pub(crate) fn past_of(&self, signals: &[Signal]) -> Vec<Track> {
+        interleave(signals, self.past_by_side(signals).map(|it| it.1))
+    }
+
+    fn past_by_side(&self, signals: &[Signal]) -> [(Side, Vec<Track>); 2] {
+        [Side::Inputs, Side::Streams].map(|side| {
+            let own = signals.iter().filter(|it| it.side == side).map(|it| it.column.clone());
+            (side, self.past(side, &Vec::from_iter(own)))
+        })
+    }
+
     /// Takes from these tracks what other editions have saved at the ticks of this edition.
     pub fn confine(&self, tracks: &mut [Track], edition: usize) {
         if self.cluster.past.overlaps(edition) {
@@ -277,11 +294,7 @@ impl<'a> Timeline<'a> {
         tracks: impl IntoIterator<Item = &'t Track>,
         to: u64,
     ) -> Result<(), Error> {
-        let column = |track: &Track| match track.pieces.last()?.source {
-            Source::Recorders { column, .. } => Some(column),
-            Source::Chapter { .. } => None,
-        };
-        let columns = BTreeSet::from_iter(tracks.into_iter().filter_map(column));
+        let columns = BTreeSet::from_iter(tracks.into_iter().filter_map(Track::logged_column));
         self.archive.require_certain(|it| columns.contains(&it), to)
     }
 
@@ -391,6 +404,11 @@ impl<'a> Timeline<'a> {
     }
 }
 
+fn interleave(signals: &[Signal], sides: [Vec<Track>; 2]) -> Vec<Track> {
+    let [mut inputs, mut streams] = sides.map(Vec::into_iter);
+    signals.iter().filter_map(|it| it.side.of(&mut inputs, &mut streams).next()).collect()
+}
+
 fn read_chain(
     library: &Library,
     head: Name,
@@ -400,7 +418,7 @@ fn read_chain(
 ) -> Result<Vec<Series>, volumes::Error> {
     let series = |((column, ticks), run): (&(Column, Range<u64>), Run)| {
         let Run { values, times_ms, substitutes, .. } = run;
-        let is_traced = detail == Detail::Pedigrees && !column.is_input() && !ticks.is_empty();
+        let is_traced = detail.has_pedigrees() && !column.is_input() && !ticks.is_empty();
         let sum = is_traced.then(|| library.sum_before(head, *column, ticks.start));
         let pedigree = sum.transpose()?.map(|sum| Pedigree { plan, sum });
         Ok(Series {
@@ -411,7 +429,7 @@ fn read_chain(
             ..Series::empty(*column, ticks.start)
         })
     };
-    spans.iter().zip(library.read(head, spans, detail == Detail::Times)?).map(series).collect()
+    spans.iter().zip(library.read(head, spans, detail.has_times())?).map(series).collect()
 }
 
 impl Side {

@@ -91,6 +91,12 @@ impl Track {
         self.pieces.last().is_some_and(|it| it.chapter().is_none() && it.stop.is_none())
     }
 
+    /// What the present plan's recorders call it.
+    pub(crate) fn logged_column(&self) -> Option<Column> {
+        let Source::Recorders { column, .. } = self.pieces.last()?.source else { return None };
+        Some(column)
+    }
+
     /// One of its pieces, in that one's own type.
     pub fn only(&self, piece: &Piece) -> Self {
         let column = trace::Column { name: self.column.name.clone(), kind: piece.kind.clone() };

@@ -30,13 +30,24 @@ impl Ages {
     /// The most time that has passed, by now, since the readings behind a tick's value were taken.
     /// `None` if that is unknown, which a lamp must take for too old.
     pub fn of(&self, tick: u64) -> Option<Duration> {
-        let then = (*self.ages_ms.get(tick.checked_sub(self.first)? as usize)?)?;
-        Some(Duration::from_millis(u64::from(then) + u64::from(elapsed_ms(self.at, now())?)))
+        self.at(tick)?.now()
     }
 
-    /// Those of one tick.
-    pub fn only(&self, tick: u64) -> Self {
-        let age = tick.checked_sub(self.first).and_then(|at| self.ages_ms.get(at as usize));
-        Self { first: tick, ages_ms: age.into_iter().copied().collect(), at: self.at }
+    pub(super) fn at(&self, tick: u64) -> Option<Age> {
+        let ms = (*self.ages_ms.get(tick.checked_sub(self.first)? as usize)?)?;
+        Some(Age { ms, at: self.at })
+    }
+}
+
+/// One of those, and when it was true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Age {
+    ms: u32,
+    at: Code,
+}
+
+impl Age {
+    pub fn now(self) -> Option<Duration> {
+        Some(Duration::from_millis(u64::from(self.ms) + u64::from(elapsed_ms(self.at, now())?)))
     }
 }

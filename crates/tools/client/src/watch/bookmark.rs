@@ -145,7 +145,11 @@ impl Bookmark {
         Ok(if ours == theirs { from.min(named) } else { from })
     }
 
-    pub(super) fn pedigree(&self) -> Option<Pedigree> {
+    pub(crate) fn has_seen(&self) -> bool {
+        self.since < self.next
+    }
+
+    pub(crate) fn pedigree(&self) -> Option<Pedigree> {
         self.pedigree
     }
 

@@ -4,7 +4,7 @@
 //! is no gap or repeat, whichever recorder is first. Time is an argument.
 
 use super::{Ages, Event};
-use recorder::api::{Column, Pedigree, Series};
+use recorder::api::{Pedigree, Series};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use trace::Kind;
@@ -123,34 +123,30 @@ impl Cursors {
     }
 
     /// What a series leaves out, of the ticks that its stream must deliver.
-    pub fn gap(&self, &Series { column, first, .. }: &Series) -> Option<Gap> {
-        let Column::Output(stream) = column else { return None };
+    pub fn gap(&self, stream: u32, &Series { first, .. }: &Series) -> Option<Gap> {
         let cursor = self.streams.get(&stream).filter(|it| it.is_open(self.to))?;
         let wanted = if cursor.floating { self.to - 1 } else { cursor.next };
         (first > wanted).then_some(Gap { stream, wanted, first })
     }
 
-    /// A stream and its last delivered tick, if a series shows that those have been made anew.
-    pub fn contradiction(&self, series: &Series) -> Option<(u32, u64)> {
-        let (Column::Output(stream), theirs) = (series.column, series.pedigree?) else {
-            return None;
-        };
+    /// A stream's last delivered tick, if a series shows that those have been made anew.
+    pub fn contradiction(&self, stream: u32, series: &Series) -> Option<u64> {
+        let theirs = series.pedigree?;
         let Cursor { delivered, pedigree, .. } = self.streams.get(&stream)?;
         let known = series.values.get(..delivered.checked_sub(series.first)? as usize)?;
         (*pedigree)?
             .contradicts(theirs.with(series.first, known), *delivered)
-            .then(|| (stream, delivered - 1))
+            .then(|| delivered - 1)
     }
 
     pub fn accept(
         &mut self,
-        mut series: Series,
+        (stream, mut series): (u32, Series),
         (kind, ages): (&Kind, Ages),
         now: Instant,
         events: &mut Vec<Event>,
     ) -> Result<(), Gap> {
-        self.gap(&series).map_or(Ok(()), Err)?;
-        let Column::Output(stream) = series.column else { return Ok(()) };
+        self.gap(stream, &series).map_or(Ok(()), Err)?;
         let Some(cursor) = self.streams.get_mut(&stream).filter(|cursor| cursor.is_open(self.to))
         else {
             return Ok(());
@@ -161,6 +157,13 @@ impl Cursors {
             if cursor.stalled {
                 events.push(Event::Resumed { stream, tick: first, after: now - cursor.moved_at });
             }
+            // Times of some other ticks would be worse than none.
+            let mut times_ms = std::mem::take(&mut series.times_ms);
+            times_ms.truncate(if times_ms.len() == series.values.len() {
+                (next - series.first) as usize
+            } else {
+                0
+            });
             series.values.truncate((next - series.first) as usize);
             let values = series.values.split_off((first - series.first) as usize);
             let pedigree = series.pedigree.map(|it| it.with(series.first, &series.values));
@@ -176,7 +179,18 @@ impl Cursors {
             };
             let behind = series.next.map_or(0, |saved| saved.saturating_sub(next));
             let kind = kind.clone();
-            events.push(Event::Values { stream, first, values, kind, behind, ages, pedigree });
+            let substitutes = std::mem::take(&mut series.substitutes);
+            events.push(Event::Values {
+                stream,
+                first,
+                values,
+                kind,
+                behind,
+                ages,
+                pedigree,
+                times_ms,
+                substitutes,
+            });
         }
         if let Some(stop) =
             series.stop.filter(|stop| stop.tick <= cursor.next && stop.tick < self.to)
@@ -212,7 +226,7 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
     use protocol::entry::StopCause;
-    use recorder::api::Stop;
+    use recorder::api::{Column, Stop};
     use std::ops::Range;
 
     const LIMIT: Duration = Duration::from_millis(300);
@@ -246,6 +260,8 @@ mod tests {
             kind: Kind::INT,
             ages: Default::default(),
             pedigree: None,
+            times_ms: vec![],
+            substitutes: vec![],
         }
     }
 
@@ -265,7 +281,7 @@ mod tests {
                 if let Some((_, next)) = cursors.open().next().filter(|_| reconnects) {
                     sent[seat] = next;
                 }
-                cursors.accept(series(sent[seat]..sent[seat] + count), undated(), now, &mut events).unwrap();
+                cursors.accept((7, series(sent[seat]..sent[seat] + count)), undated(), now, &mut events).unwrap();
                 sent[seat] += count;
             }
             let delivered: Vec<_> = events.into_iter().flat_map(|event| match event {
@@ -282,13 +298,13 @@ mod tests {
         let start = Instant::now();
         let (mut cursors, mut events) =
             (Cursors::new([(7, None)], u64::MAX, LIMIT, start), Vec::new());
-        cursors.accept(series(0..2), undated(), start, &mut events).unwrap();
+        cursors.accept((7, series(0..2)), undated(), start, &mut events).unwrap();
         cursors.find_stalls(start + LIMIT / 2, &mut events);
-        cursors.accept(series(0..2), undated(), start + LIMIT / 2, &mut events).unwrap();
+        cursors.accept((7, series(0..2)), undated(), start + LIMIT / 2, &mut events).unwrap();
         assert_eq!(events, [values(0..2)]);
         cursors.find_stalls(start + LIMIT, &mut events);
         cursors.find_stalls(start + 2 * LIMIT, &mut events);
-        cursors.accept(series(1..3), undated(), start + 3 * LIMIT, &mut events).unwrap();
+        cursors.accept((7, series(1..3)), undated(), start + 3 * LIMIT, &mut events).unwrap();
         let resumed = Event::Resumed { stream: 7, tick: 2, after: 3 * LIMIT };
         assert_eq!(events[1..], [Event::Stalled { stream: 7, tick: 2 }, resumed, values(2..3)]);
     }
@@ -299,13 +315,13 @@ mod tests {
         let (now, mut events) = (Instant::now(), Vec::new());
         let mut asked = Cursors::new([(7, Some(0))], u64::MAX, LIMIT, now);
         assert_eq!(
-            asked.accept(series(4..5), undated(), now, &mut events),
+            asked.accept((7, series(4..5)), undated(), now, &mut events),
             Err(Gap { stream: 7, wanted: 0, first: 4 })
         );
         let mut floating = Cursors::new([(7, None)], u64::MAX, LIMIT, now);
-        floating.accept(series(4..5), undated(), now, &mut events).unwrap();
+        floating.accept((7, series(4..5)), undated(), now, &mut events).unwrap();
         assert_eq!(
-            floating.accept(series(6..7), undated(), now, &mut events),
+            floating.accept((7, series(6..7)), undated(), now, &mut events),
             Err(Gap { stream: 7, wanted: 5, first: 6 })
         );
         assert_eq!(events, [values(4..5)]);
@@ -318,7 +334,12 @@ mod tests {
         let stop = Stop { tick: 3, cause: StopCause::Undefined(1) };
         for ticks in [0..2, 2..3, 0..3] {
             cursors
-                .accept(Series { stop: Some(stop), ..series(ticks) }, undated(), now, &mut events)
+                .accept(
+                    (7, Series { stop: Some(stop), ..series(ticks) }),
+                    undated(),
+                    now,
+                    &mut events,
+                )
                 .unwrap();
         }
         cursors.find_stalls(now + LIMIT, &mut events);

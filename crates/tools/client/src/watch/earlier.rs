@@ -3,7 +3,8 @@
 use super::Legend;
 use super::cursors::Cursors;
 use crate::columns::DROPPED;
-use crate::timeline::{Piece, Side, Timeline, Track};
+use crate::signal::{self, Signal};
+use crate::timeline::{Piece, Timeline, Track};
 use crate::{Archive, Detail, Error, Libraries, rows};
 use deploy::{Cluster, api};
 use futures_util::future::join_all;
@@ -19,7 +20,8 @@ const HOST_PATIENCE: Duration = Duration::from_secs(2);
 /// Whether the watch delivers what the chapter of this number has of a stream.
 pub type IsShown = Arc<dyn Fn(u32, usize) -> bool + Send + Sync>;
 
-pub type Page = Vec<(Series, Kind)>;
+/// Each series has the number of its stream.
+pub type Page = Vec<(u32, Series, Kind)>;
 
 /// One lane of streams, which are read together.
 pub struct Earlier {
@@ -33,6 +35,8 @@ pub struct Earlier {
     is_shown: Option<IsShown>,
     /// It is to begin at the oldest ticks that are kept, and no recorder has said which those are.
     must_ask: bool,
+    dropped: Arc<[Signal]>,
+    detail: Detail,
 }
 
 impl Earlier {
@@ -41,16 +45,17 @@ impl Earlier {
     pub fn lanes(
         cluster: &Cluster,
         cursors: &Cursors,
-        dropped: &[trace::Column],
+        dropped: &[Signal],
         is_shown: IsShown,
+        detail: Detail,
     ) -> Vec<Self> {
         let legend = Legend { manifest: &cluster.manifest, former: dropped };
         let numbers = Vec::from_iter(cursors.all().filter(|_| !cluster.past.chapters.is_empty()));
-        let columns = Vec::from_iter(numbers.iter().map(|&it| legend.column(it).clone()));
+        let signals = Vec::from_iter(numbers.iter().map(|&it| legend.signal(it)));
         let (timeline, is_live) = (Timeline::new(cluster), !cluster.is_stopped());
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (stream, track) in numbers.into_iter().zip(timeline.past(Side::Streams, &columns)) {
-            let present = cluster.manifest.streams.get(stream as usize).map(|it| it.zone);
+        for (stream, track) in numbers.into_iter().zip(timeline.past_of(&signals)) {
+            let present = signal::place(&cluster.manifest, stream).map(|it| it.1);
             let pieces = track.pieces.iter().rev().filter(|_| cursors.next(stream) < track.end());
             let keepers = pieces.filter_map(Piece::zone);
             let keepers = keepers.map(|it| it % cluster.manifest.zones.len() as u32);
@@ -59,7 +64,7 @@ impl Earlier {
             let group = is_live.then(|| (home, zones.any(|it| Some(it) != home)));
             groups.entry(group).or_default().push((stream, track));
         }
-        let lanes = groups.len();
+        let (lanes, dropped) = (groups.len(), Arc::<[_]>::from(dropped));
         let lane = |tracks: Vec<(u32, Track)>| Self {
             streams: tracks.iter().map(|it| it.0).collect(),
             tracks,
@@ -67,6 +72,8 @@ impl Earlier {
             lanes,
             is_shown: Some(is_shown.clone()),
             must_ask: false,
+            dropped: dropped.clone(),
+            detail,
         };
         groups.into_values().map(lane).collect()
     }
@@ -78,13 +85,13 @@ impl Earlier {
     fn cut_tracks(&mut self, cluster: &Cluster, cursors: &Cursors, is_shown: IsShown) {
         let mut timeline = Timeline::with(Archive::new(cluster), self.libraries.clone());
         // Without the recorders' word, it reads the volumes that are left, and asks again at any that is gone.
-        let asked = leave_out_pruned(&mut timeline, cursors, &mut self.tracks);
+        let asked = self.leave_out_pruned(&mut timeline, cursors);
         self.must_ask = matches!(asked, Err(Error::Unavailable { .. }))
             && !timeline.archive.has_heard()
             && cursors.all().all(|it| cursors.is_floating(it));
         for (stream, track) in &mut self.tracks {
             track.pieces.retain(|it| it.chapter().is_none_or(|at| is_shown(*stream, at)));
-            let is_present = (*stream as usize) < cluster.manifest.streams.len();
+            let is_present = (*stream as usize) < signal::count(&cluster.manifest);
             let from = cluster.past.first_tick_of(&track.column.name);
             end_before_gaps(&mut track.pieces, is_present.then_some(from));
             // Volumes below the floor are there for a while yet, but what follows them may not be.
@@ -95,13 +102,36 @@ impl Earlier {
         }
     }
 
+    /// A stream that may begin anywhere begins after the last tick that is pruned. That may be one of the
+    /// present plan, in another zone than its earlier ticks.
+    fn leave_out_pruned(
+        &mut self,
+        timeline: &mut Timeline,
+        cursors: &Cursors,
+    ) -> Result<(), Error> {
+        let wanted =
+            self.tracks.iter_mut().filter(|(stream, track)| cursors.next(*stream) < track.end());
+        let mut wanted = Vec::from_iter(wanted);
+        // One recorder can say this much.
+        timeline.leave_out_pruned(wanted.iter_mut().map(|it| &mut it.1))?;
+        let free = Vec::from_iter(wanted.into_iter().filter(|it| cursors.is_floating(it.0)));
+        if !free.is_empty() {
+            let legend = Legend { manifest: &timeline.cluster.manifest, former: &self.dropped };
+            let signals = Vec::from_iter(free.iter().map(|it| legend.signal(it.0)));
+            for ((_, track), whole) in free.into_iter().zip(timeline.tracks_of(&signals)?) {
+                track.drop_below(whole.first());
+            }
+        }
+        Ok(())
+    }
+
     fn drop_below(&mut self, floor: u64) {
         self.tracks.iter_mut().for_each(|(_, track)| track.drop_values_below(floor));
     }
 
     /// What it has learnt before an error holds.
     fn ask_again(&mut self, timeline: &mut Timeline, cursors: &Cursors) -> Result<(), Error> {
-        leave_out_pruned(timeline, cursors, &mut self.tracks)?;
+        self.leave_out_pruned(timeline, cursors)?;
         timeline.ask_floor().map(|floor| self.drop_below(floor))
     }
 
@@ -173,7 +203,7 @@ impl Earlier {
                 }
                 (track.is_pruned, _) = (false, track.pieces.remove(0));
             }
-            if (*stream as usize) < cluster.manifest.streams.len() {
+            if (*stream as usize) < signal::count(&cluster.manifest) {
                 cursors.take_up(*stream, from);
             }
             false
@@ -182,7 +212,7 @@ impl Earlier {
         let Some(least) = wanted.iter().map(next).min() else { return Ok(None) };
         let ticks = least..least.saturating_add(rows::page_ticks(wanted.len() * self.lanes));
         let (streams, tracks): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
-        let all = match timeline.read(&tracks, ticks.clone(), Detail::Pedigrees) {
+        let all = match timeline.read(&tracks, ticks.clone(), self.detail) {
             Err(Error::Dropped { floor, .. }) => {
                 self.drop_below(floor);
                 return self.read(cluster, cursors);
@@ -194,15 +224,10 @@ impl Earlier {
             all => all?,
         };
         let series = |((stream, track), mut series): ((u32, Track), Vec<Series>)| {
-            let column = Column::Output(stream);
-            let ended = (track.end() <= ticks.end).then(|| Series::empty(column, track.end()));
-            let series = Series {
-                column,
-                stop: track.stop(),
-                next: Some(track.end()),
-                ..series.pop().or(ended)?
-            };
-            Some((series, track.column.kind))
+            let ended = (track.end() <= ticks.end).then(|| nothing_from(track.end()));
+            let series =
+                Series { stop: track.stop(), next: Some(track.end()), ..series.pop().or(ended)? };
+            Some((stream, series, track.column.kind))
         };
         Ok(Some(streams.into_iter().zip(tracks).zip(all).filter_map(series).collect()))
     }
@@ -225,25 +250,9 @@ fn beginnings(cluster: &Cluster) -> Result<Option<Vec<(u64, u64)>>, Error> {
     Ok(net::runtime()?.block_on(join_all(zones)).into_iter().collect())
 }
 
-/// A stream that may begin anywhere begins after the last tick that is pruned. That may be one of the
-/// present plan, in another zone than its earlier ticks.
-fn leave_out_pruned(
-    timeline: &mut Timeline,
-    cursors: &Cursors,
-    tracks: &mut [(u32, Track)],
-) -> Result<(), Error> {
-    let wanted = tracks.iter_mut().filter(|(stream, track)| cursors.next(*stream) < track.end());
-    let mut wanted = Vec::from_iter(wanted);
-    // One recorder can say this much.
-    timeline.leave_out_pruned(wanted.iter_mut().map(|it| &mut it.1))?;
-    let free = Vec::from_iter(wanted.into_iter().filter(|it| cursors.is_floating(it.0)));
-    if !free.is_empty() {
-        let columns = Vec::from_iter(free.iter().map(|it| it.1.column.clone()));
-        for ((_, track), whole) in free.into_iter().zip(timeline.tracks(Side::Streams, &columns)?) {
-            track.drop_below(whole.first());
-        }
-    }
-    Ok(())
+/// For a stream that no recorder has, so its column means nothing.
+pub fn nothing_from(tick: u64) -> Series {
+    Series::empty(Column::Output(0), tick)
 }
 
 /// No tick is passed over without a word. `present` is the first tick of the present model, if that has

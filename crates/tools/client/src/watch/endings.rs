@@ -3,10 +3,11 @@
 //! A host says so only once. So these have a thread of their own, which listens from the watch's start,
 //! through every change, and however far behind the watch is.
 
+use super::Options;
 use super::cursors::Cursors;
 use super::followers::{RECONNECT, SILENCE, background};
-use crate::Error;
 use crate::ending::{Farewells, Word};
+use crate::{Error, signal};
 use deploy::Cluster;
 use deploy::api::{ENDING, supervisor};
 use net::Client;
@@ -54,11 +55,10 @@ impl Endings {
     }
 
     /// For a watch of these names that has yet to begin.
-    pub fn of_streams(cluster: &Cluster, patterns: &[String]) -> Result<Self, Error> {
-        let is_named =
-            |name| patterns.is_empty() || patterns.iter().any(|it| trace::matches(it, name));
-        let named = cluster.manifest.streams.iter().filter(|it| is_named(&it.column.name));
-        let zones = BTreeSet::from_iter(named.map(|it| it.zone));
+    pub fn of_streams(cluster: &Cluster, options: &Options) -> Result<Self, Error> {
+        let all = Vec::from_iter(signal::present(&cluster.manifest).map(signal::key));
+        let named = options.choice().pick(&all).0.into_iter();
+        let zones = BTreeSet::from_iter(named.map(|it| zone(cluster, it)));
         Self::of_zones(cluster, if zones.is_empty() { [0].into() } else { zones })
     }
 
@@ -112,8 +112,11 @@ impl Endings {
 }
 
 fn zones(cluster: &Cluster, cursors: &Cursors) -> BTreeSet<u32> {
-    let zone = |(stream, _)| cluster.manifest.streams.get(stream as usize).map_or(0, |it| it.zone);
-    cursors.open().map(zone).collect()
+    cursors.open().map(|it| zone(cluster, it.0)).collect()
+}
+
+fn zone(cluster: &Cluster, stream: u32) -> u32 {
+    signal::place(&cluster.manifest, stream).map_or(0, |it| it.1)
 }
 
 /// A host that is ending says so at once.

@@ -5,7 +5,7 @@
 
 use super::ages::{self, Ages};
 use super::cursors::Cursors;
-use crate::Error;
+use crate::{Error, signal};
 use deploy::{Cluster, Service};
 use net::Client;
 use protocol::age::{Echo, RECENT_MS};
@@ -41,7 +41,7 @@ enum News {
     Batch(Vec<(Series, Ages)>),
     /// Two recorders vouch for fewer ticks of a stream than they once did.
     Fallen {
-        stream: u32,
+        column: Column,
         from: u64,
         to: u64,
     },
@@ -78,22 +78,22 @@ impl Followers {
         &mut self,
         cluster: &Cluster,
         cursors: &Arc<Mutex<Cursors>>,
-        to: Option<u64>,
+        (to, times): (Option<u64>, bool),
         chosen: impl Fn(u32) -> bool,
     ) {
         let open = Vec::from_iter(super::lock(cursors).open());
-        let mut zones: BTreeMap<u32, Vec<(u32, u64)>> = BTreeMap::new();
+        let mut zones: BTreeMap<u32, Vec<(u32, Column, u64)>> = BTreeMap::new();
         for &(stream, from) in open.iter().filter(|it| chosen(it.0) && self.followed.insert(it.0)) {
-            zones
-                .entry(cluster.manifest.streams[stream as usize].zone)
-                .or_default()
-                .push((stream, from));
+            let (column, zone) = signal::place(&cluster.manifest, stream).expect("it is present");
+            zones.entry(zone).or_default().push((stream, column, from));
         }
         let extra = open.len().saturating_sub(PROMPT_STREAMS);
         let pause_ms = u8::try_from(extra * PAUSE_US_PER_STREAM / 1_000).unwrap_or(u8::MAX);
         for (&zone, streams) in &zones {
             for streams in streams.chunks(api::MAX_SPANS) {
-                let votes = streams.iter().map(|&(stream, from)| (stream, Vote::new(stream, from)));
+                let votes =
+                    streams.iter().map(|&(_, column, from)| (column, Vote::new(column, from)));
+                let columns: Arc<[_]> = streams.iter().map(|it| (it.0, it.1)).collect();
                 let votes = Arc::new(Mutex::new(FxHashMap::from_iter(votes)));
                 for (seat, recorder) in cluster.manifest.zones[zone as usize].iter().enumerate() {
                     let follower = Follower {
@@ -102,7 +102,9 @@ impl Followers {
                         recorder: recorder.clone(),
                         seat,
                         votes: votes.clone(),
+                        columns: columns.clone(),
                         to,
+                        times,
                         path: format!("{}?pause_ms={pause_ms}", api::FOLLOW),
                         cursors: cursors.clone(),
                         queue: self.queue.clone(),
@@ -121,8 +123,8 @@ impl Followers {
     ) -> Result<Vec<(Series, Ages)>, Error> {
         match self.news.recv_timeout(wait) {
             Ok(News::Batch(batch)) => Ok(batch),
-            Ok(News::Fallen { stream, from, to }) => {
-                let name = cluster.manifest.streams[stream as usize].column.name.clone();
+            Ok(News::Fallen { column, from, to }) => {
+                let name = crate::columns::look_up(&cluster.manifest, column).0.name.clone();
                 Err(Error::Lost { name, from, to })
             }
             Ok(News::Denied(cause)) => Err(Error::Denied(cause)),
@@ -139,8 +141,8 @@ struct Vote {
 }
 
 impl Vote {
-    fn new(stream: u32, from: u64) -> Self {
-        Self { ballot: Ballot::new(Column::Output(stream), from), counts: Default::default() }
+    fn new(column: Column, from: u64) -> Self {
+        Self { ballot: Ballot::new(column, from), counts: Default::default() }
     }
 
     /// A sound recorder's count never falls, across its restarts too, unless its whole zone has been put
@@ -165,9 +167,12 @@ struct Follower {
     refresh: Arc<deploy::moves::Refresh>,
     recorder: Service,
     seat: usize,
-    /// By stream. The zone's other two followers share them.
-    votes: Arc<Mutex<FxHashMap<u32, Vote>>>,
+    /// The zone's other two followers share them.
+    votes: Arc<Mutex<FxHashMap<Column, Vote>>>,
+    /// Each with the number of its cursor.
+    columns: Arc<[(u32, Column)]>,
     to: Option<u64>,
+    times: bool,
     path: String,
     cursors: Arc<Mutex<Cursors>>,
     queue: SyncSender<News>,
@@ -183,12 +188,14 @@ impl Follower {
 
     /// Passes on one connection's batches. Why it ends makes no difference to what comes next.
     async fn follow(&self) -> Option<()> {
-        let spans: Vec<_> = (super::lock(&self.cursors).open())
-            .filter(|(stream, _)| self.votes().contains_key(stream))
-            .map(|(stream, from)| Span { column: Column::Output(stream), from, to: self.to })
-            .collect();
+        let spans = {
+            let cursors = super::lock(&self.cursors);
+            let open = self.columns.iter().filter(|it| cursors.wants(it.0));
+            let span = |&(stream, column)| Span { column, from: cursors.next(stream), to: self.to };
+            Vec::from_iter(open.map(span))
+        };
         spans.first()?;
-        let request = serde_json::to_vec(&Read { spans, times: false, pedigrees: true })
+        let request = serde_json::to_vec(&Read { spans, times: self.times, pedigrees: true })
             .expect("a request serializes");
         // The first question may have to open the connection, and then tells little.
         let first = self.ask_clock(None).await?;
@@ -236,7 +243,7 @@ impl Follower {
         Some(better(known, Echo { reader, writer }))
     }
 
-    fn votes(&self) -> MutexGuard<'_, FxHashMap<u32, Vote>> {
+    fn votes(&self) -> MutexGuard<'_, FxHashMap<Column, Vote>> {
         self.votes.lock().expect("nothing panics with the votes")
     }
 
@@ -245,12 +252,12 @@ impl Follower {
         let (mut votes, mut agreed, mut waiting) = (self.votes(), Vec::new(), 0);
         let at = echo.translate(batch.clock).min(ages::now());
         for series in batch.series {
-            let Column::Output(stream) = series.column else { continue };
-            let Some(vote) = votes.get_mut(&stream) else { continue };
+            let column = series.column;
+            let Some(vote) = votes.get_mut(&column) else { continue };
             if let Some(to) = series.next
                 && let Some(from) = vote.find_fall(self.seat, to)
             {
-                return (Some(News::Fallen { stream, from, to }), 0);
+                return (Some(News::Fallen { column, from, to }), 0);
             }
             if let Some((mut series, at)) = vote.ballot.add(self.seat, series, at) {
                 let ages = Ages::take(&mut series, at);

@@ -5,7 +5,7 @@
 
 use super::cursors::Cursors;
 use super::earlier::{Earlier, IsShown, Page};
-use crate::Error;
+use crate::{Detail, Error, Signal};
 use deploy::Cluster;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,10 +36,11 @@ impl Lanes {
     pub fn start(
         cluster: &Cluster,
         cursors: &Cursors,
-        dropped: &[trace::Column],
+        dropped: &[Signal],
         is_shown: IsShown,
+        detail: Detail,
     ) -> Result<Option<Self>, Error> {
-        let lanes = Earlier::lanes(cluster, cursors, dropped, is_shown);
+        let lanes = Earlier::lanes(cluster, cursors, dropped, is_shown, detail);
         if lanes.is_empty() {
             return Ok(None);
         }

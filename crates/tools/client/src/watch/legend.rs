@@ -1,8 +1,10 @@
-//! The streams of a watch, by number: the model's, and then those that only earlier models had.
+//! The streams of a watch, by number: the model's outputs, its inputs, and then those that only earlier models had.
 
 use super::{Bookmark, Options, Start};
 use crate::Error;
-use crate::columns::select;
+use crate::columns::look_up;
+use crate::signal::{self, Choice, Signal, key};
+use crate::timeline::Side;
 use deploy::{Cluster, Manifest};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use trace::{Column, Kind};
@@ -10,45 +12,49 @@ use trace::{Column, Kind};
 #[derive(Clone, Copy)]
 pub struct Legend<'a> {
     pub manifest: &'a Manifest,
-    pub former: &'a [Column],
+    pub former: &'a [Signal],
 }
 
 impl<'a> Legend<'a> {
     pub fn column(self, stream: u32) -> &'a Column {
-        let (streams, number) = (&self.manifest.streams, stream as usize);
-        streams.get(number).map_or_else(|| &self.former[number - streams.len()], |it| &it.column)
+        self.sided(stream).1
+    }
+
+    pub(crate) fn sided(self, stream: u32) -> (Side, &'a Column) {
+        let Some((column, _)) = signal::place(self.manifest, stream) else {
+            let former = &self.former[stream as usize - signal::count(self.manifest)];
+            return (former.side, &former.column);
+        };
+        let side = if column.is_input() { Side::Inputs } else { Side::Streams };
+        (side, look_up(self.manifest, column).0)
+    }
+
+    pub(crate) fn signal(self, stream: u32) -> Signal {
+        Signal::new(self.sided(stream))
     }
 }
 
-/// The present model's streams, and then those of each earlier plan, the latest first.
-fn ever(cluster: &Cluster) -> impl Iterator<Item = &Column> {
-    let past = cluster.past.chapters.iter().rev().flat_map(|it| &it.streams).map(|it| &it.column);
-    cluster.manifest.streams.iter().map(|it| &it.column).chain(past)
+/// The present model's signals, and then those of each earlier plan, the latest first.
+pub(crate) fn ever(cluster: &Cluster) -> impl Iterator<Item = (Side, &Column)> {
+    let past = cluster.past.chapters.iter().rev().flat_map(signal::kept);
+    signal::present(&cluster.manifest).chain(past.map(|(side, it)| (side, &it.column)))
 }
 
-/// Whether any of a run's models has had a stream of exactly this name.
-pub fn has_had(cluster: &Cluster, name: &str) -> bool {
-    ever(cluster).any(|it| it.name == name)
-}
-
-/// Whether each stream that these patterns name goes on from a bookmark, so that no first tick is needed.
+/// Whether each stream that these options name goes on from a bookmark, so that no first tick is needed.
 pub fn all_resume(
     cluster: &Cluster,
-    patterns: &[String],
+    options: &Options,
     bookmarks: &BTreeMap<String, Bookmark>,
 ) -> bool {
-    let mut names = cluster.manifest.streams.iter().map(|it| &it.column.name);
-    !bookmarks.is_empty() && names.all(|it| !is_named(patterns, it) || bookmarks.contains_key(it))
-}
-
-fn is_named(patterns: &[String], name: &str) -> bool {
-    patterns.is_empty() || patterns.iter().any(|it| trace::matches(it, name))
+    let all = Vec::from_iter(signal::present(&cluster.manifest).map(key));
+    let mut named = options.choice().pick(&all).0.into_iter();
+    !bookmarks.is_empty() && named.all(|it| bookmarks.contains_key(all[it as usize].1))
 }
 
 /// Every type that each stream has had.
 pub fn kinds(cluster: &Cluster) -> HashMap<&str, Vec<Kind>> {
     let mut all = HashMap::<_, Vec<_>>::new();
-    for Column { name, kind } in ever(cluster) {
+    for (_, Column { name, kind }) in ever(cluster) {
         let known = all.entry(name.as_str()).or_default();
         known.extend((!known.contains(kind)).then(|| kind.clone()));
     }
@@ -57,23 +63,48 @@ pub fn kinds(cluster: &Cluster) -> HashMap<&str, Vec<Kind>> {
 
 /// The numbers of the streams that are named, and the former streams to which any of those refer. A former
 /// stream counts if it has a bookmark, or had not ended before the tick that is asked for.
-pub fn choose(
+pub(crate) fn choose(
     cluster: &Cluster,
-    Options { streams: patterns, from, .. }: &Options,
+    (choice, from): (Choice, Start),
     bookmarks: &BTreeMap<String, Bookmark>,
-) -> Result<(Vec<u32>, Vec<Column>), Error> {
-    let present = cluster.manifest.streams.iter().map(|it| it.column.name.as_str());
-    let mut known = HashSet::<_>::from_iter(present.clone());
-    let kept = cluster.past.chapters.iter().flat_map(|it| &it.streams);
-    let unread = kept.filter(|it| matches!(*from, Start::Tick(tick) if tick <= it.ticks.end));
-    let unread = HashSet::<_>::from_iter(unread.map(|it| &it.column.name));
-    let is_former = |it: &&Column| bookmarks.contains_key(&it.name) || unread.contains(&it.name);
-    let former = ever(cluster).filter(is_former).filter(|it| known.insert(&it.name));
-    let former = Vec::from_iter(former.cloned());
-    let names = Vec::from_iter(present.chain(former.iter().map(|it| it.name.as_str())));
-    let chosen = select("output stream", &names, patterns)?;
-    match bookmarks.iter().find(|it| !known.contains(it.0.as_str()) && is_named(patterns, it.0)) {
+) -> Result<(Vec<u32>, Vec<Signal>), Error> {
+    let mut all = Vec::from_iter(signal::present(&cluster.manifest).map(key));
+    let mut former = Vec::new();
+    if !bookmarks.is_empty() || matches!(from, Start::Tick(_)) {
+        let mut known = HashSet::<_>::from_iter(all.iter().copied());
+        for (side, it) in cluster.past.chapters.iter().rev().flat_map(signal::kept) {
+            let is_unread = matches!(from, Start::Tick(tick) if tick <= it.ticks.end);
+            let name = &it.column.name;
+            if (is_unread || bookmarks.contains_key(name)) && known.insert((side, name)) {
+                all.push((side, name));
+                former.push(Signal::new((side, &it.column)));
+            }
+        }
+    }
+    let (chosen, failure) = choice.pick(&all);
+    failure.map_or(Ok(()), Err)?;
+    let names = std::cell::LazyCell::new(|| HashSet::<_>::from_iter(all.iter().map(|it| it.1)));
+    let is_named = |name| {
+        choice.patterns.is_empty() || choice.patterns.iter().any(|it| trace::matches(it, name))
+    };
+    match bookmarks.iter().find(|it| !names.contains(it.0.as_str()) && is_named(it.0)) {
         Some((name, seen)) => Err(Error::Lost { name: name.clone(), from: seen.next(), to: 0 }),
         None => Ok((chosen, former)),
     }
+}
+
+/// The same for signals that the caller has chosen.
+pub(super) fn number<'s>(
+    manifest: &Manifest,
+    signals: impl Iterator<Item = &'s Signal>,
+) -> (Vec<u32>, Vec<Signal>) {
+    let present: HashMap<_, _> = signal::present(manifest).map(key).zip(0..).collect();
+    let mut former = Vec::new();
+    let numbers = Vec::from_iter(signals.map(|it| {
+        present.get(&it.key()).copied().unwrap_or_else(|| {
+            former.push(it.clone());
+            (signal::count(manifest) + former.len() - 1) as u32
+        })
+    }));
+    (numbers, former)
 }

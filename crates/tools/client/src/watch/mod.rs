@@ -1,4 +1,4 @@
-//! Following streams as they are saved: each in order, with no gap or repeat, across any failure.
+//! Following streams and inputs as they are saved: each in order, with no gap or repeat, across any failure.
 //!
 //! All three recorders of a zone are followed at once and a tick is delivered once two have given it, so one
 //! that is dead, paused, cut off or faulty costs no time. Stalls are timed on the client's own clock, and so
@@ -10,10 +10,11 @@ mod bookmark;
 mod cursors;
 mod earlier;
 mod endings;
+mod event;
 mod followers;
 mod lanes;
-mod legend;
-mod lines;
+pub(crate) mod legend;
+pub(crate) mod lines;
 mod recount;
 mod rereading;
 mod rest;
@@ -22,18 +23,21 @@ mod successor;
 pub use ages::Ages;
 pub use bookmark::Bookmark;
 pub use endings::Endings;
-pub use legend::{Legend, all_resume, has_had};
-pub use lines::{print, print_all};
+pub use event::{Event, Sample};
+pub use legend::{Legend, all_resume};
+pub use lines::{Form, print_all};
+pub(crate) use successor::goes_on;
 
-use crate::Error;
-use crate::columns::{DROPPED, look_up};
+use crate::columns::DROPPED;
+use crate::signal::{self, Choice, Signal};
 use crate::timeline::{Side, Timeline};
+use crate::{Detail, Error};
 use bookmark::Difference;
 use cursors::{Cursors, Gap};
 use deploy::Cluster;
 use followers::Followers;
 use lanes::{Lanes, Turn};
-use recorder::api::{Column, Pedigree, Series, Stop};
+use recorder::api::{Series, Stop};
 use recount::{Claim, Recount};
 use rereading::Rereading;
 use rest::Rest;
@@ -61,8 +65,12 @@ pub enum Start {
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Names or patterns; none means every stream.
+    /// Names or patterns; none means every output. One that names no output names inputs.
     pub streams: Vec<String>,
+    /// Whether those name inputs as well.
+    pub inputs: bool,
+    /// Whether values come with the times at which they were stored.
+    pub times: bool,
     pub from: Start,
     /// The tick after the last one wanted.
     pub to: Option<u64>,
@@ -72,64 +80,22 @@ pub struct Options {
 
 impl Options {
     pub const STALL_AFTER_MS: u64 = deploy::events::STALL_MS;
+
+    fn choice(&self) -> Choice<'_> {
+        Choice { patterns: &self.streams, inputs: self.inputs }
+    }
 }
 
 impl Default for Options {
     fn default() -> Self {
         let stall_after = Duration::from_millis(Self::STALL_AFTER_MS);
-        Self { streams: Vec::new(), from: Start::Oldest, to: None, stall_after }
-    }
-}
-
-/// `stream` is a number in the watch's [`Legend`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// Saved values from tick `first` on, in the `kind` that the stream had at those ticks. The recorder
-    /// that sent them had `behind` more. `pedigree` is that of the ticks before, for a [`Bookmark`].
-    Values {
-        stream: u32,
-        first: u64,
-        values: Vec<u64>,
-        kind: Kind,
-        behind: u64,
-        ages: Ages,
-        pedigree: Option<Pedigree>,
-    },
-    /// `tick` has not come in time.
-    Stalled { stream: u32, tick: u64 },
-    /// `tick` comes next, `after` the value before it.
-    Resumed { stream: u32, tick: u64, after: Duration },
-    /// The stream has no more values; [`crate::describe_stop`] says why.
-    Stopped { stream: u32, stop: Stop },
-    /// The client has seen the ticks from `tick` to `to`, and they are kept. But its bookmark cannot show that
-    /// they are still the same, since earlier ones are gone.
-    Uncompared { stream: u32, tick: u64, to: u64 },
-}
-
-impl Event {
-    /// The same as events of at most so many values.
-    pub fn split(self, most: usize) -> Vec<Self> {
-        match self {
-            Self::Values { stream, first, values, kind, behind, ages, mut pedigree }
-                if values.len() > most =>
-            {
-                let end = first + values.len() as u64;
-                let piece = |(first, values): (u64, &[u64])| {
-                    let (behind, ages) = (behind + end - first - values.len() as u64, ages.clone());
-                    let after = pedigree.map(|it| it.with(first, values));
-                    Self::Values {
-                        stream,
-                        first,
-                        values: values.into(),
-                        kind: kind.clone(),
-                        behind,
-                        ages,
-                        pedigree: std::mem::replace(&mut pedigree, after),
-                    }
-                };
-                (first..).step_by(most).zip(values.chunks(most)).map(piece).collect()
-            }
-            event => vec![event],
+        Self {
+            streams: Vec::new(),
+            inputs: false,
+            times: false,
+            from: Start::Oldest,
+            to: None,
+            stall_after,
         }
     }
 }
@@ -137,11 +103,12 @@ impl Event {
 pub struct Watch<'a> {
     cluster: &'a Cluster,
     /// The watched streams that only earlier models had.
-    former: Vec<trace::Column>,
+    former: Vec<Signal>,
     /// Once the plan has been changed. The cursors then go by its streams.
     successor: Option<Arc<Successor>>,
     cursors: Arc<Mutex<Cursors>>,
     to: Option<u64>,
+    detail: Detail,
     /// Of a run that is live, or has been.
     endings: Option<Endings>,
     /// Until all cursors have reached the recorders' ticks.
@@ -172,36 +139,41 @@ impl<'a> Watch<'a> {
         options: &Options,
         bookmarks: &BTreeMap<String, Bookmark>,
     ) -> Result<Self, Error> {
-        Self::of(cluster, legend::choose(cluster, options, bookmarks)?, options, bookmarks)
-    }
-
-    /// The same for one stream, without the elements or fields that its name has in another model.
-    pub fn resuming_one(
-        cluster: &'a Cluster,
-        options: &Options,
-        name: &str,
-        bookmark: Bookmark,
-    ) -> Result<Self, Error> {
-        let bookmarks = BTreeMap::from([(name.to_owned(), bookmark)]);
-        let (mut streams, former) = legend::choose(cluster, options, &bookmarks)?;
-        let legend = Legend { manifest: &cluster.manifest, former: &former };
-        streams.retain(|&it| legend.column(it).name == name);
-        Self::of(cluster, (streams, former), options, &bookmarks)
-    }
-
-    fn of(
-        cluster: &'a Cluster,
-        (streams, former): (Vec<u32>, Vec<trace::Column>),
-        options: &Options,
-        bookmarks: &BTreeMap<String, Bookmark>,
-    ) -> Result<Self, Error> {
+        let (streams, former) =
+            legend::choose(cluster, (options.choice(), options.from), bookmarks)?;
         let legend = Legend { manifest: &cluster.manifest, former: &former };
         let from = if let Start::Tick(tick) = options.from { Some(tick) } else { None };
         let mut starts = vec![from; streams.len()];
         if let Start::Latest = options.from {
-            let all = streams.iter().map(|&it| legend.column(it).clone()).zip(&mut starts);
-            start_at_latest(cluster, all.filter(|it| !bookmarks.contains_key(&it.0.name)))?;
+            let all = streams.iter().map(|&it| legend.signal(it)).zip(&mut starts);
+            start_at_latest(cluster, all.filter(|it| !bookmarks.contains_key(&it.0.column.name)))?;
         }
+        Self::of(cluster, (streams, former), starts, options, bookmarks)
+    }
+
+    /// For just these signals, each from its own tick or its bookmark, whatever the options name. Also gives their numbers.
+    pub(crate) fn of_signals(
+        cluster: &'a Cluster,
+        signals: &[(Signal, u64)],
+        options: &Options,
+        bookmarks: &BTreeMap<String, Bookmark>,
+    ) -> Result<(Self, Vec<u32>), Error> {
+        let (streams, former) = legend::number(&cluster.manifest, signals.iter().map(|it| &it.0));
+        let starts = signals.iter().map(|it| Some(it.1)).collect();
+        Ok((Self::of(cluster, (streams.clone(), former), starts, options, bookmarks)?, streams))
+    }
+
+    fn of(
+        cluster: &'a Cluster,
+        (streams, former): (Vec<u32>, Vec<Signal>),
+        mut starts: Vec<Option<u64>>,
+        options: &Options,
+        bookmarks: &BTreeMap<String, Bookmark>,
+    ) -> Result<Self, Error> {
+        let legend = Legend { manifest: &cluster.manifest, former: &former };
+        // The marks of substitutes come with the times.
+        let has_inputs = streams.iter().any(|&it| legend.sided(it).0 == Side::Inputs);
+        let detail = if options.times || has_inputs { Detail::All } else { Detail::Pedigrees };
         let (to, mut rereading) = (options.to.unwrap_or(u64::MAX), Rereading::default());
         let kinds = std::cell::LazyCell::new(|| legend::kinds(cluster));
         for (&stream, start) in streams.iter().zip(&mut starts) {
@@ -219,7 +191,8 @@ impl<'a> Watch<'a> {
             cluster,
             successor: None,
             endings: was_live.then(|| Endings::start(cluster, &cursors)).transpose()?,
-            lanes: Lanes::start(cluster, &cursors, &former, Arc::new(|_, _| true))?,
+            lanes: Lanes::start(cluster, &cursors, &former, Arc::new(|_, _| true), detail)?,
+            detail,
             former,
             cursors: Arc::new(Mutex::new(cursors)),
             to: options.to,
@@ -235,11 +208,6 @@ impl<'a> Watch<'a> {
 
     pub fn legend(&self) -> Legend<'_> {
         Legend { manifest: &self.cluster.manifest, former: &self.former }
-    }
-
-    /// Of the streams that it follows.
-    pub fn names(&self) -> Vec<String> {
-        lock(&self.cursors).all().map(|it| self.name(self.first_number(it))).collect()
     }
 
     /// What a stream's bookmark has become by being compared, before the values that follow it. That
@@ -294,7 +262,7 @@ impl<'a> Watch<'a> {
 
     /// The streams that have yet to be compared.
     fn claims(&self) -> Vec<Claim> {
-        let claim = |(stream, seen)| Claim { column: self.legend().column(stream).clone(), seen };
+        let claim = |(stream, seen)| Claim { signal: self.legend().signal(stream), seen };
         self.rereading.open().map(claim).collect()
     }
 
@@ -340,7 +308,8 @@ impl<'a> Watch<'a> {
         let successor = Arc::new(successor);
         let shower = successor.clone();
         let is_shown = Arc::new(move |stream, chapter| shower.shows(stream, chapter));
-        self.lanes = Lanes::start(&successor.cluster, &cursors, &successor.dropped, is_shown)?;
+        self.lanes =
+            Lanes::start(&successor.cluster, &cursors, &successor.dropped, is_shown, self.detail)?;
         self.endings.iter_mut().try_for_each(|it| it.turn_to(&successor.cluster, &cursors))?;
         (self.successor, self.cursors) = (Some(successor), Arc::new(Mutex::new(cursors)));
         if self.lanes.is_none() { self.notice_resumption() } else { Ok(()) }
@@ -356,8 +325,7 @@ impl<'a> Watch<'a> {
         } else {
             let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
             let live = self.followers.as_mut().map(|it| it.receive(cluster, POLL)).transpose()?;
-            let live = live.into_iter().flatten().map(|it| (it.0, it.1, None));
-            events = self.accept(live)?;
+            events = self.accept_present(live.unwrap_or_default())?;
             self.search_for_stalls(lanes.unplaced(), &mut events);
         }
         self.lanes = (!lanes.are_over()).then_some(lanes);
@@ -389,22 +357,21 @@ impl<'a> Watch<'a> {
         };
         lock(&self.cursors).excuse(own.all(), Instant::now());
         let Some(page) = page else { return self.end_lane(lanes, &own) };
-        let events = self.accept(page.into_iter().map(|it| (it.0, Ages::default(), Some(it.1))))?;
+        let events = self.accept(page.into_iter().map(|it| (it.0, it.1, Ages::default(), it.2)))?;
         lanes.go_on(lane, &lock(&self.cursors), Duration::ZERO).map(|()| events)
     }
 
     /// Ends each stream of a lane that the present plan lacks, and follows the others.
     fn end_lane(&mut self, lanes: &Lanes, own: &Cursors) -> Result<Vec<Event>, Error> {
         let cluster = self.cluster();
-        let end = |(stream, tick)| Series {
-            stop: Some(Stop { tick, cause: DROPPED }),
-            ..Series::empty(Column::Output(stream), tick)
+        let end = |(stream, tick)| {
+            let stop = Some(Stop { tick, cause: DROPPED });
+            (stream, Series { stop, ..earlier::nothing_from(tick) }, Ages::default(), Kind::Bool)
         };
         let is_dropped =
-            |&(stream, _): &(u32, u64)| stream as usize >= cluster.manifest.streams.len();
+            |&(stream, _): &(u32, u64)| stream as usize >= signal::count(&cluster.manifest);
         let ends = Vec::from_iter(own.open().filter(is_dropped).map(end));
-        let events =
-            self.accept(ends.into_iter().map(|it| (it, Ages::default(), Some(Kind::Bool))))?;
+        let events = self.accept(ends.into_iter())?;
         self.notice_resumption()?;
         let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
         if self.endings.is_some() && cluster.has_logs() && !self.run_is_over() {
@@ -418,7 +385,12 @@ impl<'a> Watch<'a> {
     fn follow(&mut self, chosen: impl Fn(u32) -> bool) -> Result<(), Error> {
         let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
         let followers = self.followers.take().map_or_else(|| Followers::new(cluster), Ok)?;
-        self.followers.insert(followers).add(cluster, &self.cursors, self.to, chosen);
+        self.followers.insert(followers).add(
+            cluster,
+            &self.cursors,
+            (self.to, self.detail.has_times()),
+            chosen,
+        );
         Ok(())
     }
 
@@ -471,11 +443,11 @@ impl<'a> Watch<'a> {
             }
             (None, rest) => {
                 let endings = self.endings.take_if(|_| cluster.manifest.local);
-                *rest = Some(Rest::start(cluster, &self.cursors, endings)?);
+                *rest = Some(Rest::start(cluster, &self.cursors, endings, self.detail)?);
                 Vec::new()
             }
         };
-        let mut events = self.accept(series.into_iter().map(|it| (it.0, it.1, None)))?;
+        let mut events = self.accept_present(series)?;
         let has_searched = self.search_for_stalls(std::iter::empty(), &mut events);
         Ok((!(has_searched && events.is_empty() && self.is_outdated())).then_some(events))
     }
@@ -496,24 +468,31 @@ impl<'a> Watch<'a> {
         is_due
     }
 
-    /// A series with no type of its own has that of the present model.
+    /// Series of the present plan's recorders.
+    fn accept_present(&mut self, all: Vec<(Series, Ages)>) -> Result<Vec<Event>, Error> {
+        let successor = self.successor.clone();
+        let manifest = &successor.as_ref().map_or(self.cluster, |it| &it.cluster).manifest;
+        self.accept(all.into_iter().map(|(series, ages)| {
+            let kind = crate::columns::look_up(manifest, series.column).0.kind.clone();
+            (signal::number(manifest, series.column), series, ages, kind)
+        }))
+    }
+
     fn accept(
         &mut self,
-        all: impl Iterator<Item = (Series, Ages, Option<Kind>)>,
+        all: impl Iterator<Item = (u32, Series, Ages, Kind)>,
     ) -> Result<Vec<Event>, Error> {
         let (mut cursors, now, mut events) = (lock(&self.cursors), Instant::now(), Vec::new());
-        let manifest = &self.successor.as_ref().map_or(self.cluster, |it| &it.cluster).manifest;
-        for (series, ages, kind) in all {
-            let kind = kind.as_ref().unwrap_or_else(|| &look_up(manifest, series.column).0.kind);
-            if let Some((stream, tick)) = cursors.contradiction(&series) {
+        for (stream, series, ages, kind) in all {
+            if let Some(tick) = cursors.contradiction(stream, &series) {
                 return Err(Error::Remade { name: self.name(self.first_number(stream)), tick });
             }
-            if let Some(Gap { stream, first, .. }) = cursors.gap(&series)
+            if let Some(Gap { stream, first, .. }) = cursors.gap(stream, &series)
                 && self.rereading.excuse(self.first_number(stream), first)
             {
                 cursors.take_up(stream, first);
             }
-            cursors.accept(series, (kind, ages), now, &mut events).map_err(
+            cursors.accept((stream, series), (&kind, ages), now, &mut events).map_err(
                 |Gap { stream, wanted, first }| {
                     let name = self.name(self.first_number(stream));
                     let seen = self.rereading.open().find(|it| it.0 == self.first_number(stream));
@@ -528,11 +507,11 @@ impl<'a> Watch<'a> {
 /// It asks only the zones of these streams.
 fn start_at_latest<'s>(
     cluster: &Cluster,
-    streams: impl Iterator<Item = (trace::Column, &'s mut Option<u64>)>,
+    streams: impl Iterator<Item = (Signal, &'s mut Option<u64>)>,
 ) -> Result<(), Error> {
-    let (columns, starts): (Vec<_>, Vec<_>) = streams.unzip();
-    if !columns.is_empty() {
-        let tracks = Timeline::new(cluster).tracks(Side::Streams, &columns)?;
+    let (signals, starts): (Vec<_>, Vec<_>) = streams.unzip();
+    if !signals.is_empty() {
+        let tracks = Timeline::new(cluster).tracks_of(&signals)?;
         for (start, track) in starts.into_iter().zip(tracks) {
             *start = Some(track.end().saturating_sub(1).max(track.first()));
         }

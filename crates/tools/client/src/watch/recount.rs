@@ -2,10 +2,9 @@
 //!
 //! A zone that is down takes seconds to fail, so the counts are asked for on another thread.
 
-use crate::Error;
-use crate::timeline::{Side, Timeline};
+use crate::timeline::Timeline;
+use crate::{Error, Signal};
 use deploy::Cluster;
-use recorder::api::Column;
 use std::collections::HashMap;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -16,7 +15,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 
 /// A stream, and how many of its ticks the client has seen.
 pub struct Claim {
-    pub column: trace::Column,
+    pub signal: Signal,
     pub seen: u64,
 }
 
@@ -66,10 +65,10 @@ fn count(
     mut counts: Counts,
     is_last: bool,
 ) -> Result<Counts, Error> {
-    let (columns, seen): (Vec<_>, Vec<_>) =
-        claims.into_iter().map(|it| (it.column, it.seen)).unzip();
+    let (signals, seen): (Vec<_>, Vec<_>) =
+        claims.into_iter().map(|it| (it.signal, it.seen)).unzip();
     let mut timeline = Timeline::new(cluster);
-    let tracks = match timeline.tracks(Side::Streams, &columns) {
+    let tracks = match timeline.tracks_of(&signals) {
         Err(_) if !is_last => Vec::new(),
         tracks => tracks?,
     };
@@ -81,7 +80,7 @@ fn count(
         let is_lost = if is_last || !track.goes_on() {
             to < from
         } else if has_risen && is_short(to) && !std::mem::replace(&mut has_asked_all, true) {
-            let column = Column::Output(crate::find_stream(&cluster.manifest, &name)?);
+            let column = track.logged_column().expect("it goes on");
             timeline.archive.count_by_all(column)?.is_some_and(is_short)
         } else {
             false

@@ -164,7 +164,17 @@ mod tests {
     fn values(ticks: Range<u64>, changed: u64) -> Event {
         let (first, kind, ages) = (ticks.start, Kind::INT, Default::default());
         let (values, pedigree) = (history(ticks, changed), pedigree(first, changed));
-        Event::Values { stream: 7, first, values, kind, behind: 0, ages, pedigree }
+        Event::Values {
+            stream: 7,
+            first,
+            values,
+            kind,
+            behind: 0,
+            ages,
+            pedigree,
+            times_ms: vec![],
+            substitutes: vec![],
+        }
     }
 
     fn rereading(bookmark: Bookmark) -> Rereading {
@@ -276,6 +286,8 @@ mod tests {
             rereading.add(7, bookmark, || vec![saved.clone(), watched.clone()]);
             let ages = Default::default();
             let event = Event::Values {
+                times_ms: vec![],
+                substitutes: vec![],
                 stream: 7,
                 first: 5,
                 values,

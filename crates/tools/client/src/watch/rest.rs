@@ -6,7 +6,7 @@
 use super::cursors::Cursors;
 use super::endings::Endings;
 use super::{POLL, lock};
-use crate::{Archive, Detail, Error, rows};
+use crate::{Archive, Detail, Error, rows, signal};
 use deploy::Cluster;
 use recorder::api::{Column, Progress, Series, Span};
 use std::collections::{HashMap, HashSet};
@@ -31,12 +31,14 @@ impl Rest {
         cluster: &Cluster,
         cursors: &Arc<Mutex<Cursors>>,
         endings: Option<Endings>,
+        detail: Detail,
     ) -> Result<Self, Error> {
         let ((asks, asked), (answers, pages)) = (channel(), channel());
         let (cluster, cursors) = (cluster.clone(), cursors.clone());
         thread::Builder::new().name("rest".into()).spawn(move || {
             let archive = Archive::new(&cluster);
-            let mut reader = Reader { cluster: &cluster, cursors, endings, archive, ends: None };
+            let mut reader =
+                Reader { cluster: &cluster, cursors, endings, archive, detail, ends: None };
             asked.into_iter().try_for_each(|()| answers.send(reader.read_page()).ok())
         })?;
         Ok(Self { asks, has_asked: false, pages })
@@ -63,17 +65,24 @@ struct Reader<'a> {
     /// Those of a local run, whose recorders they keep up. None once they have no more use.
     endings: Option<Endings>,
     archive: Archive<'a>,
+    detail: Detail,
     /// Where each stream that still has events to come ends.
     ends: Option<HashMap<Column, Progress>>,
 }
 
 impl Reader<'_> {
+    /// Each column that may still get a value, with its next tick.
+    fn open(&self) -> Vec<(Column, u64)> {
+        let column =
+            |(stream, next)| Some((signal::place(&self.cluster.manifest, stream)?.0, next));
+        lock(&self.cursors).open().filter_map(column).collect()
+    }
+
     /// Where each open stream ends. A run that is cut short may leave values on a disk that become
     /// saved only when its zone is recovered, so a local run's disks have the last word.
     fn final_progress(&mut self) -> Result<Vec<Progress>, Error> {
-        let open: Vec<_> =
-            lock(&self.cursors).open().map(|(stream, _)| Column::Output(stream)).collect();
         let cluster = self.cluster;
+        let open = Vec::from_iter(self.open().into_iter().map(|it| it.0));
         if cluster.manifest.local && !cluster.is_stopped() {
             if let Some(limit) = cluster.settings.tick_limit
                 && let Ok(ends) = self.archive.progress(&open)
@@ -99,6 +108,7 @@ impl Reader<'_> {
 
     /// A page of what is saved but not yet delivered.
     fn read_page(&mut self) -> Page {
+        let open = self.open();
         let ends = match &mut self.ends {
             Some(ends) => ends,
             None => {
@@ -107,8 +117,8 @@ impl Reader<'_> {
             }
         };
         let page = rows::page_ticks(ends.len());
-        let span = |(stream, from): (u32, u64)| {
-            let end = ends.get(&Column::Output(stream))?;
+        let span = |&(column, from): &(Column, u64)| {
+            let end = ends.get(&column)?;
             // If that passes over ticks which were asked for, the cursor refuses the series.
             let from = from.max(end.first);
             Some(Span {
@@ -117,8 +127,8 @@ impl Reader<'_> {
                 to: Some(rows::length(end).min(from.saturating_add(page)).max(from)),
             })
         };
-        let spans: Vec<_> = lock(&self.cursors).open().filter_map(span).collect();
-        let mut all = self.archive.read(&spans, Detail::Pedigrees)?;
+        let spans: Vec<_> = open.iter().filter_map(span).collect();
+        let mut all = self.archive.read(&spans, self.detail)?;
         for series in &mut all {
             let end = ends[&series.column];
             (series.next, series.stop) = (end.next, end.stop);
@@ -127,8 +137,7 @@ impl Reader<'_> {
             }
         }
         if all.is_empty() {
-            let cursors = lock(&self.cursors);
-            let open = HashSet::<_>::from_iter(cursors.open().map(|it| Column::Output(it.0)));
+            let open = HashSet::<_>::from_iter(open.iter().map(|it| it.0));
             self.archive.require_certain(|it| open.contains(&it), u64::MAX)?;
         }
         Ok((!all.is_empty()).then_some(all))

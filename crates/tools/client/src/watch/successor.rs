@@ -8,23 +8,23 @@ use super::cursors::Cursors;
 use super::{Event, Legend};
 use crate::Error;
 use crate::columns::DROPPED;
+use crate::signal::{self, Signal, key};
 use deploy::Cluster;
-use deploy::past::Kept;
 use protocol::entry::StopCause;
 use std::collections::HashMap;
-use trace::{Column, Kind};
+use trace::Kind;
 
 pub struct Successor {
     pub cluster: Cluster,
     /// The watched streams that do not go on. With them, the new manifest is a [`Legend`].
-    pub dropped: Vec<Column>,
+    pub dropped: Vec<Signal>,
     /// The first plan's number for each of the new ones.
     numbers: HashMap<u32, u32>,
     /// By the first plan's number: the first chapter that has a stream's ticks in a type that does not go on.
     retyped: HashMap<u32, usize>,
 }
 
-fn goes_on(first: &Kind, now: &Kind) -> bool {
+pub(crate) fn goes_on(first: &Kind, now: &Kind) -> bool {
     match (first, now) {
         (Kind::Int { .. }, Kind::Int { .. }) => {
             first.fits(now) && now.fits(&Kind::INT) || first == now
@@ -46,33 +46,35 @@ impl Successor {
         let cluster = Cluster::open(&old.dir)?;
         let is_known = |plan| plan == old.manifest.run || old.past.plans().contains(&plan);
         let shared = cluster.past.chapters.iter().take_while(|it| is_known(it.plan));
-        let ends: HashMap<_, _> =
-            shared.flat_map(|it| &it.streams).map(|it| (&it.column.name, it.ticks.end)).collect();
-        let streams = &cluster.manifest.streams;
-        let named: HashMap<_, _> = streams.iter().map(|it| &it.column.name).zip(0..).collect();
+        let ends: HashMap<_, _> = shared
+            .flat_map(signal::kept)
+            .map(|(side, it)| (key((side, &it.column)), it.ticks.end))
+            .collect();
+        let streams = Vec::from_iter(signal::present(&cluster.manifest));
+        let named: HashMap<_, _> = streams.iter().map(|&it| key(it)).zip(0..).collect();
         let mut later = HashMap::<_, Vec<_>>::new();
         for (number, chapter) in cluster.past.chapters.iter().enumerate().skip(first_chapter + 1) {
-            for Kept { column, .. } in chapter.streams.iter().filter(|it| !it.ticks.is_empty()) {
-                later.entry(&column.name).or_default().push((number, &column.kind));
+            for (side, it) in signal::kept(chapter).filter(|it| !it.1.ticks.is_empty()) {
+                later.entry(key((side, &it.column))).or_default().push((number, &it.column.kind));
             }
         }
         let mut retyped = HashMap::new();
         let (mut dropped, mut numbers, mut moves) = (Vec::new(), HashMap::new(), HashMap::new());
         for stream in cursors.all() {
             let number = last.map_or(stream, |last| last.first_number(stream));
-            let column = first.column(number);
-            let (from, to) = (cursors.delivered(stream), *ends.get(&column.name).unwrap_or(&0));
+            let (column, key) = (first.column(number), key(first.sided(number)));
+            let (from, to) = (cursors.delivered(stream), *ends.get(&key).unwrap_or(&0));
             if to < from && cluster.manifest.run != old.manifest.run {
                 return Err(Error::Lost { name: column.name.clone(), from, to });
             }
-            let mut kinds = later.get(&column.name).into_iter().flatten();
+            let mut kinds = later.get(&key).into_iter().flatten();
             let other = kinds.find(|it| !goes_on(&column.kind, it.1));
             retyped.extend(other.map(|it| (number, it.0)));
-            let found = named.get(&column.name).copied().filter(|_| other.is_none());
+            let found = named.get(&key).copied().filter(|_| other.is_none());
             let found =
-                found.filter(|&it: &u32| goes_on(&column.kind, &streams[it as usize].column.kind));
+                found.filter(|&it: &u32| goes_on(&column.kind, &streams[it as usize].1.kind));
             let new = found.unwrap_or_else(|| {
-                dropped.push(column.clone());
+                dropped.push(first.signal(number));
                 (streams.len() + dropped.len() - 1) as u32
             });
             numbers.insert(new, number);

@@ -27,6 +27,7 @@ use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use client::feed::Feed;
 use futures_util::stream;
 use listen::Listen;
 use serde::Serialize;
@@ -43,6 +44,7 @@ pub struct Console {
     wardens: Arc<net::Wardens>,
     listen: Listen,
     site: Arc<Site>,
+    feed: Feed,
 }
 
 type Refusal = (StatusCode, String);
@@ -54,13 +56,15 @@ impl Console {
         listen: Option<IpAddr>,
         ports: &[u16],
     ) -> Result<Self, deploy::Error> {
-        let site = Arc::new(Site::open(dir)?);
+        let feed = Feed::new(dir);
+        let site = Arc::new(Site::open(feed.model_blocking()?)?);
         let (listen, wardens) = (Listen(listen), net::Wardens::of(&site.cluster.network));
         Ok(Self {
             server: listen.on_first(&wardens, &site.cluster.network, ports)?,
             wardens,
             listen,
             site,
+            feed,
         })
     }
 
@@ -73,8 +77,8 @@ impl Console {
         dismissed: impl Future,
     ) -> Result<(), deploy::Error> {
         let mut dismissed = std::pin::pin!(dismissed);
-        let Self { mut server, mut wardens, listen, mut site } = self;
-        let (port, sites) = (server.port(), Arc::new(Sites::new(site.clone())));
+        let Self { mut server, mut wardens, listen, mut site, feed } = self;
+        let (port, sites) = (server.port(), Arc::new(Sites::new(feed, site.clone())));
         site.ending.follow(&site.cluster, &site.client);
         loop {
             announce(&listen.url(&site.cluster.network, port), site.token());
@@ -108,6 +112,7 @@ fn routes(guarded: Guarded) -> Router {
         .route("/v1/events", get(events))
         .route("/v1/values", get(values::follow))
         .route_layer(middleware::from_fn(invite_retry))
+        .route("/v1/signals", get(values::signals))
         .route("/v1/status", get(status))
         .route("/v1/why/{stream}", get(why))
         .route("/v1/map", get(map))
@@ -139,6 +144,7 @@ async fn invite_retry(request: Request, next: Next) -> Response {
 fn refusal(error: client::Error) -> Refusal {
     let status = match &error {
         client::Error::Unknown { .. } => StatusCode::NOT_FOUND,
+        client::Error::OtherRun => StatusCode::CONFLICT,
         client::Error::Denied(_) => StatusCode::FORBIDDEN,
         client::Error::InDoubt { .. } => StatusCode::GATEWAY_TIMEOUT,
         error if error.is_bad_input() => StatusCode::BAD_REQUEST,

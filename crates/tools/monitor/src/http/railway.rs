@@ -127,12 +127,13 @@ impl Railway {
 impl Area {
     async fn open(&self) -> Result<&(Arc<Sites>, Router), String> {
         let open = async || {
-            let dir = self.dir.clone();
-            let site = tokio::task::spawn_blocking(move || Site::open(&dir))
+            let feed = client::feed::Feed::new(&self.dir);
+            let model = feed.model().await?;
+            let site = tokio::task::spawn_blocking(move || Site::open(model))
                 .await
                 .expect("opening does not panic")?;
             site.ending.follow(&site.cluster, &site.client);
-            let sites = Arc::new(Sites::new(site.into()));
+            let sites = Arc::new(Sites::new(feed, site.into()));
             Ok((sites.clone(), super::routes(Guarded { sites, token: None })))
         };
         self.opened.get_or_try_init(open).await.map_err(|error: deploy::Error| error.to_string())

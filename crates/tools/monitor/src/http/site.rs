@@ -6,8 +6,8 @@ use crate::{Survey, Surveyor};
 use axum::extract::FromRequestParts;
 use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
-use deploy::{Cluster, Imprint, PlanInfo};
-use std::path::PathBuf;
+use client::feed::{Feed, Model};
+use deploy::{Cluster, PlanInfo};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Notify, Semaphore};
@@ -19,7 +19,6 @@ const STOPPED_PERIOD: Duration = Duration::from_secs(10);
 /// The age up to which a survey can say which recorder to read from.
 const USABLE: Duration = Duration::from_secs(2);
 /// Each of these holds a thread. They have separate places, so that no reader keeps out a `set`.
-const MAX_FOLLOWERS: usize = 2_048;
 const MAX_SETS: usize = 64;
 const MAX_READERS: usize = 16;
 
@@ -31,31 +30,26 @@ pub struct Site {
     pub cluster: Cluster,
     pub plan_info: Arc<PlanInfo>,
     pub client: net::Client,
-    pub followers: Arc<Semaphore>,
     pub sets: Arc<Semaphore>,
     pub readers: Arc<Semaphore>,
     pub ending: Ending,
-    imprint: Imprint,
+    model: Arc<Model>,
     surveyor: Mutex<Surveyor>,
     survey: std::sync::Mutex<Option<Dated<Arc<Survey>>>>,
     frames: Mutex<(History, Option<Dated<Arc<Frame>>>)>,
 }
 
 impl Site {
-    pub fn open(dir: &std::path::Path) -> Result<Self, deploy::Error> {
-        let imprint = Imprint::of(dir);
-        let cluster = Cluster::open(dir)?;
+    pub fn open(model: Arc<Model>) -> Result<Self, deploy::Error> {
+        let cluster = model.cluster.clone();
         let surveyor = Surveyor::new(&cluster)?;
-        // A follower has its runtimes, and a connection to each recorder and to each one's host.
-        let followers = net::open_files() / 2 / (4 + 6 * cluster.manifest.zones.len());
         Ok(Self {
             plan_info: surveyor.plan_info.clone(),
             client: surveyor.client.clone(),
-            followers: Arc::new(Semaphore::new(followers.clamp(1, MAX_FOLLOWERS))),
             sets: Arc::new(Semaphore::new(MAX_SETS)),
             readers: Arc::new(Semaphore::new(MAX_READERS)),
             ending: Ending::default(),
-            imprint,
+            model,
             surveyor: surveyor.into(),
             survey: Default::default(),
             frames: Mutex::default(),
@@ -135,7 +129,7 @@ impl Site {
 
 /// A directory, and the site that was last found in it.
 pub struct Sites {
-    dir: PathBuf,
+    pub feed: Feed,
     last: Mutex<Arc<Site>>,
     /// The site has a token that the server does not know.
     pub new_token: Notify,
@@ -144,9 +138,8 @@ pub struct Sites {
 }
 
 impl Sites {
-    pub fn new(site: Arc<Site>) -> Self {
-        let (dir, unsent) = (site.cluster.dir.clone(), Default::default());
-        Self { dir, last: site.into(), new_token: Notify::new(), unsent }
+    pub fn new(feed: Feed, site: Arc<Site>) -> Self {
+        Self { feed, last: site.into(), new_token: Notify::new(), unsent: Default::default() }
     }
 
     pub async fn last(&self) -> Arc<Site> {
@@ -162,9 +155,9 @@ impl Sites {
 
     pub async fn current(&self) -> Result<Arc<Site>, deploy::Error> {
         let mut last = self.last.lock().await;
-        if last.imprint != Imprint::of(&self.dir) {
-            let dir = self.dir.clone();
-            let site = tokio::task::spawn_blocking(move || Site::open(&dir));
+        let model = self.feed.model().await?;
+        if !Arc::ptr_eq(&model, &last.model) {
+            let site = tokio::task::spawn_blocking(move || Site::open(model));
             let site = site.await.expect("opening does not panic")?;
             if site.token() != last.token() {
                 self.new_token.notify_one();
