@@ -28,6 +28,7 @@ pub struct Args {
 
 pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
     end_with(parent)?;
+    supervisor::spawn::hear_signals()?;
     rustix::thread::set_name(c"lockstep")?;
     abort_at_any_panic();
     let be = || match kind {
@@ -46,6 +47,8 @@ pub fn run(Args { kind, file, parent, wait }: Args) -> anyhow::Result<()> {
         Kind::Recorder => {
             node::fault::watch_code()?;
             let (config, opening) = load(&file, wait)?;
+            // All of its zone's streams wait for it, and for nothing else that an ordinary priority is left to.
+            wait.then(|| priority::raise(Rank::Service));
             match recorder::run(opening.begin_recorder(config), wait) {
                 Err(error @ recorder::Error::Faulty(_)) => {
                     node::stderr::say(error.to_string(), std::time::Duration::from_millis(50));

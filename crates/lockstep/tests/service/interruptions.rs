@@ -3,10 +3,12 @@
 use crate::change::*;
 use crate::hosts::{CHANGE, Deployment};
 use crate::support::{Background, PATIENCE, await_hold, eventually, signal};
+use client::timeline::{Side, Timeline};
 use deploy::api::Action;
 use deploy::change::{Ballot, Step};
 use rustix::process::Signal;
 use std::fs;
+use std::process::Command;
 
 /// The processes that a host has started ahead, with their command lines.
 fn waiting(host: &Background) -> Vec<(u32, String)> {
@@ -207,6 +209,53 @@ fn a_host_that_cannot_write_at_the_switch_follows_once_it_can() {
     it.await_health();
 }
 
+/// A pipe in the place of each host's record keeps every supervisor from noting its start under the new plan.
+#[test]
+fn the_new_plan_saves_ticks_before_its_supervisors_start_and_keeps_them_through_a_crash() {
+    let mut it = Deployment::new(3, true);
+    let change = it.spawn(CHANGE);
+    pause_in_hold(&it, &change, 1);
+    let records = [1, 2, 3].map(|host| it.path(&format!("data-h{host}/disk.json")));
+    for record in &records {
+        fs::rename(record, record.with_extension("aside")).unwrap();
+        assert!(Command::new("mkfifo").arg(record).status().unwrap().success());
+    }
+    signal(change.pid(), Signal::CONT);
+    // Commands would ask the supervisors first.
+    let cluster = eventually("the change is made", || {
+        deploy::Cluster::read(&it.path("bundles/client")).ok().filter(|it| it.edition().0 > 0)
+    });
+    let ticks = cluster.past.first_tick_of("step")..cluster.past.first_tick_of("step") + 50;
+    let read_inputs = || {
+        let mut timeline = Timeline::new(&cluster);
+        let tracks = timeline.present(Side::Inputs).ok()?;
+        tracks.iter().all(|it| it.end() >= ticks.end).then_some(())?;
+        let all = timeline.read(&tracks, ticks.clone(), client::Detail::None).ok()?;
+        Some(Vec::from_iter(all.into_iter().flatten().map(|it| it.values)))
+    };
+    let inputs = eventually("the new plan saves ticks", read_inputs);
+    drop(change);
+    (1..=3).for_each(|host| it.kill(host));
+    for record in records.iter().filter(|it| !it.is_file()) {
+        fs::rename(record.with_extension("aside"), record).unwrap();
+    }
+    (1..=3).for_each(|host| it.start(host));
+    assert!(assert_goes_on(&it).is_some());
+    assert_eq!(eventually("they are read again", read_inputs), inputs);
+}
+
+#[test]
+fn a_run_whose_parent_has_blocked_the_signal_of_a_hold_can_be_changed() {
+    let site = site_with_new_model();
+    let (usual, mut command) =
+        (site.command(&format!("run {OLD} --random-inputs --dir run")), Command::new("env"));
+    command.current_dir(site.path(".")).arg("--block-signal=WINCH");
+    command.arg(usual.get_program()).args(usual.get_args());
+    let _run = Background::spawn(command);
+    crate::await_more(&site, "run", "sum", 25);
+    site.ok(&format!("change --dir run {NEW} --yes"));
+}
+
 #[test]
 fn a_change_that_has_read_the_last_starts_options_says_so() {
     let (site, run) = (crate::support::Sandbox::new(), "m.lus --controllers 1");
@@ -214,7 +263,7 @@ fn a_change_that_has_read_the_last_starts_options_says_so() {
     site.write("m.lus", &model("x"));
     site.ok(&format!("run {run} --dir run --ticks 5"));
     let fifo = site.path("new.lus");
-    assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+    assert!(Command::new("mkfifo").arg(&fifo).status().unwrap().success());
     let starting = deploy::DirLock::take(&site.path("run")).unwrap();
     let change = site.spawn("change --dir run new.lus --controllers 1 --yes");
     // It opens its model once it has read the run's files.

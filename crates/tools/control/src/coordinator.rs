@@ -24,7 +24,7 @@ pub const EVENTUALLY: Duration = Duration::from_secs(24 * 60 * 60);
 pub const MEANWHILE: Duration = Duration::from_secs(12);
 const POLL: Duration = Duration::from_millis(200);
 const REMINDER: Duration = Duration::from_secs(3);
-/// While the streams stand still, a third recorder gets this much longer than the other two.
+/// While the streams stand still, the first decider's host gets this much longer than the volumes' keepers.
 const STRAGGLERS: Duration = Duration::from_millis(20);
 
 /// The hosts' parts in the plan that runs and in the plan that is to take over.
@@ -377,7 +377,9 @@ impl Coordinator {
         if let (Phase::Keep(count), false) = (&self.phase, is_repeat) {
             let has_two = |seats: &[bool]| seats.iter().filter(|&&it| it).count() >= 2;
             if self.succeeded[..*count].chunks(SEATS).all(has_two) || without!(TwoKeepers) {
-                self.phase_ends = Some(self.now + STRAGGLERS);
+                let has_decider = self.succeeded.get(*count) == Some(&true);
+                self.phase_ends =
+                    Some(self.now + if has_decider { Duration::ZERO } else { STRAGGLERS });
             }
         }
     }

@@ -11,7 +11,7 @@ use axum::{Json, Router, http::StatusCode};
 use control::RequestId;
 use control::host::{Chore, Event, Job, JobFailure, PlanStatus, Stores};
 use deploy::change::{self, Arrival, Files, LEASE, MAX_STEP_BYTES, Refusal, Step, Succession};
-use deploy::{HostBundle, api};
+use deploy::{HostBundle, Role, api, handover};
 use net::files::pin;
 use quorum::Setback;
 use std::net::{TcpListener, UdpSocket};
@@ -241,14 +241,22 @@ impl Host {
     fn prime(&self, arrival: Arrival) -> Result<()> {
         let mut staged = lock(&self.driver.staging.bundle);
         let bundle = staged.as_mut().expect("only a staged plan is primed");
-        let ports = self.processes().prestart.ports().context("its nodes have ended")?;
+        ensure!(self.processes().prestart.ports().is_some(), "its nodes have ended");
         let next = bundle.data.join(deploy::names::NEXT);
         let dirs = [next.join(deploy::names::CLIENT), next];
         *lock(&self.driver.staging.replaced) = dirs.iter().flat_map(|it| pin(it)).collect();
+        self.complete(bundle, arrival)
+    }
+
+    /// Writes all that the staged plan lacks, and tells any nodes that wait where they begin.
+    fn complete(&self, bundle: &mut HostBundle, arrival: Arrival) -> Result<()> {
         bundle.complete(arrival)?;
-        node_files::open(&ports, bundle)?;
-        // No other nodes are staged during this job, so any that still wait have those files.
-        self.processes().prestart.note_opening();
+        let ports = self.processes().prestart.ports();
+        // The plan's start tries again, or makes new files.
+        if ports.is_some_and(|ports| node_files::open(&ports, bundle).is_ok()) {
+            // No other nodes are staged during this job, so any that still wait have those files.
+            self.processes().prestart.note_opening();
+        }
         Ok(())
     }
 
@@ -260,28 +268,54 @@ impl Host {
         }
         *lock(&self.driver.staging.room) = None;
         if !is_primed {
-            bundle.complete(arrival)?;
+            self.complete(bundle, arrival)?;
         } else {
             // Only a plan that was staged ahead has had room set aside for its start.
             lock(&self.driver.staging.replaced).extend(pin(&bundle.data));
         }
+        // The old plan's nodes end here, so the host cannot try again.
+        self.replace_nodes(bundle)
+            .context("cannot switch to the new plan")
+            .inspect_err(|error| self.driver.end(Err(anyhow::anyhow!("{error:#}"))))
+    }
+
+    /// Each of the next plan's nodes goes on as early as is safe:
+    ///
+    /// | Nodes | Wait for |
+    /// |---|---|
+    /// | controllers and standbys | the drivers, which they would otherwise take for failed |
+    /// | media and feeders | the end of the old nodes, which have their sockets |
+    /// | recorders | that too, and the durable step, without which a crash would leave the old plan with the new stores |
+    fn replace_nodes(&self, bundle: &HostBundle) -> Result<()> {
         let ports = self.memory().take();
         let mut processes = self.processes();
         let controllers = processes.retire();
-        processes.prestart.retire(controllers, ports);
-        let catalogue = processes.prestart.catalogue().ok().flatten().map(Vec::from);
+        let prestart = &mut processes.prestart;
+        prestart.retire(controllers, ports);
+        // A run on one machine may have to move to other sockets, and then starts its nodes afresh.
+        let stays = !bundle.is_local() || bundle.share.ports <= self.bundle.share.ports;
+        let catalogue = prestart.catalogue().ok().flatten().map(Vec::from).filter(|_| stays);
+        let is_marked = prestart.ports().is_some_and(|it| self.faults.mark(&it).is_ok());
+        let gates = catalogue.as_ref().filter(|_| is_marked).and_then(|_| prestart.take_gates());
         drop(processes);
-        // If the drivers cannot be told now, the plan's start tries again.
-        let publish = || catalogue.and_then(|it| bundle.publish_field(&it).ok());
-        let (joining, switched) = std::thread::scope(|scope| {
-            let (joining, switched) =
-                (scope.spawn(publish), deploy::handover::switch(&bundle.data));
-            (joining.join().expect("a panic ends the process"), switched)
-        });
-        self.processes().prestart.note_joining(joining);
-        // The old plan's nodes have ended, so the host cannot try again.
-        switched
-            .context("cannot switch to the new plan")
-            .inspect_err(|error| self.driver.end(Err(anyhow::anyhow!("{error:#}"))))
+        let Some((gates, catalogue)) = gates.zip(catalogue) else {
+            return Ok(handover::switch(&bundle.data)?);
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                // If the drivers cannot be told now, the plan's start tries again.
+                let has_drivers = bundle.open_field(&catalogue).is_ok();
+                gates.open(Role::fires);
+                has_drivers.then(|| self.processes().prestart.note_drivers());
+            });
+            let sockets = scope.spawn(|| {
+                self.processes().end_all();
+                gates.open(|role| matches!(role, Role::Medium | Role::Feeder));
+            });
+            handover::commit(&bundle.data)?;
+            sockets.join().expect("a panic ends the process");
+            gates.open(|role| role == Role::Recorder);
+            Ok(handover::complete(&bundle.data)?)
+        })
     }
 }

@@ -43,7 +43,7 @@ mod worker;
 use control::host::Origin;
 use deploy::events::Fact;
 use deploy::share::Member;
-use deploy::{At, HostBundle, Role, api};
+use deploy::{HostBundle, Role, api};
 use driver::Driver;
 use events::EventLog;
 use instruments::Instruments;
@@ -255,6 +255,8 @@ impl Host {
     fn halt(&self) {
         self.observe();
         self.processes().halt();
+        // A switch may just have let the next plan's nodes go.
+        self.processes().prestart.replace(Prestart::default());
         self.close_logbook();
     }
 
@@ -273,10 +275,7 @@ impl Host {
         let (path, text) = (node_files.memory.path(), node_files.catalogue.text()?);
         let (opened, joined) = rayon::join(
             || if node_files.is_open { Ok(()) } else { node_files::open(path, bundle) },
-            || match &node_files.joining {
-                Some(joining) => joining.wait().at(&bundle.data),
-                None => bundle.open_field(text),
-            },
+            || if node_files.has_drivers { Ok(()) } else { bundle.open_field(text) },
         );
         opened?;
         if let Err(cause) = joined {

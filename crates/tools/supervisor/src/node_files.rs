@@ -8,7 +8,6 @@ use super::memory::{self, Memory};
 use anyhow::{Context, Result};
 use deploy::faults::Fault;
 use deploy::{Config, HostBundle, stored};
-use field::catalogue::Joining;
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
@@ -21,8 +20,8 @@ pub struct NodeFiles {
     pub catalogue: Catalogue,
     /// Whether the nodes have been told where they begin.
     pub is_open: bool,
-    /// If the drivers have been given the catalogue already.
-    pub joining: Option<Joining>,
+    /// Whether the drivers have been given the catalogue.
+    pub has_drivers: bool,
 }
 
 /// The text of the drivers' catalogue, in two copies that were made apart.
@@ -84,7 +83,7 @@ impl NodeFiles {
             })?;
         ensure_sound(bundle.is_intact())?;
         memory.take_inventory()?;
-        Ok(Self { catalogue, memory, instruments, is_open: false, joining: None })
+        Ok(Self { catalogue, memory, instruments, is_open: false, has_drivers: false })
     }
 }
 

@@ -1,13 +1,7 @@
 //! Keeps the starting and ending of hundreds of processes out of the gap at a change.
 //!
-//! The next plan's nodes are started while the old plan still runs. They load their files, and wait for a
-//! byte in a pipe, their *gate*. Each role has a gate, which opens as early as is safe:
-//!
-//! | Nodes | Go on |
-//! |---|---|
-//! | controllers | as the old plan's nodes stop, if they have been primed. So they have asked for their logs before any recorder listens. |
-//! | media and standbys | once the old media have ended, and the host has noted its start. |
-//! | recorders and feeders | once the drivers have joined the new ports. No controller latches anything before that. |
+//! The next plan's nodes are started while the old plan still runs. They load their files, and wait at their
+//! [`Gates`]. The switch opens those, so no stream waits for the next plan's supervisor.
 //!
 //! The old plan's controllers are only suspended at the switch, and end one by one a while after.
 
@@ -15,7 +9,6 @@ use super::memory::Memory;
 use super::node_files::NodeFiles;
 use crate::spawn;
 use deploy::{HostBundle, Role};
-use field::catalogue::Joining;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::collections::HashMap;
 use std::io::{self, PipeReader, PipeWriter, Write};
@@ -33,13 +26,25 @@ const RETIREMENT: Duration = Duration::from_secs(1);
 /// Between the ends of two old controllers. Ending hundreds at once would make the new controllers late.
 const BETWEEN_ENDS: Duration = Duration::from_millis(10);
 
+/// A pipe for each role, whose nodes wait until it has a byte. They must have been told where they begin by then.
+#[derive(Default)]
+pub struct Gates(Vec<(Role, PipeReader, PipeWriter)>);
+
+impl Gates {
+    pub fn open(&self, chosen: impl Fn(Role) -> bool) {
+        for (.., writer) in self.0.iter().filter(|it| chosen(it.0)) {
+            (&*writer).write_all(&[1]).expect("the pipe has room, and a reader");
+        }
+    }
+}
+
 /// Dropping it ends the processes that it still has. Like all children, they must be started on the
 /// main thread, and their ids hold only until they are reaped.
 #[derive(Default)]
 pub struct Prestart {
     /// The next plan's.
     node_files: Option<NodeFiles>,
-    gates: Vec<(Role, PipeReader, PipeWriter)>,
+    gates: Gates,
     unstarted: Vec<(Role, String)>,
     between_starts: Duration,
     next_start: Option<Instant>,
@@ -57,9 +62,9 @@ impl Prestart {
         let nodes = bundle.share.members.iter().map(|member| &member.node);
         let mut prestart = Self::default();
         prestart.node_files = Some(NodeFiles::new(bundle)?);
-        for role in [Role::Recorder, Role::Medium, Role::Controller, Role::Feeder, Role::Standby] {
+        for role in Role::ALL {
             let (reader, writer) = io::pipe()?;
-            prestart.gates.push((role, reader, writer));
+            prestart.gates.0.push((role, reader, writer));
         }
         prestart.unstarted = nodes.map(|node| (node.role, node.name.clone())).collect();
         let count = prestart.unstarted.len().max(1) as u32;
@@ -83,7 +88,7 @@ impl Prestart {
         if self.next_start.take_if(|it| *it <= Instant::now()).is_some()
             && let Some((node_files, (role, name))) =
                 self.node_files.as_ref().zip(self.unstarted.pop())
-            && let Some((_, gate, _)) = self.gates.iter().find(|it| it.0 == role)
+            && let Some((_, gate, _)) = self.gates.0.iter().find(|it| it.0 == role)
         {
             self.next_start = Some(Instant::now() + self.between_starts);
             let started = spawn::node(role, &node_files.memory.node_file(&name), Some(gate));
@@ -117,8 +122,6 @@ impl Prestart {
 
     pub fn retire(&mut self, controllers: Vec<Pid>, ports: Option<Memory>) {
         controllers.iter().for_each(|&pid| _ = kill_process(pid, Signal::STOP));
-        let is_open = self.node_files.as_ref().is_some_and(|it| it.is_open);
-        self.let_go(|role| is_open && role == Role::Controller);
         self.retired.extend(controllers);
         self.retired.append(&mut self.current);
         let mut remains = self.retirement.take().map_or_else(Vec::new, |it| it.1);
@@ -150,23 +153,28 @@ impl Prestart {
         self.node_files.iter_mut().for_each(|it| it.is_open = true);
     }
 
-    pub fn note_joining(&mut self, joining: Option<Joining>) {
-        if let Some(node_files) = &mut self.node_files {
-            node_files.joining = joining;
+    /// For a switch: the gates of the nodes that wait, unless those lack any of their files.
+    pub fn take_gates(&mut self) -> Option<Gates> {
+        self.check_files();
+        self.node_files.as_ref()?.is_open.then(|| take(&mut self.gates))
+    }
+
+    fn check_files(&mut self) {
+        if self.node_files.as_mut().is_none_or(|it| it.memory.has_lost_a_file()) {
+            self.replace(Self::default());
         }
     }
 
-    /// For the start of the plan, once the host has noted that.
+    /// The drivers have been given those files' catalogue.
+    pub fn note_drivers(&mut self) {
+        self.node_files.iter_mut().for_each(|it| it.has_drivers = true);
+    }
+
+    /// For the start of the plan.
     pub fn take_node_files(&mut self) -> Option<NodeFiles> {
         self.unstarted.clear();
-        let node_files = self.node_files.take_if(|it| !it.memory.has_lost_a_file());
-        match &node_files {
-            Some(files) => {
-                self.let_go(|role| files.is_open && matches!(role, Role::Medium | Role::Standby))
-            }
-            None => self.replace(Self::default()),
-        }
-        node_files
+        self.check_files();
+        self.node_files.take()
     }
 
     pub fn waits(&self, name: &str) -> bool {
@@ -177,11 +185,9 @@ impl Prestart {
         self.waiting.remove(name)
     }
 
-    /// Opens the gates of the chosen roles, whose nodes must have been told where they begin.
-    pub fn let_go(&mut self, chosen: impl Fn(Role) -> bool) {
-        for (_, _reader, mut writer) in self.gates.extract_if(.., |it| chosen(it.0)) {
-            writer.write_all(&[1]).expect("the pipe is empty, and has a reader");
-        }
+    /// Opens the gates, unless the switch has.
+    pub fn let_go(&mut self) {
+        take(&mut self.gates).open(|_| true);
     }
 }
 

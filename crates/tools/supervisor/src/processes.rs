@@ -143,7 +143,7 @@ impl Processes {
                 self.by_pid.insert(pid, index);
             }
         }
-        self.prestart.let_go(|_| true);
+        self.prestart.let_go();
         // Those that are running may not have seen the host's marks.
         self.signal_controllers(node::hold::LOOK);
     }

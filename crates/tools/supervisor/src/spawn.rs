@@ -35,6 +35,11 @@ pub fn end_with(parent: Option<i32>) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Whatever has started the supervisor may have blocked some, as `perf` does. No hold would then reach a controller.
+pub fn hear_signals() -> nix::Result<()> {
+    nix::sys::signal::SigSet::all().thread_unblock()
+}
+
 /// With a `gate`, the node waits until that has a byte in it. The caller reaps the child.
 pub(crate) fn node(role: Role, file: &Path, gate: Option<&io::PipeReader>) -> io::Result<Pid> {
     let kind = match role {

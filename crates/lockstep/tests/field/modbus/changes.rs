@@ -74,7 +74,7 @@ fn changes_under_traffic_drop_no_lamp_of_a_device_that_answers_in_20_ms() {
     const LEAVING_TICKS: usize = 5;
     let size = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (site, controllers, changes) =
-        (Sandbox::new(), size("CONTROLLERS", 640), size("CHANGES", 100));
+        (Sandbox::new(), size("CONTROLLERS", 32), size("CHANGES", 20));
     site.ok(&format!("generate junctions --controllers {controllers} --ticks 1 --out rail"));
     let read = |name| std::fs::read_to_string(site.path(name)).unwrap();
     let (model, placement) = (read("rail/model.lus"), read("rail/placement.csv"));

@@ -16,7 +16,8 @@ use volumes::Name;
 
 /// How long another client may keep a stopped zone's disks.
 const DISK_PATIENCE: Duration = Duration::from_secs(120);
-const RETRY: Duration = Duration::from_millis(25);
+/// The pause between two tries doubles from the first of these to the second. A recorder that is behind seldom is for long.
+const RETRY: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(25)];
 /// Time limits double at each time-out, up to this many times their length.
 const MOST_SLOWNESS: u32 = 16;
 
@@ -137,7 +138,7 @@ impl<'a> Zone<'a> {
         mut running: impl FnMut(&mut Recorders) -> Result<T, String>,
         stopped: impl Fn(&Stopped) -> Result<Result<T, String>, recorder::Error>,
     ) -> Result<T, Error> {
-        let (zone, started) = (self.number, Instant::now());
+        let (zone, started, mut pause) = (self.number, Instant::now(), RETRY[0]);
         loop {
             if self.cluster.is_stopped() {
                 let disks = match &mut self.disks {
@@ -172,7 +173,8 @@ impl<'a> Zone<'a> {
                     Err(cause) => return Err(Error::Unavailable { zone, cause }),
                 }
             }
-            thread::sleep(RETRY);
+            thread::sleep(pause);
+            pause = RETRY[1].min(2 * pause);
         }
     }
 }

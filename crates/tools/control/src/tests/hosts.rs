@@ -195,7 +195,24 @@ impl World {
         let (may_fail, seed, now) = (*is_full && !needs_no_room, self.random.random(), self.now);
         trace!(self, "h{number} starts plan {}: {origin:?}, ahead: {is_ahead}", profile.plan);
         let machine = self.machine_mut(number);
-        (machine.process, machine.boots) = (None, machine.boots + 1);
+        let (host, recorder, waiting, opening, hold, released, timer, callers) = Default::default();
+        let process = Process {
+            host,
+            profile: profile.clone(),
+            recorder,
+            waiting,
+            opening,
+            hold,
+            released,
+            timer,
+            callers,
+        };
+        (machine.process, machine.boots) = (Some(process), machine.boots + 1);
+        // The switch has let the nodes go, so they may save ticks before the host has noted its start.
+        if is_ahead {
+            self.start_recorder(number, true);
+            self.commit();
+        }
         match self
             .with_files(&profile, |files| Host::start((*profile).clone(), origin, seed, now, files))
         {
@@ -206,23 +223,7 @@ impl World {
             }
             Some(Err(end)) => self.end(number, end),
             Some(Ok(host)) => {
-                let (recorder, waiting, opening, hold, released, timer, callers) =
-                    Default::default();
-                let process = Process {
-                    host: Some(host),
-                    profile,
-                    recorder,
-                    waiting,
-                    opening,
-                    hold,
-                    released,
-                    timer,
-                    callers,
-                };
-                self.machine_mut(number).process = Some(process);
-                if is_ahead {
-                    self.start_recorder(number, true);
-                }
+                self.process(number).host = Some(host);
                 self.step(number, Event::Timer);
             }
         }

@@ -176,7 +176,7 @@ impl World {
     }
 
     /// A controller that is not held goes on, whatever the others do.
-    fn commit(&mut self) {
+    pub fn commit(&mut self) {
         let (plan, saved) = (self.latest_plan().id, self.history.saved);
         let runs =
             |it: &u32| self.machine(*it).process.as_ref().is_some_and(|it| it.profile.plan == plan);

@@ -38,10 +38,14 @@ pub fn begin(dir: &Path) -> Result<PathBuf, Error> {
 
 /// Makes the plan in `next/` the plan of `dir`.
 pub fn switch(dir: &Path) -> Result<(), Error> {
-    let (next, taken) = (dir.join(names::NEXT), dir.join(names::TAKEN));
-    inventory::tie(&next)?;
-    fs::rename(&next, &taken).at(&next)?;
-    complete(dir)
+    inventory::tie(&dir.join(names::NEXT))?;
+    commit(dir).and_then(|()| complete(dir))
+}
+
+/// The durable step alone, for a plan whose files are [tied](inventory::tie).
+pub fn commit(dir: &Path) -> Result<(), Error> {
+    let next = dir.join(names::NEXT);
+    fs::rename(&next, dir.join(names::TAKEN)).and_then(|()| net::files::sync(dir)).at(&next)
 }
 
 /// Deletes `next/`.

@@ -395,13 +395,11 @@ impl HostBundle {
         self.publish_field(json)?.wait().at(&self.data)
     }
 
-    /// The same, without waiting for them.
-    pub fn publish_field(&self, json: &[u8]) -> Result<catalogue::Joining, Error> {
+    fn publish_field(&self, json: &[u8]) -> Result<catalogue::Joining, Error> {
         let path = self.data.join(catalogue::FILE);
         let text = catalogue::text(&self.data, json).at(&self.data)?;
         let write = |error| link_from_memory(&path, json, &text).map_err(|_| error);
-        catalogue::publish(&path, || net::files::write_private(&path, &text).or_else(write))
-            .at(&path)
+        catalogue::publish(&path, || replace_at_once(&path, &text).or_else(write)).at(&path)
     }
 
     /// Tells this machine's drivers that it runs no controller, and never will. They would take its end for a stop, and go on
@@ -429,6 +427,13 @@ impl HostBundle {
     pub fn mend_field(&self, json: &[u8]) -> Result<(), Error> {
         if catalogue::is_lost(&self.data, json) { self.open_field(json) } else { Ok(()) }
     }
+}
+
+/// The new controllers wait for the drivers to read it, so the sync comes last. It has a checksum, and each start replaces it.
+fn replace_at_once(path: &Path, text: &[u8]) -> std::io::Result<()> {
+    let mut draft = tempfile::NamedTempFile::new_in(path.parent().expect("it is in `data`"))?;
+    std::io::Write::write_all(&mut draft, text)?;
+    draft.persist(path)?.sync_all()
 }
 
 /// For a full disk: keeps the `text` of a catalogue beside its ports, and puts a symbolic link at `path`, which takes no block.
