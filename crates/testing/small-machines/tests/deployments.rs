@@ -287,6 +287,34 @@ fn the_deployment_file_of_a_small_country_is_accepted() {
     }
 }
 
+/// The field is 19 ms from every data centre. A proof that came by way of its host would add 38 ms and two periods.
+#[test]
+fn a_far_sensors_proof_is_made_beside_its_interlocking_with_any_centre_cut_off() {
+    let railway = Railway::new(Kind::Country, 21, 1).unwrap();
+    let hosts = "network_ms = 19
+        delay = [{ between = ['a', 'b'], ms = 2 }, { between = ['a', 'c'], ms = 3 }, { between = ['b', 'c'], ms = 3 }]
+        host = [
+            { name = 'a', cores = 8, controllers = ['ixl00..ixl02'], standby = 'b' },
+            { name = 'b', cores = 8, controllers = [] },
+            { name = 'c', cores = 8, controllers = [] },
+            { name = 'far-0', cores = 1, standby = 'far-1', recorders = false },
+            { name = 'far-1', cores = 1, standby = 'far-0', recorders = false },
+        ]";
+    let (mut site, mut field) = lit(&railway, hosts, Options::default(), Hardware::QUIET);
+    let periods = [0, 1, 2].map(|it| table(&site).hop(3, it).unwrap().period_ms);
+    assert_eq!(periods, [10.0; 3], "no recorder is the furthest");
+    for centre in [None, Some(2), Some(0)] {
+        site.cut_off(centre);
+        field.run(&mut site, 3 * SECOND).unwrap();
+        let span = field.run(&mut site, 2 * SECOND).unwrap();
+        let figures = Figures::new(&field, &span);
+        assert!(figures.hertz >= 48.5 && figures.age_ms(50) <= 275, "{centre:?}: {figures}");
+        site.cut_off(None);
+        field.run(&mut site, 2 * SECOND).unwrap();
+    }
+    assert_right(&site);
+}
+
 #[test]
 #[ignore = "expected to fail: journal/bugs/d14-small-hosts.md"]
 fn an_all_to_all_railway_keeps_four_fifths_of_the_rate_on_small_hosts() {

@@ -55,6 +55,17 @@ pub struct Peer {
     pub routes: Option<[Vec<u32>; 2]>,
     /// Writers here and readers there, in order, whose cells wait for no period.
     pub prompt: Vec<(NodeId, NodeId)>,
+    pub copies: Copies,
+}
+
+/// Receipts that go straight from a recorder's medium to that of a far writer's readers, which then makes the proofs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Copies {
+    /// The writer of each that goes to the peer, and of each that comes from it. Both ends have them in one order.
+    pub outgoing: Vec<NodeId>,
+    pub incoming: Vec<NodeId>,
+    /// The writers here, in order, whose proofs the peer makes itself.
+    pub unannounced: Vec<NodeId>,
 }
 
 impl Peer {
@@ -68,6 +79,7 @@ impl Peer {
             next_hop: Some(next_hop),
             routes: None,
             prompt: Vec::new(),
+            copies: Copies::default(),
         }
     }
 }

@@ -349,8 +349,8 @@ impl Link {
             while let Some(slot) = self.outbox.front() {
                 let Some(carried) = self.pack(slot, context) else { break };
                 self.outbox.pop(carried.then_some(self.number));
-                let is_cell = (slot as usize) < self.outgoing.len();
-                self.repeats.extend((carried && repeats && is_cell).then_some(slot));
+                let is_lone = self.outgoing.get(slot as usize).is_some_and(|it| !it.is_of_log());
+                self.repeats.extend((carried && repeats && is_lone).then_some(slot));
             }
             let is_drained = self.outbox.front().is_none();
             if is_drained {

@@ -38,7 +38,7 @@ mod strain;
 mod voucher;
 mod window;
 
-pub use config::{Attached, Config, NextHop, Peer, Station};
+pub use config::{Attached, Config, Copies, NextHop, Peer, Station};
 pub use ear::Ear;
 pub use frame::{MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 pub use gauge::Quality;

@@ -37,6 +37,13 @@ pub struct Hop {
     pub period_ms: f64,
 }
 
+impl Hop {
+    /// Whether it leads to a furthest recorder, and has nothing that anybody waits for.
+    pub fn is_to_third_recorder(&self) -> bool {
+        self.urgent_flows == 0 && self.lanes.iter().any(|it| it.prompt_writes > 0.5)
+    }
+}
+
 #[derive(Clone)]
 pub struct Hops<'a> {
     pub host_of: &'a [u32],

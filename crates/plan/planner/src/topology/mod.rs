@@ -22,6 +22,8 @@ pub const SEATS: usize = 3;
 const SEGMENT_SIZE: usize = 220;
 /// The share of a host's datagrams that the logs of its recorder may take.
 const ZONE_SHARE: f64 = 0.6;
+/// The share of that which a hub is taken to fill. All wait for its host, where two recorders can stand in for a third.
+const HUB_SHARE: f64 = 1.0;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -52,8 +54,8 @@ struct Allotment {
     standby: Standby,
     /// Sent and received in a tick, by its recorder.
     datagrams: f64,
-    /// Whether it has a hub, or is named as the standby of a host that has one.
-    has_hub: bool,
+    /// The share of those that a hub is taken to fill, its own or that of a host which names it as its standby.
+    hub_share: f64,
 }
 
 fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
@@ -64,14 +66,15 @@ fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
         domain: host.domain,
         standby: host.standby,
         datagrams: ZONE_SHARE * host.datagram_budget() / trace::TICK_HZ,
-        has_hub: false,
+        hub_share: 0.0,
     }));
     for (&host, controller) in hosts.of_controller.iter().zip(0..) {
         allotments[host as usize].controllers.push(controller);
         if neighbours.is_hub(controller) {
-            allotments[host as usize].has_hub = true;
+            allotments[host as usize].hub_share = HUB_SHARE;
             if let Standby::On(other) = hosts.hosts[host as usize].standby {
-                allotments[other as usize].has_hub = true;
+                let share = &mut allotments[other as usize].hub_share;
+                *share = share.max(HUB_SHARE / 2.0);
             }
         }
     }
@@ -79,7 +82,18 @@ fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
 }
 
 impl Topology {
+    /// For controllers whose logs are all small.
     pub fn new(neighbours: &Adjacency, all: &Hosts, conditions: &Conditions) -> Self {
+        Self::for_logs(neighbours, &[], all, conditions)
+    }
+
+    /// `log_bytes` has what each controller logs in a tick.
+    pub(crate) fn for_logs(
+        neighbours: &Adjacency,
+        log_bytes: &[f64],
+        all: &Hosts,
+        conditions: &Conditions,
+    ) -> Self {
         if let Some(given) = &all.topology {
             return given.clone();
         }
@@ -96,7 +110,7 @@ impl Topology {
 
         let mut segment_of = vec![0; all.of_controller.len()];
         let zoning = Zoning::new(hosts, all, conditions);
-        let zones = zoning.form(&mut segments);
+        let zones = zoning.form(&mut segments, log_bytes);
         for (segment, number) in segments.iter().zip(0..) {
             segment.controllers.iter().for_each(|&it| segment_of[it as usize] = number);
         }
@@ -267,6 +281,14 @@ mod tests {
         for (number, segment) in (0..).zip(&topology.segments) {
             assert_eq!(topology.seats[segment.zone as usize].map(side), [side(number); SEATS]);
         }
+    }
+
+    #[test]
+    fn large_logs_get_smaller_zones() {
+        let hosts = sized(&[(1, true), (1, true), (1, true), (1, true)]);
+        let none = Adjacency::from_links(4, std::iter::empty());
+        let zones = |bytes| Topology::for_logs(&none, &[bytes; 4], &hosts, &Conditions::default());
+        assert_eq!([200.0, 20_000.0, 40_000.0].map(|it| zones(it).seats.len()), [1, 2, 4]);
     }
 
     #[test]

@@ -68,3 +68,20 @@ fn a_small_host_far_below_its_budget_still_packs_its_cells_and_repeats_none() {
     });
     assert_eq!([small, large], [(10.0, false), (2.0, true)]);
 }
+
+#[test]
+fn a_small_host_visits_its_furthest_recorder_once_a_tick() {
+    let (graph, placement) = railway(Kind::Line, 12, 1);
+    let server = |domain| Host { domain, cores: 8.0, ..Host::ample("") };
+    let lineside = Host { cores: 1.0, disk_mb_s: 0.0, ..server(3) };
+    let hosts = Hosts {
+        hosts: (0..3).map(server).chain([lineside]).collect(),
+        of_controller: vec![3; 12],
+        delays_ms: [((0, 3), 5.0), ((1, 3), 9.0), ((2, 3), 6.0)].into(),
+        ..Hosts::default()
+    };
+    let options = Options::default();
+    let stages = plan_for(&graph, &placement, hosts, &options).unwrap().stages;
+    let table = Table::new(&stages, &options.conditions);
+    assert_eq!([0, 1, 2].map(|it| table.hop(3, it).unwrap().period_ms), [10.0, 20.0, 10.0]);
+}

@@ -1,17 +1,17 @@
 //! A segment's ports, and where each of their cells goes.
 
+mod wiring;
+
 use super::gatekeeper::Gatekeeper;
 use super::inspection::{Finding, finding};
 use super::patience::Patience;
-use super::{Attached, Config, Cut, Cuts};
-use crate::Error;
+use super::{Cut, Cuts};
 use cells::chime::{Ringer, Slot};
 use cells::{MediumSide, Place};
 use port::NodeId;
 use port::cache::{warm, warm_at};
 use protocol::age::Arrival;
 use protocol::gate::Awaited;
-use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 /// Cells are fetched into the cache and then copied, this many at a time or up to twice as many.
@@ -48,7 +48,19 @@ enum Kind {
     Announcement {
         keeper: u32,
     },
+    /// The slot for a [copy](super::Copies) of a receipt. It borrows the receipt's place, or a link cell's.
+    Copy {
+        keeper: u32,
+    },
     Other,
+}
+
+impl End {
+    /// Whether it is to or from a recorder, for which two others can stand in.
+    #[inline]
+    pub fn is_of_log(&self) -> bool {
+        matches!(self.kind, Kind::Log | Kind::Recorder | Kind::Copy { .. })
+    }
 }
 
 /// Where a cell for a peer goes.
@@ -81,6 +93,8 @@ struct Attachment {
     cut: Cut,
     /// For each outgoing cell.
     routes: Vec<(End, Route)>,
+    /// For a recorder that has any, where each outgoing cell's copies go.
+    copies: Vec<Vec<Route>>,
     /// The cell in which its drivers are shown its gate's proofs.
     lamps: Option<(MediumSide, Place, Slot)>,
 }
@@ -108,120 +122,6 @@ pub struct Fabric {
 }
 
 impl Fabric {
-    /// Also gives the cells of each of `config.peers`. A *link* is a position among those.
-    pub fn open(config: &Config) -> Result<(Self, Vec<Shared>), Error> {
-        let peers = config.peers.iter().enumerate();
-        let peer_of: HashMap<NodeId, usize> =
-            peers.flat_map(|(at, peer)| peer.nodes.iter().map(move |&node| (node, at))).collect();
-        let (outgoing, incoming) = (ends(config, |l| &l.outgoing), ends(config, |l| &l.incoming));
-        let mut ports = Vec::new();
-        for (number, port) in (0..).zip(&config.ports) {
-            let side = MediumSide::open(&port.path, &port.layout)?;
-            let end = |(at, cell)| End {
-                port: number,
-                place: side.outgoing(at),
-                kind: Kind::of(port.node, cell),
-            };
-            let routes = port
-                .layout
-                .outgoing
-                .iter()
-                .enumerate()
-                .map(|it| (end(it), Route::Nowhere))
-                .collect();
-            let lamps = port.lamps.as_ref().map(|(path, shape)| {
-                let side = MediumSide::open(path, &shape.layout())?;
-                let place = side.outgoing(shape.proof_cell());
-                Ok::<_, Error>((side, place, Slot::of(path)))
-            });
-            ports.push(Attachment {
-                side,
-                node: port.node,
-                cut: Cut::default(),
-                routes,
-                lamps: lamps.transpose()?,
-            });
-        }
-        let mut shared = Vec::from_iter(config.peers.iter().map(|_| Shared::default()));
-        let peer = |node: &NodeId| peer_of.get(node).copied().ok_or(Error::NoSegment(*node));
-        let destination = |ports: &[Attachment], Number { port, cell }| {
-            let Attached { node, layout, .. } = &config.ports[port as usize];
-            let place = ports[port as usize].side.incoming(cell as usize);
-            End { port, place, kind: Kind::of(*node, &layout.incoming[cell as usize]) }
-        };
-        let mut keepers = Vec::from_iter(ports.iter().map(|_| Gatekeeper::default()));
-        // At both ends of a link, a controller's slot for announcements follows its first cell to a controller.
-        let mut announcements = HashMap::new();
-        for (id, &(reader, Number { port, cell })) in &outgoing {
-            let (writer, mut from) =
-                (ports[port as usize].node, ports[port as usize].routes[cell as usize].0);
-            let (keeper, is_gated) = (&mut keepers[port as usize], is_gated(writer, reader));
-            if is_gated {
-                from.kind = Kind::Link { keeper: port, cell: keeper.routes.len() as u32 };
-            }
-            let route = if let Some(&(_, to)) = incoming.get(id) {
-                let mut to = destination(&ports, to);
-                if is_gated {
-                    to.kind = from.kind;
-                    keeper.add(Route::Local(to));
-                }
-                Route::Local(to)
-            } else {
-                let link = peer(&reader)?;
-                // A recorder's steps are few, and the entries that go the same way ride with its receipts.
-                let is_receipt =
-                    matches!(writer, NodeId::Recorder { .. }) && reader.controller().is_some();
-                let is_prompt = is_receipt && config.peers[link].routes.is_none()
-                    || config.peers[link].prompt.binary_search(&(writer, reader)).is_ok();
-                let patience = if is_prompt { Patience::Prompt } else { Patience::Usual };
-                let remote = |slot| Route::Remote(Remote { link: link as u32, slot, patience });
-                let slots = &mut shared[link].outgoing;
-                let slot = push(slots, from);
-                if is_gated {
-                    let announcement = End { kind: Kind::Announcement { keeper: port }, ..from };
-                    keeper.add(remote(
-                        *announcements
-                            .entry((link, port))
-                            .or_insert_with(|| push(slots, announcement)),
-                    ));
-                }
-                remote(slot)
-            };
-            ports[port as usize].routes[cell as usize] = (from, route);
-        }
-        let mut keeper_of = HashMap::new();
-        for (_, &(writer, to)) in incoming.iter().filter(|(id, _)| !outgoing.contains_key(id)) {
-            let (slots, mut to) = (&mut shared[peer(&writer)?].incoming, destination(&ports, to));
-            let mut announcement = None;
-            if is_gated(writer, ports[to.port as usize].node) {
-                let keeper = *keeper_of.entry(writer).or_insert_with(|| {
-                    let keeper = push(&mut keepers, Gatekeeper::default());
-                    announcement = Some(End { kind: Kind::Announcement { keeper }, ..to });
-                    keeper
-                });
-                to.kind =
-                    Kind::Link { keeper, cell: keepers[keeper as usize].add(Route::Local(to)) };
-            }
-            slots.push(to);
-            slots.extend(announcement);
-        }
-        let fabric = Self {
-            ports,
-            keepers,
-            ringer: config.ports.iter().find_map(|it| Ringer::open(&it.lamps.as_ref()?.0).ok()),
-            clock: |_| crate::clock::since_boot(),
-            now_ns: 0,
-            written: Vec::new(),
-            stale: Vec::new(),
-            remote: Vec::new(),
-            unwoken: Vec::new(),
-            swept: Number { port: 0, cell: 0 },
-            first_port: 0,
-            sample: vec![0; port::SEAL_BYTES + port::MAX_PAYLOAD],
-        };
-        Ok((fabric, shared))
-    }
-
     pub fn ports(&self) -> usize {
         self.ports.len()
     }
@@ -304,6 +204,9 @@ impl Fabric {
     #[inline(always)]
     fn carry(&mut self, cell: Number) {
         let (from, route) = self.route(cell);
+        if from.kind == Kind::Recorder {
+            self.carry_copies(cell, from);
+        }
         match route {
             Route::Nowhere => {}
             Route::Local(to) => {
@@ -314,16 +217,33 @@ impl Fabric {
                 if let Kind::Link { keeper, cell } = from.kind {
                     let awaited = Awaited::by(self.read(from)).flatten();
                     let keeper = &mut self.keepers[keeper as usize];
-                    if awaited.is_some() && to.patience == Patience::Usual {
-                        to.patience = Patience::Unproved;
-                    }
-                    if keeper.note(cell, awaited)
-                        && let Route::Remote(announcement) = keeper.routes[cell as usize]
-                    {
-                        self.remote.push(announcement);
+                    if let Route::Remote(announcement) = keeper.routes[cell as usize] {
+                        if awaited.is_some() && to.patience == Patience::Usual {
+                            to.patience = Patience::Unproved;
+                        }
+                        self.remote.extend(keeper.note(cell, awaited).then_some(announcement));
                     }
                 }
                 self.remote.push(to);
+            }
+        }
+    }
+
+    fn carry_copies(&mut self, Number { port, cell }: Number, from: End) {
+        let copy = |ports: &[Attachment], at| {
+            ports[port as usize].copies.get(cell as usize)?.get(at).copied()
+        };
+        for at in 0.. {
+            match copy(&self.ports, at) {
+                Some(Route::Remote(to)) => self.remote.push(to),
+                Some(Route::Local(End { kind: Kind::Copy { keeper }, .. })) => {
+                    let (length, keeper) = (self.read(from).len(), keeper as usize);
+                    let gate = &mut self.keepers[keeper].gate;
+                    if gate.hear_recorder(&self.sample[..length], Arrival::default()) {
+                        self.release(keeper);
+                    }
+                }
+                _ => return,
             }
         }
     }
@@ -368,6 +288,10 @@ impl Fabric {
             Kind::Announcement { keeper } => {
                 self.keepers[keeper as usize].gate.announce(&mut self.sample)
             }
+            Kind::Copy { .. } => {
+                let length = port.side.read(from.place, &mut self.sample);
+                return port::annex::split(&self.sample[..length]).1;
+            }
             _ => port.side.read(from.place, &mut self.sample),
         };
         &self.sample[..length]
@@ -403,6 +327,12 @@ impl Fabric {
         match to.kind {
             Kind::Announcement { keeper } => {
                 if self.keepers[keeper as usize].gate.hear_announcement(sample) {
+                    self.release(keeper as usize);
+                }
+                return true;
+            }
+            Kind::Copy { keeper } => {
+                if self.keepers[keeper as usize].gate.hear_receipt(sample, Arrival::default()) {
                     self.release(keeper as usize);
                 }
                 return true;
@@ -466,40 +396,4 @@ impl Fabric {
         }
         lifted
     }
-}
-
-impl Kind {
-    /// Unless it is a link's.
-    fn of(node: NodeId, cell: &port::Cell) -> Self {
-        match (node, cell.peer) {
-            (NodeId::Recorder { .. }, _) => Self::Recorder,
-            (_, Some(NodeId::Recorder { .. })) if node.controller().is_some() => Self::Log,
-            _ => Self::Other,
-        }
-    }
-}
-
-fn is_gated(writer: NodeId, reader: NodeId) -> bool {
-    writer.controller().zip(reader.controller()).is_some_and(|(one, other)| one != other)
-}
-
-/// Returns the new item's position.
-fn push<T>(items: &mut Vec<T>, item: T) -> u32 {
-    items.push(item);
-    items.len() as u32 - 1
-}
-
-/// The segment's carried cells of one direction, by id, each with the node at its other end.
-fn ends(
-    config: &Config,
-    direction: fn(&port::Layout) -> &[port::Cell],
-) -> BTreeMap<u32, (NodeId, Number)> {
-    let ports = (0..).zip(&config.ports);
-    let of_port = |(port, attached): (u32, &Attached)| {
-        let cells = (0..).zip(direction(&attached.layout));
-        cells
-            .filter_map(|(cell, end)| Some((end.id, (end.peer?, Number { port, cell }))))
-            .collect::<Vec<_>>()
-    };
-    ports.flat_map(of_port).collect()
 }
