@@ -10,8 +10,6 @@
 //! Damage does not. So one page is enough to tell a torn record from a damaged one.
 
 use super::super::checked;
-use super::pages::Pages;
-use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const PAGE: usize = 4096;
@@ -112,8 +110,9 @@ impl Frame {
     }
 
     /// Fills `pages` with what is to be written at `offset`.
-    pub fn lay_out(&self, pages: &mut Pages, layout: Layout, store: u64, offset: usize) {
-        pages.reset(self.header().size(layout));
+    pub fn lay_out(&self, pages: &mut Vec<u8>, layout: Layout, store: u64, offset: usize) {
+        pages.clear();
+        pages.resize(self.header().size(layout), 0);
         if layout != Layout::Guarded {
             return pages[..self.0.len()].copy_from_slice(&self.0);
         }
@@ -138,11 +137,11 @@ impl Frame {
     }
 }
 
-/// Pages that are ready for any record after `number`.
-pub fn blank(number: u64, store: u64, place: Range<usize>) -> Pages {
-    let mut pages = Pages::zeros(place.len());
-    stamp(&mut pages, number, store, place.start);
-    pages
+/// A page that is ready for any record after `number`.
+pub fn blank(number: u64, store: u64, offset: usize) -> [u8; PAGE] {
+    let mut page = [0; PAGE];
+    stamp(&mut page, number, store, offset);
+    page
 }
 
 /// Whether a record that is torn on this page is sure to look torn. A blank page that a start finds may be only in

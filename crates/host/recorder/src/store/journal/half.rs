@@ -2,9 +2,7 @@
 
 use super::super::custody::Stamp;
 use super::frame::{self, Frame, Header, Layout, PAGE, Remnant};
-use super::pages::Pages;
 use crate::error::{At, Error, Result};
-use rustix::fs::{OFlags, fcntl_setfl};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, ErrorKind, Read};
@@ -28,8 +26,8 @@ pub struct Half {
     pub offset: usize,
     /// One more than the number of the last record in this file that is still needed, or 0.
     pub end: u64,
-    /// The offset and checksum of the last record.
-    pub anchor: Option<(usize, [u8; 8])>,
+    /// Where that record is, and its checksum.
+    pub last: Option<(usize, [u8; 8])>,
 }
 
 /// Where a sound record lies.
@@ -44,9 +42,7 @@ impl Half {
     pub fn create(path: PathBuf, seed: u64) -> Result<Self> {
         let mut half = Self::new(File::create_new(&path).at(&path)?, path, seed)?;
         half.blank(0, GROWTH)?;
-        half.file.sync_all().at(&half.path)?;
-        half.bypass_cache();
-        Ok(half)
+        half.file.sync_all().at(&half.path).map(|()| half)
     }
 
     pub fn open(path: PathBuf, seed: u64) -> Result<Self> {
@@ -59,25 +55,10 @@ impl Half {
     }
 
     fn new(file: File, path: PathBuf, seed: u64) -> Result<Self> {
+        // Else each read of the last record would write the inode. Only the file's owner may ask.
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
         let size = file.metadata().at(&path)?.len() as usize / PAGE * PAGE;
-        let (unready, offset, end, anchor) = Default::default();
-        Ok(Self { file, path, seed, size, unready, offset, end, anchor })
-    }
-
-    /// From now on it reads and writes only [`Pages`]. A refusal only costs time, since each commit is synced anyway.
-    pub fn bypass_cache(&self) {
-        // Some disks refuse only the first use, if their blocks are larger than a page.
-        if fcntl_setfl(&self.file, OFlags::DIRECT | OFlags::NOATIME).is_ok()
-            && self.page(PAGE).is_err()
-        {
-            let _ = fcntl_setfl(&self.file, OFlags::NOATIME);
-        }
-    }
-
-    /// As much of a page as the file has, and zeros.
-    pub fn page(&self, offset: usize) -> std::io::Result<Pages> {
-        let mut page = Pages::zeros(PAGE);
-        self.file.read_at(&mut page, offset as u64).map(|_| page)
+        Ok(Self { file, path, seed, size, unready: BTreeSet::new(), offset: 0, end: 0, last: None })
     }
 
     /// Finds every sound record from `least` on.
@@ -152,11 +133,11 @@ impl Half {
     fn blank(&mut self, number: u64, end: usize) -> Result<()> {
         self.unready.extend((self.size..end).step_by(PAGE));
         self.size = self.size.max(end);
-        let offsets = Vec::from_iter(self.unready.range(self.offset.max(PAGE)..end).copied());
-        for run in offsets.chunk_by(|one, next| one + PAGE == *next) {
-            let pages = frame::blank(number, self.seed, run[0]..run[0] + run.len() * PAGE);
-            self.file.write_all_at(&pages, run[0] as u64).at(&self.path)?;
-            run.iter().for_each(|offset| _ = self.unready.remove(offset));
+        // The kernel caches a large write as one piece, and goes through all of that at each fsync.
+        for offset in Vec::from_iter(self.unready.range(self.offset.max(PAGE)..end).copied()) {
+            let page = frame::blank(number, self.seed, offset);
+            self.file.write_all_at(&page, offset as u64).at(&self.path)?;
+            self.unready.remove(&offset);
         }
         Ok(())
     }
@@ -166,7 +147,7 @@ impl Half {
     }
 
     /// Returns once the pages are durable at the offset. It fails if anything else has written the file meanwhile.
-    pub fn write(&self, pages: &Pages) -> Result<()> {
+    pub fn write(&self, pages: &[u8]) -> Result<()> {
         self.file.write_all_at(pages, self.offset as u64).at(&self.path)?;
         let written = self.stamp()?;
         self.file.sync_data().at(&self.path)?;
@@ -175,11 +156,12 @@ impl Half {
 
     /// Takes note of the record just written, once the one before is seen to be there still. An old copy that comes at
     /// the very time of a write leaves no other sign.
-    pub fn follow(&mut self, frame: &Frame) -> Result<()> {
-        let Some((offset, checksum)) = self.anchor.replace((self.offset, frame.checksum())) else {
+    pub fn follow(&mut self, checksum: [u8; 8]) -> Result<()> {
+        let Some((offset, expected)) = self.last.replace((self.offset, checksum)) else {
             return Ok(());
         };
-        let is_there = self.page(offset).at(&self.path)?.starts_with(&checksum);
-        is_there.then_some(()).ok_or_else(|| Error::Changed(self.path.clone()))
+        let mut found = [0; 8];
+        self.file.read_at(&mut found, offset as u64).at(&self.path)?;
+        if found == expected { Ok(()) } else { Err(Error::Changed(self.path.clone())) }
     }
 }

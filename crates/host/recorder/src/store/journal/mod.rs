@@ -1,7 +1,7 @@
 //! The write-ahead journal: one numbered record, and one fsync, for each group commit.
 //!
 //! Two files are filled in turn and then overwritten, so a commit changes no file's size and the
-//! file system has no metadata to flush. Pages go straight to the disk, past the kernel's cache. Records start on page boundaries, so a torn write cannot
+//! file system has no metadata to flush. Records start on page boundaries, so a torn write cannot
 //! harm an earlier record. Only the last record can be torn: opening looks at every page of both
 //! files, and a missing record with a later one behind it is damage. The last record's own
 //! [sectors](frame) tell whether it is torn or damaged.
@@ -9,7 +9,6 @@
 mod frame;
 mod half;
 mod packing;
-mod pages;
 
 use super::checked;
 use super::custody::Stamp;
@@ -17,7 +16,7 @@ use crate::error::{At, Error, Result};
 use frame::{Frame, HEADER, Layout, Remnant};
 use half::Half;
 use packing::{Budget, Packer, SPAN, Unpacker};
-use pages::Pages;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 const NAMES: [&str; 2] = ["journal-0", "journal-1"];
@@ -35,7 +34,7 @@ pub struct Journal {
     /// Reads each record as a start would, before it is written.
     unpacker: Unpacker,
     frame: Frame,
-    pages: Pages,
+    pages: Vec<u8>,
 }
 
 impl Journal {
@@ -120,7 +119,6 @@ impl Journal {
             }
         }
         journal.halves.swap(0, current);
-        journal.halves.iter().for_each(Half::bypass_cache);
 
         // After a kill, the last record may be only in the kernel's cache. After a failed fsync the
         // kernel even takes it for written, so it is written again and not only synced.
@@ -149,9 +147,10 @@ impl Journal {
     /// Each file begins with a mark, which is too short to be torn. A file that has been emptied could
     /// otherwise pass for one whose turn has not come.
     pub fn check_marks(&self) -> Result<()> {
-        self.halves.iter().try_for_each(|half @ Half { path, .. }| {
-            let mark = &half.page(0).reading(path)?[..HEADER];
-            let is_in = |layout: Layout| checked::unwrap(mark, layout.seed(self.seed)).is_some();
+        self.halves.iter().try_for_each(|Half { file, path, .. }| {
+            let mut mark = [0; HEADER];
+            file.read_at(&mut mark, 0).reading(path)?;
+            let is_in = |layout: Layout| checked::unwrap(&mark, layout.seed(self.seed)).is_some();
             let damage = || Error::Damaged(format!("{} has lost its start", path.display()));
             (is_in(Layout::Guarded) || is_in(Layout::Plain)).then_some(()).ok_or_else(damage)
         })
@@ -168,7 +167,7 @@ impl Journal {
         self.append(&[])
     }
 
-    /// Opening has cached the files in large pieces, which a commit would have to split.
+    /// Opening has cached the files in large pieces, and each fsync would go through all of a piece.
     pub fn uncache(&self) {
         for half in &self.halves {
             let _ = rustix::fs::fadvise(&half.file, 0, None, rustix::fs::Advice::DontNeed);
@@ -211,7 +210,7 @@ impl Journal {
     fn write(&mut self) -> Result<()> {
         let half = &mut self.halves[0];
         half.write(&self.pages)?;
-        half.follow(&self.frame)?;
+        half.follow(self.frame.checksum())?;
         self.next += 1;
         (half.offset, half.end) = (half.offset + self.pages.len(), self.next);
         self.check_pages()
@@ -237,7 +236,7 @@ impl Journal {
         if self.halves[1].end <= covered {
             self.halves.swap(0, 1);
             // No stream goes on from one file into the other.
-            (self.halves[0].offset, self.halves[0].anchor, self.packer) = (0, None, None);
+            (self.halves[0].offset, self.halves[0].last, self.packer) = (0, None, None);
         }
         self.written = 0;
         self.append(&[])
