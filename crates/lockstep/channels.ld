@@ -23,11 +23,12 @@ SECTIONS {
     *(.text.*comparator* .text.*4node10controller* .text.*node..controller* .text.*4node5clock* .text.*5cells4code*)
     *(.text.*cells*NodeSide*)
   }
-  /* The few library routines that are compiled only once. A controller hashes these before any cell leaves. */
+  /* The few library routines that are compiled only once, and the stubs that call the C library. A controller hashes these before any cell leaves. */
   .channels_shared : {
     channels_shared_start = .;
     *(.text.*postcard..de..flavors..Slice*8finalize* .text.*postcard..ser..flavors..Slice*8finalize*)
     *(.text.*sqrt_approx* .text.__udivti3)
+    *(.plt)
     channels_shared_end = .;
   }
   .channel_b : {

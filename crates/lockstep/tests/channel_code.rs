@@ -4,9 +4,13 @@
 #![cfg(target_arch = "x86_64")]
 
 use iced_x86::{Decoder, DecoderOptions, OpKind};
-use object::{Object, ObjectSymbol, ObjectSymbolTable, RelocationTarget, SymbolKind};
+use object::{
+    Object, ObjectSection, ObjectSymbol, ObjectSymbolTable, RelocationTarget, SymbolKind,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+
+const NONE: u32 = DecoderOptions::NONE;
 
 /// Calls that end the process or only manage memory, and the C library's routines that a controller hashes in
 /// each trigger.
@@ -48,15 +52,15 @@ impl Program {
                 pointers.insert(slot, relocation.addend() as u64);
             }
         }
+        // A library's function is called through a stub, which jumps to where its slot points.
+        let stubs = file.section_by_name(".channels_shared").unwrap();
+        let stubs = Decoder::with_ip(64, stubs.data().unwrap(), stubs.address(), NONE).into_iter();
+        let stubs = stubs.filter(|it| it.is_jmp_near_indirect() && it.is_ip_rel_memory_operand());
+        pointers.extend(stubs.map(|it| (it.ip(), it.ip_rel_memory_address())));
         for symbol in file.symbols().filter(|it| it.kind() == SymbolKind::Text && it.size() > 0) {
             let section = file.section_by_index(symbol.section_index().unwrap()).unwrap();
-            let code = object::ObjectSection::data_range(&section, symbol.address(), symbol.size());
-            let code = Decoder::with_ip(
-                64,
-                code.unwrap().unwrap(),
-                symbol.address(),
-                DecoderOptions::NONE,
-            );
+            let code = section.data_range(symbol.address(), symbol.size()).unwrap().unwrap();
+            let code = Decoder::with_ip(64, code, symbol.address(), NONE);
             let addresses = code.into_iter().filter_map(|it| match it.op0_kind() {
                 OpKind::NearBranch64 => Some(it.near_branch64()),
                 _ => it.is_ip_rel_memory_operand().then(|| it.ip_rel_memory_address()),
@@ -104,6 +108,9 @@ fn the_channels_share_no_code_that_decides_a_value_and_each_controller_hashes_wh
     {
         assert!(reached.values().any(|way| way.contains(part)), "the search has not found {part}");
     }
+    let is_copy = |at| program.functions.get(at).is_some_and(|it| it.names == ["memcpy"]);
+    let copies = |at| program.functions[at].uses.iter().any(is_copy);
+    assert!(a.keys().any(copies), "the search does not see calls of the C library");
     let shared = b.iter().filter(|(at, _)| a.contains_key(at) && !program.shared.contains(at));
     let shared = Vec::from_iter(shared.map(|(_, way)| way));
     assert!(
