@@ -10,8 +10,8 @@ const COLUMN_BYTES: f64 = 0.06;
 /// A recorder that has anything new commits this often, in whole pages.
 const COMMITS_PER_SECOND: f64 = 125.0;
 const PAGE_BYTES: f64 = 4096.0;
-/// Records are compressed if they would take more pages than this on average.
-const PLAIN_PAGES: f64 = 2.75;
+/// So many records are compressed that they take this many pages on average, if that can be done.
+const PLAIN_PAGES: f64 = 1.75;
 /// What is left of the plan's log bytes in a plain journal record, in a compressed one, and in checkpoints and volumes.
 const IN_PLAIN_RECORD: f64 = 0.76;
 const IN_JOURNAL: f64 = 0.40;
@@ -49,8 +49,7 @@ pub(super) fn written_per_second(subject: Subject<'_>, per_controller: &[Costs])
         // A step has nothing to commit if no controller's trigger falls into it.
         let commits = COMMITS_PER_SECOND * (1.0 - (-entries / COMMITS_PER_SECOND).exp());
         let pages = |share: f64| OTHER_PAGES + share * bytes / (commits * PAGE_BYTES);
-        let is_plain = pages(IN_PLAIN_RECORD) <= PLAIN_PAGES;
-        let large = pages(if is_plain { IN_PLAIN_RECORD } else { IN_JOURNAL });
+        let large = PLAIN_PAGES.clamp(pages(IN_JOURNAL), pages(IN_PLAIN_RECORD));
         let pages = (1.0 + large.powi(SHARPNESS)).powf(f64::from(SHARPNESS).recip());
         commits * pages * PAGE_BYTES + IN_OTHER_FILES * bytes
     };

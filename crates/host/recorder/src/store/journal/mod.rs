@@ -180,7 +180,8 @@ impl Journal {
         let (mut link, mut body) = (0, record);
         if is_guarded && self.budget.must_pack(self.layout.size(record.len())) {
             let packer = self.packer.take().filter(|it| it.has_room_for(self.next));
-            let packer = packer.map_or_else(|| Packer::new(self.next), Ok).at(path)?;
+            let packer =
+                packer.map_or_else(|| Packer::new(self.next, &self.budget), Ok).at(path)?;
             (link, body) = self.packer.insert(packer).pack(self.next, record).at(path)?;
         }
         self.frame.fill(self.next, link, body, self.layout.seed(self.seed));
@@ -194,6 +195,7 @@ impl Journal {
         if is_guarded {
             half.make_room(self.next, self.pages.len())?;
         }
+        self.budget.spend(self.pages.len());
         self.written += self.pages.len().max(record.len()) as u64;
         self.write()
     }

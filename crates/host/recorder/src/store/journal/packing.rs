@@ -11,26 +11,36 @@ use zstd::stream::write::{Decoder, Encoder};
 /// A start reads up to so many records from before its checkpoint.
 pub const SPAN: u64 = 1024;
 
-/// The fastest search, for short matches in the last MiB, which has each log's last snapshot.
-/// journal/commits-of-one-page.md has what others give.
+/// The fastest search, for short matches.
 const LEVEL: i32 = 1;
-const PARAMETERS: [CParameter; 3] =
-    [CParameter::MinMatch(5), CParameter::HashLog(17), CParameter::WindowLog(20)];
+/// A search in the last MiB, which has each log's last snapshot, saves an eighth more than one in the last 32 KiB. From a
+/// cold cache it takes three times as long. journal/cheaper-commits.md has what others give.
+const NEAR: [CParameter; 2] = [CParameter::HashLog(13), CParameter::WindowLog(15)];
+const FAR: [CParameter; 2] = [CParameter::HashLog(17), CParameter::WindowLog(20)];
 
-/// What plain records may take on average, which is 122 GB a day. From a cold cache, compression costs a quarter of a step.
-const ALLOWANCE: usize = 11 * PAGE / 4;
+/// What records may take on average, which is 77 GB a day.
+const ALLOWANCE: usize = 7 * PAGE / 4;
 /// How far a burst may go beyond that.
 const SAVINGS: usize = 64 * PAGE;
 
-/// How much less than the allowance the latest records would have taken plain, up to twice the savings.
-#[derive(Default)]
+/// How much less than the allowance the latest records have taken, up to twice the savings.
 pub struct Budget(usize);
 
+impl Default for Budget {
+    fn default() -> Self {
+        Self(SAVINGS)
+    }
+}
+
 impl Budget {
-    /// For each record, with the size of its pages if it stays plain.
-    pub fn must_pack(&mut self, plain: usize) -> bool {
-        self.0 = (self.0 + ALLOWANCE).saturating_sub(plain).min(2 * SAVINGS);
-        plain > PAGE && self.0 < SAVINGS
+    /// For a record whose pages have this size if it stays plain.
+    pub fn must_pack(&self, plain: usize) -> bool {
+        plain > PAGE && self.0 < SAVINGS + plain
+    }
+
+    /// For each record, with the size of its pages.
+    pub fn spend(&mut self, bytes: usize) {
+        self.0 = (self.0 + ALLOWANCE).saturating_sub(bytes).min(2 * SAVINGS);
     }
 }
 
@@ -48,9 +58,13 @@ pub struct Unpacker {
 }
 
 impl Packer {
-    pub fn new(first: u64) -> io::Result<Self> {
+    pub fn new(first: u64, budget: &Budget) -> io::Result<Self> {
         let mut encoder = Encoder::new(Vec::new(), LEVEL)?;
-        PARAMETERS.into_iter().try_for_each(|it| encoder.set_parameter(it))?;
+        let reach = if budget.0 < SAVINGS / 2 { FAR } else { NEAR };
+        reach
+            .into_iter()
+            .chain([CParameter::MinMatch(5)])
+            .try_for_each(|it| encoder.set_parameter(it))?;
         Ok(Self { encoder, first, last: first })
     }
 
@@ -91,13 +105,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_zone_that_keeps_exceeding_its_allowance_is_compressed() {
-        let mut budget = Budget::default();
-        let mut packed = |pages: &[usize]| {
-            let sizes = pages.iter().cycle().take(1_200);
-            let all = Vec::from_iter(sizes.map(|it| budget.must_pack(it * PAGE)));
+    fn only_so_many_records_are_compressed_that_a_zone_keeps_to_its_allowance() {
+        let packed = |pages: &[usize]| {
+            let mut budget = Budget::default();
+            let all = Vec::from_iter(pages.iter().cycle().take(1_200).map(|plain| {
+                let is_packed = budget.must_pack(plain * PAGE);
+                budget.spend(if is_packed { plain / 2 } else { *plain } * PAGE);
+                is_packed
+            }));
             all[600..].iter().filter(|&&it| it).count()
         };
-        assert_eq!([&[1, 1, 1, 7][..], &[1, 5], &[3], &[2]].map(&mut packed), [0, 300, 600, 0]);
+        assert_eq!([&[1, 1, 1, 3][..], &[1, 6], &[4], &[2]].map(packed), [0, 300, 600, 150]);
     }
 }
