@@ -112,6 +112,29 @@ pub trait Put {
     fn put_byte(&mut self, byte: u8);
     fn put_array<const N: usize>(&mut self, bytes: [u8; N]);
     fn put(&mut self, number: impl Number);
+
+    /// In postcard's format.
+    #[inline(always)]
+    fn put_value(&mut self, value: &impl serde::Serialize) {
+        postcard::serialize_with_flavor(value, Sink(self)).expect("a sink takes any byte");
+    }
+}
+
+/// Byte by byte, since a call of `memcpy` for each field is slower.
+struct Sink<'a, P: ?Sized>(&'a mut P);
+
+impl<P: Put + ?Sized> postcard::ser_flavors::Flavor for Sink<'_, P> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.put_byte(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 impl Put for Vec<u8> {

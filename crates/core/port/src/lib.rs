@@ -41,6 +41,8 @@ pub trait Cells {
     fn changes(&self, cells: Range<usize>) -> u64 {
         cells.rev().fold(0, |bits, cell| bits << 1 | u64::from(self.changed(cell)))
     }
+    /// Asks the processor's cache for incoming `cell`.
+    fn warm_incoming_cell(&self, _cell: usize) {}
     /// Copies the latest contents of incoming `cell` and returns their length; 0 if there are none.
     fn read(&mut self, cell: usize, into: &mut [u8]) -> usize;
     fn write(&mut self, cell: usize, bytes: &[u8]);
@@ -79,6 +81,8 @@ pub trait Port {
     fn first_changed(&self, mut cells: Range<usize>) -> Option<usize> {
         cells.find(|&cell| self.changed(cell))
     }
+    /// Asks the processor's cache for what a sample of incoming `cell` takes.
+    fn warm_sample(&self, _cell: usize) {}
     /// What outgoing `cell` shows, whoever wrote that, if the port can tell.
     fn recall(&mut self, _cell: usize) -> Option<&[u8]> {
         None

@@ -68,6 +68,12 @@ impl<C: Cells> Port for Sealed<C> {
         self.seals.open(cell, &self.scratch[..length])
     }
 
+    #[inline]
+    fn warm_sample(&self, cell: usize) {
+        self.seals.warm_key(cell);
+        self.cells.warm_incoming_cell(cell);
+    }
+
     fn recall(&mut self, cell: usize) -> Option<&[u8]> {
         let length = self.cells.read_back(cell, &mut self.scratch);
         self.seals.open_own(cell, &self.scratch[..length])

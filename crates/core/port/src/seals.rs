@@ -72,6 +72,11 @@ impl Seals {
         warm(&self.outgoing);
     }
 
+    #[inline]
+    pub fn warm_key(&self, cell: usize) {
+        crate::cache::warm_at(&self.incoming, cell);
+    }
+
     /// The payload of a sample of incoming `cell`, if that has the right seal, and its annex in any case.
     #[inline]
     pub fn open<'a>(&self, cell: usize, sample: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {

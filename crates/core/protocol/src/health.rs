@@ -212,7 +212,7 @@ impl<'a, P: Port> Sheet<'a, P> {
         if self.items == ITEMS_PER_CELL {
             self.show_next();
         }
-        postcard::serialize_with_flavor(item, Bytes(&mut self.out)).expect("a pen takes any byte");
+        self.out.put_value(item);
         self.items += 1;
     }
 
@@ -225,23 +225,6 @@ impl<'a, P: Port> Sheet<'a, P> {
     fn show_next(&mut self) {
         self.cells.next().into_iter().for_each(|cell| self.port.show(cell, self.out.written()));
         (self.out.at, self.items) = (0, 0);
-    }
-}
-
-/// Byte by byte, since a call of `memcpy` for each field is slower.
-struct Bytes<'a, 'b>(&'a mut Pen<'b>);
-
-impl postcard::ser_flavors::Flavor for Bytes<'_, '_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.put_byte(byte);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 

@@ -12,7 +12,6 @@ use alloc::vec::Vec;
 use core::ops::Range;
 use port::Port;
 use port::bytes::{Pen, Put, Take};
-use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -264,7 +263,7 @@ impl FrameEncoder {
 
     #[inline]
     pub fn put(&mut self, value: &impl Serialize) -> &mut Self {
-        postcard::serialize_with_flavor(value, &mut *self).expect("a frame encodes into memory");
+        self.0.put_value(value);
         self
     }
 
@@ -310,21 +309,6 @@ impl FrameEncoder {
     pub fn show_in_each(&mut self, port: &mut impl Port, cells: &[usize]) {
         port.show_in_each(cells, &self.0);
         self.0.clear();
-    }
-}
-
-/// Byte by byte, since a call of `memcpy` for each field is slower.
-impl Flavor for &mut FrameEncoder {
-    type Output = ();
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 

@@ -151,6 +151,11 @@ impl port::Cells for NodeSide {
     }
 
     #[inline]
+    fn warm_incoming_cell(&self, cell: usize) {
+        self.mapping.banks.incoming.places[cell].warm_read(self.mapping.words());
+    }
+
+    #[inline]
     fn read(&mut self, cell: usize, into: &mut [u8]) -> usize {
         let sample = self.mapping.banks.incoming.cell(self.mapping.words(), cell).read(into);
         let (version, length) = sample.unwrap_or((UNREAD, 0));

@@ -9,7 +9,7 @@ use port::Port;
 /// What ends a log's rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Alarm {
-    /// A change to any of these.
+    /// A change to any of these. A step samples the first two.
     pub cells: [u32; 3],
     /// On the clock of [`super::hosts::Hosts`].
     pub at: Duration,
@@ -47,6 +47,8 @@ impl Agenda {
                 self.due.insert(log);
             }
         }
+        let cells = self.due.ones().flat_map(|log| &self.alarms[log].cells[..2]);
+        cells.for_each(|&cell| port.warm_sample(cell as usize));
     }
 
     /// Ends the step.
