@@ -147,13 +147,14 @@ fn a_failed_fsync_of_the_journal_ends_the_recorder_and_loses_nothing() {
 
 #[test]
 fn a_full_disk_under_the_journal_ends_the_recorder_and_loses_nothing() {
-    survives_failing("pwrite64", 50, "ENOSPC", "is full");
+    // A growing journal writes each page twice, so this too is 50 commits.
+    survives_failing("pwrite64", 100, "ENOSPC", "is full");
 }
 
-/// Blank pages are written once in 64 records, so either this test or the last one fails the write of a record.
+/// Blank pages and records are written in turns of 64, so either this test or the last one fails the write of a record.
 #[test]
-fn so_does_a_disk_that_fills_up_one_write_later() {
-    survives_failing("pwrite64", 51, "ENOSPC", "is full");
+fn so_does_a_disk_that_fills_up_one_turn_of_writes_later() {
+    survives_failing("pwrite64", 164, "ENOSPC", "is full");
 }
 
 /// When each tick of `step` was stored.

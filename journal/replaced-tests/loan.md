@@ -1,7 +1,6 @@
-# Tests that changed with the journal's direct writes and the loan of a priority
+# Tests that changed with the loan of a priority
 
 | Old test | New test | What differs |
 |---|---|---|
-| `a_full_disk_under_the_journal_ends_the_recorder_and_loses_nothing`, `so_does_a_disk_that_fills_up_one_turn_of_writes_later` | the first, and `so_does_a_disk_that_fills_up_one_write_later` | Blank pages now go in one write. So they fail the 50th and 51st writes, for the 100th and 164th. That is still about 50 commits, and one of the two still hits a record. |
 | `a_volume_is_overdue_once_the_journal_has_outgrown_two_turns_and_until_it_is_sealed` | `a_store_fills_up_by_the_bytes_of_its_entries_and_until_they_are_sealed` | The measure is now what memory holds. A checkpoint with no volume must not reset it. |
 | `the_times_of_all_columns_cost_one_pass_over_the_log` | the same | A tick's 50,000 values come in entries of 200, since an encoder now has room for no more than a real entry. |
