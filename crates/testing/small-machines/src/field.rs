@@ -48,7 +48,9 @@ impl Lamp {
         for &Shown { tick, at_ns, born_ns } in self.values.iter().filter(|it| it.at_ns < end_ns) {
             lamp.follow(Role::SOLE, 0, time(at_ns));
             lamp.begin_write(None, time(at_ns));
-            if lamp.accept(Saved { tick, bits: 0, born: Some(time(born_ns)), lag_ms: 0 }, time(at_ns)) {
+            if lamp
+                .accept(Saved { tick, bits: 0, born: Some(time(born_ns)), lag_ms: 0 }, time(at_ns))
+            {
                 dark.extend((lit_until <= at_ns).then_some(lit_until..at_ns));
                 lit_until = born_ns + max_age_ns;
             }

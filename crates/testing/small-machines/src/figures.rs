@@ -51,8 +51,14 @@ pub struct Breakdown {
 
 impl Figures {
     pub fn new(field: &Field, span: &Range<u64>) -> Self {
-        let mut figures =
-            Self { hertz: f64::INFINITY, gap_ms: 0, falls: 0, fallen: 0, dark_ms: 0, peaks: Vec::new() };
+        let mut figures = Self {
+            hertz: f64::INFINITY,
+            gap_ms: 0,
+            falls: 0,
+            fallen: 0,
+            dark_ms: 0,
+            peaks: Vec::new(),
+        };
         field.lamps.iter().for_each(|lamp| figures.add(lamp, span, field.max_age_ns));
         figures.peaks.sort_by_key(Peak::age_ms);
         figures

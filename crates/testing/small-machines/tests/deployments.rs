@@ -2,6 +2,7 @@
 
 use planner::routing::Table;
 use planner::{Options, Recipe};
+use port::NodeId;
 use railway::{Kind, Railway};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{MILLISECOND, SECOND, check};
@@ -123,6 +124,27 @@ fn with_a_reserve_late_deliveries_seldom_stop_a_sensor_and_make_values_no_older(
     let both = format!("{} stops, {}; without it {} stops, {}", wide.0, wide.1, narrow.0, narrow.1);
     assert!(2 * wide.0 < narrow.0 && wide.1.hertz >= 48.5, "{both}");
     assert!(wide.1.age_ms(50) <= narrow.1.age_ms(50) + 20, "{both}");
+}
+
+#[test]
+fn within_a_second_of_a_long_stall_values_are_nearly_as_young_as_before() {
+    let (railway, hosts) = (Railway::new(Kind::Junctions, 60, 1).unwrap(), hosts_at_three_sites(2));
+    let (mut site, mut field) = lit(&railway, &hosts, Options::default(), Hardware::QUIET);
+    let mut measure = |site: &mut Site, ms| {
+        let span = field.run(site, ms * MILLISECOND).unwrap();
+        Figures::new(&field, &span)
+    };
+    measure(&mut site, 2_000);
+    let calm = measure(&mut site, 500);
+    for (is_paused, ms) in [(true, 600), (false, 1_000)] {
+        for node in [NodeId::Controller(30), NodeId::Standby(30)] {
+            site.cluster.pause(node, is_paused);
+        }
+        measure(&mut site, ms);
+    }
+    let later = measure(&mut site, 500);
+    assert!(later.age_ms(99) <= calm.age_ms(99) + 110, "{calm}; and later {later}");
+    assert_right(&site);
 }
 
 #[test]

@@ -79,6 +79,9 @@ pub struct Echo {
 }
 
 impl Echo {
+    /// The least that [`Self::translate`] takes off.
+    pub(crate) const ROUNDING_MS: i64 = 2;
+
     /// The earliest that the reader's clock can have read when the writer's read `time`.
     #[inline]
     pub fn translate(self, time: Code) -> Code {

@@ -48,8 +48,20 @@ impl Bucket {
         self.tokens = self.tokens.min(1);
     }
 
-    /// Empties it, and has it earn nothing in the time of so many ticks.
-    pub fn skip(&mut self, ticks: u32, pacing: &Pacing) {
-        *self = Self { tokens: 0, forgone: ticks * pacing.triggers_per_tick };
+    /// The ticks that it will have left after the next.
+    #[inline]
+    pub fn spare_ticks(&self, pacing: &Pacing) -> u32 {
+        (self.tokens / pacing.triggers_per_tick).saturating_sub(1)
+    }
+
+    /// Makes its earliest rows later by just so many ticks.
+    pub fn forgo(&mut self, ticks: u32, pacing: &Pacing) {
+        let (due, tokens) = (ticks * pacing.triggers_per_tick, self.tokens);
+        *self = Self { tokens: tokens.saturating_sub(due), forgone: due.saturating_sub(tokens) };
+    }
+
+    /// Empties it, and has it earn nothing in the time of a tick.
+    pub fn skip(&mut self, pacing: &Pacing) {
+        *self = Self { tokens: 0, forgone: pacing.triggers_per_tick };
     }
 }

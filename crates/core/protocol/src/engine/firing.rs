@@ -118,6 +118,7 @@ impl Engine {
     #[inline(never)]
     pub(super) fn latch(&mut self, buffer: usize, log: &mut Appender) {
         let (head, command) = (self.rings[buffer].head(), self.admit(buffer, log));
+        let due = self.due_time(buffer);
         let Source::Sensor(sensor) = &mut self.sources[buffer] else {
             unreachable!("it is a sensor's")
         };
@@ -127,8 +128,7 @@ impl Engine {
         // The lag is that of the present offer, and says nothing of a row from the log.
         let lag_ms = sensor.lag_ms.filter(|_| sensor.backlog.is_empty()).unwrap_or(0);
         let stamps = Stamps::lagging(read_at.map_or(Stamp::UNKNOWN, Stamp::at), lag_ms);
-        let is_level = self.flows[buffer].keeps_level && sensor.backlog.is_empty();
-        let youngest = if is_level { self.stamp } else { Stamp::UNKNOWN };
+        let youngest = if sensor.backlog.is_empty() { due } else { Stamp::UNKNOWN };
         let value = sensor.latch((head, stamps.oldest), command, log);
         self.rings
             .push_labelled(buffer, Label { stamps, youngest, needs: sensor.needs() })

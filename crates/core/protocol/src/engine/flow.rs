@@ -30,7 +30,7 @@ pub struct Flow {
     pub awaited: (usize, Tick),
     /// Rows that a shadow keeps, to compare with its home's.
     pub tether: u32,
-    bucket: Bucket,
+    pub bucket: Bucket,
     /// Whether it has made a row at this trigger.
     pub has_fired: bool,
     /// Whether it is a sensor that [keeps level](super::level).
@@ -114,11 +114,7 @@ impl Flow {
     }
 
     pub fn skip_a_tick(&mut self, pacing: &Pacing) {
-        self.skip(1, pacing);
-    }
-
-    pub fn skip(&mut self, ticks: u32, pacing: &Pacing) {
-        self.bucket.skip(ticks, pacing);
+        self.bucket.skip(pacing);
     }
 
     /// For a buffer that is to fall back, and has just made these rows. Returns whether it skips a tick's time now.

@@ -1,25 +1,44 @@
 //! Keeps a region's sensors level with the latest of them, so that the reserve in its windows stays empty.
 //!
-//! Each row says when the `youngest` reading behind it was latched. So the stages that a sensor *follows* tell it when
-//! the others latch. A sensor that has long been ahead of the latest skips ticks, but never so many that it falls
-//! behind that one. journal/reserve.md has the numbers for each constant.
+//! Each row says when the `youngest` reading behind it was due. So the stages that a sensor *follows* tell it when
+//! the others latch. A sensor that is ahead of the latest skips ticks, but never so many that it falls behind that one.
+//! So does a sensor whose rows have come to wait for those stages. journal/draining.md has the numbers for each constant.
 
 use super::{Engine, Source};
 use crate::age::{Stamp, TICK_MS};
+use crate::ring::Tick;
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use machine::program::Program;
+use core::time::Duration;
+use machine::program::{Pacing, Program};
 
-/// What a `pre` adds to `youngest`. It is under a tick, so that one late latch fades on its way round a cycle.
+/// What a `pre` adds to `youngest`. It is under a tick, so that an error fades on its way round a cycle.
 pub const PRE_MS: i64 = TICK_MS - 1;
 /// A sensor skips once it has led by this much at [`PATIENCE`] latches in succession.
-const LEAD_MS: i64 = 22;
-const PATIENCE: u32 = 16;
+const LEAD_MS: i64 = TICK_MS + 1;
+const PATIENCE: u32 = 4;
 /// It latches once between runs of so many skips, since its own lamps may have no rows to live on.
 const MOST_SKIPS: i64 = 3;
 /// A stage that has lost ticks for good has rows left over at every trigger. After so many, its sensors lose one too.
 const QUEUE_PATIENCE: u32 = 100;
+/// So many rows may wait for that, since they save the next stall from costing ticks. Any more go at once.
+const KEPT_ROWS: Tick = 4;
+/// The usual lead of a controller's sensors over its stages moves by a row in so many ticks.
+const HABIT: Tick = 32;
+
+/// When a controller's triggers are due: the earliest that they have lately come. No jitter or late wake moves it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Beat(Duration);
+
+impl Beat {
+    #[inline]
+    fn follow(&mut self, triggers: u32, now: Duration, pacing: &Pacing) {
+        let period = Duration::from_millis(TICK_MS as u64) / pacing.triggers_per_tick;
+        let slowest = (period + period / 256) * triggers;
+        self.0 = (self.0 + slowest).clamp(now.saturating_sub(period), now);
+    }
+}
 
 /// A controller's part of one region.
 #[derive(Clone, Debug)]
@@ -28,6 +47,8 @@ pub struct Level {
     stages: Box<[u32]>,
     /// The triggers in succession at which only its bucket has held one of those stages back.
     queued: u32,
+    /// By how many rows the sensors are usually ahead of the last of those stages, times [`HABIT`].
+    usual: Option<Tick>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +71,7 @@ impl Level {
             sensors: sensors.into(),
             stages: stages.into(),
             queued: 0,
+            usual: None,
         };
         regions.into_iter().map(level).collect()
     }
@@ -78,27 +100,47 @@ impl Follower {
 impl Engine {
     /// Call it once a trigger, when the neighbours' rows have been sampled and before tokens are earned.
     #[inline]
-    pub(super) fn keep_level(&mut self) {
+    pub(super) fn keep_level(&mut self, triggers: u32) {
         if !self.levels.is_empty() {
+            self.beat.follow(triggers, self.now, &self.pacing);
             self.level_regions();
         }
+    }
+
+    /// The `youngest` of a sensor's next row. A sensor that is late, and is about to make that up, holds nobody back.
+    #[inline]
+    pub(super) fn due_time(&self, sensor: usize) -> Stamp {
+        let flow = &self.flows[sensor];
+        if !flow.keeps_level {
+            return Stamp::UNKNOWN;
+        }
+        Stamp::at(self.beat.0)
+            .earlier_by(i64::from(flow.bucket.spare_ticks(&self.pacing)) * TICK_MS)
     }
 
     #[inline(never)]
     fn level_regions(&mut self) {
         let mut levels = core::mem::take(&mut self.levels);
-        for Level { sensors, stages, queued } in &mut levels {
+        for Level { sensors, stages, queued, usual } in &mut levels {
             let stages = || stages.iter().map(|&it| it as usize);
             let all = stages().chain(sensors.iter().map(|it| it.buffer));
             let latest = all.map(|it| self.phase(it)).fold(Stamp::UNKNOWN, Stamp::max);
             let is_queued = stages().any(|it| self.has_queue(it));
             *queued = if is_queued { *queued % QUEUE_PATIENCE + 1 } else { 0 };
+            // While that stage stands still, the sensors ride on for the streams that do not need it.
+            let last = stages().min_by_key(|&it| self.rings[it].head());
+            let waiting_ms = last.filter(|&it| self.flows[it].has_fired).map(|last| {
+                let ahead = self.rings[sensors[0].buffer].head() - self.rings[last].head();
+                let usual = usual.get_or_insert(HABIT * (ahead + 2 * KEPT_ROWS));
+                *usual += (HABIT * ahead - *usual).signum();
+                (ahead - (*usual + HABIT / 2) / HABIT - KEPT_ROWS - 1) * TICK_MS + LEAD_MS
+            });
             for sensor in sensors {
-                let lead_ms = latest.ms_after(self.phase(sensor.buffer));
+                let lead_ms = latest.ms_after(self.phase(sensor.buffer)).max(waiting_ms);
                 let flow = &mut self.flows[sensor.buffer];
                 let drained = i64::from(*queued == QUEUE_PATIENCE);
                 if let ticks @ 1.. = sensor.skips(lead_ms.filter(|_| flow.has_fired), drained) {
-                    flow.skip(ticks as u32, &self.pacing);
+                    flow.bucket.forgo(ticks as u32, &self.pacing);
                 }
             }
         }
@@ -144,6 +186,18 @@ mod tests {
             let left_ms = lead_ms - skips.iter().sum::<i64>() * TICK_MS;
             assert!((lead_ms.min(0)..LEAD_MS).contains(&left_ms), "{lead_ms}: {skips:?}");
             assert!(skips.iter().all(|&it| it <= MOST_SKIPS), "{lead_ms}: {skips:?}");
+        }
+    }
+
+    #[test]
+    fn the_beat_ignores_late_and_missed_triggers_and_follows_a_slow_timer() {
+        let (mut beat, pacing) =
+            (Beat::default(), Pacing { triggers_per_tick: 1, ..Pacing::default() });
+        for count in (1..2_000).filter(|it| it % 9 != 0) {
+            let due = Duration::from_micros(count * 20_020);
+            let late = Duration::from_millis(if count % 4 == 0 { 0 } else { count % 17 });
+            beat.follow(1 + u32::from(count % 9 == 1), due + late, &pacing);
+            assert!(count < 4 || beat.0.abs_diff(due) < Duration::from_millis(1), "{count}");
         }
     }
 

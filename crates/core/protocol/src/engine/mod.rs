@@ -54,7 +54,7 @@ use core::slice::from_ref;
 use core::time::Duration;
 use exports::Export;
 use flow::Flow;
-use level::Level;
+use level::{Beat, Level};
 use machine::program::{self, BufferRef, Pacing, Program};
 use machine::{Routine, RowMut, Span, Tape};
 use port::cache::warm;
@@ -102,6 +102,7 @@ pub struct Engine {
     trunks: Vec<Vec<trunks::Member>>,
     surplus: Surplus,
     levels: Box<[Level]>,
+    beat: Beat,
     reads_few_neighbours: bool,
     commands: Commands,
     /// The head at the last health report, and the triggers for which it has been there.
@@ -202,6 +203,7 @@ impl Engine {
             trunks: Vec::new(),
             surplus: Surplus::new(program, &consumers),
             levels: Level::of_each_region(program),
+            beat: Beat::default(),
             reads_few_neighbours: windows::reads_few_neighbours(program),
             commands: Commands::new(),
             idle: vec![(0, 0); sources.len()].into(),
@@ -268,7 +270,7 @@ impl Engine {
         let excess = self.commit_time.excess().min(slowest_commit - commit);
         self.stretch = if excess == 0 { 0 } else { excess.div_ceil(triggers_per_tick).into() };
         self.drain_surplus();
-        self.keep_level();
+        self.keep_level(tokens);
         self.hold_trunks();
         for maker in (0..self.makers.len()).rev() {
             let buffer = self.makers[maker];

@@ -86,7 +86,9 @@ impl Dating<'_> {
         let slipped = self.recent.or(earliest, |it| self.slips.since(it));
         let since =
             within(self.heard.wrapping_add(slipped), same_tick, NO_SINCE..HORIZON_MS, NO_SINCE);
-        let spread = within(same_tick, youngest, NO_SPREAD..-NO_SPREAD, NO_SPREAD);
+        // No promise rests on `youngest`, so it gets back what `since` allows for freezes.
+        let spread =
+            within(same_tick.wrapping_sub(slipped), youngest, NO_SPREAD..-NO_SPREAD, NO_SPREAD);
         ((since << GAP_BITS | gap) << SPREAD_BITS | spread.wrapping_sub(NO_SPREAD)).to_le_bytes()
     }
 }
@@ -258,8 +260,10 @@ impl LinkAges {
         let stamp = |it| self.dial.stamp(Echo { reader: echo, writer: 0 }.translate(it), self.now);
         let same_tick = stamp(since);
         let oldest = if gap == NO_GAP { Stamp::UNKNOWN } else { stamp(since - gap) };
-        let youngest =
-            if spread == NO_SPREAD { Stamp::UNKNOWN } else { same_tick.later_by(spread) };
+        let youngest = match spread {
+            NO_SPREAD => Stamp::UNKNOWN,
+            _ => same_tick.later_by(spread + Echo::ROUNDING_MS),
+        };
         (Stamps { same_tick, oldest: oldest.min(same_tick) }, youngest)
     }
 }

@@ -14,6 +14,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 const FAR_MS: f64 = 2.0;
 /// The sensors of a region that is predicted to be slower would outrun it.
 const LEAST_HERTZ: f64 = 48.5;
+/// No reserve takes a sensor further ahead of a stream beside it. With the scan, a `pre`, the dating and the stream's commit,
+/// which come to about 160 ms, that leaves a fifth of the default age limit (journal/draining.md).
+const MOST_LEAD: u32 = 12;
 const STEPS: usize = 8_000_000;
 
 /// A controller and a region.
@@ -54,8 +57,12 @@ pub fn add(stages: &mut StageGraph, tempos: &[Tempo], options: &Options) {
         }
         for channel in stage.inputs.iter_mut().filter(|it| is_wide(it.from)) {
             let longer = if channel.role == Role::Tether { options.reserve } else { 0 };
+            let is_lead = stages.is_sensor(channel.from)
+                && !stages.is_hop(channel.from, id)
+                && !stages.streams(id).is_empty();
+            let room = MOST_LEAD.saturating_sub(channel.window - channel.delay);
             channel.delay += longer;
-            channel.window += longer + options.reserve;
+            channel.window += longer + options.reserve.min(if is_lead { room } else { u32::MAX });
         }
     }
     let hertz = predict::rates(&wide, options, STEPS).regions;

@@ -38,6 +38,21 @@ fn a_reserve_widens_every_hop_and_tether_and_has_every_sensor_follow_stages_besi
 }
 
 #[test]
+fn no_reserve_takes_a_sensor_over_twelve_rows_ahead_of_a_stream_beside_it() {
+    let [narrow, wide] = [0, 12].map(|reserve| {
+        stages(Kind::Junctions, (1.0, 5.0), Options { reserve, ..Options::default() })
+    });
+    let mut widened = 0;
+    for ((old, to), (new, _)) in narrow.channels().zip(wide.channels()) {
+        if wide.is_sensor(new.from) && !wide.is_hop(new.from, to) && !wide.streams(to).is_empty() {
+            assert!(new.window <= old.window.max(new.delay + 12), "{old:?}, {new:?}");
+            widened += usize::from(new.window > old.window);
+        }
+    }
+    assert!(widened > 0);
+}
+
+#[test]
 fn windows_stay_narrow_where_a_reserve_would_fill_or_gain_nothing() {
     let windows = |stages: StageGraph| Vec::from_iter(stages.channels().map(|it| *it.0));
     let has_reserve = |kind, hosts, shadows| {
