@@ -2,7 +2,7 @@
 
 use axum::response::{IntoResponse, Response};
 use serde::{Serialize, de::DeserializeOwned};
-use std::io::{self, Read};
+use std::io;
 
 const LEVEL: i32 = 1;
 
@@ -24,8 +24,12 @@ impl<T: Serialize> IntoResponse for Packed<T> {
 
 /// Refuses bytes that unfold to more than `limit`.
 pub fn unpack<T: DeserializeOwned>(packed: &[u8], limit: usize) -> io::Result<T> {
-    let mut plain = Vec::new();
-    zstd::Decoder::with_buffer(packed)?.take(limit as u64).read_to_end(&mut plain)?;
+    // A stream would need a window of its own, which costs a client more than all else in a small reply.
+    let length = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
+    let length = length
+        .filter(|&it| it <= limit as u64)
+        .ok_or_else(|| io::Error::other("it is too long, or has no length"))?;
+    let plain = zstd::bulk::decompress(packed, length as usize)?;
     postcard::from_bytes(&plain).map_err(io::Error::other)
 }
 

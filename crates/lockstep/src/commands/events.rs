@@ -4,11 +4,12 @@ use crate::window;
 use anyhow::{bail, ensure};
 use deploy::Cluster;
 use monitor::{Event, Events, Grouping, Lacks};
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 /// How many silent hosts are named.
-const LISTED: usize = 10;
+const LISTED: usize = 3;
 
 /// Print what has happened to a run, oldest first, whether it runs, has stopped or is a backup.
 ///
@@ -27,10 +28,13 @@ pub struct Args {
     /// Only those that began before this time.
     #[arg(long, value_name = "TIME", value_parser = time)]
     to: Option<u64>,
+    /// Go on printing events as they happen, and print again each that has ended.
+    #[arg(long, conflicts_with = "to")]
+    follow: bool,
     /// Give each node, host and signal a line of its own, even where events coincide.
     #[arg(long)]
     ungrouped: bool,
-    /// List every event of a long burst, of which the text otherwise has the first three and a summary.
+    /// List every event of a long incident, which otherwise has one line for each kind.
     #[arg(long)]
     all: bool,
     /// Print each as a line of JSON.
@@ -48,6 +52,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         refuse!("--from is after --to");
     }
     let grouping = if args.ungrouped { Grouping::Apart } else { Grouping::Together };
+    if args.follow {
+        return follow(&args, from, grouping);
+    }
     let read = |dir: &Path| {
         let cluster = Cluster::open(dir)?;
         let (Events(events), lacks) = Events::read(&cluster, from..to, grouping)?;
@@ -61,8 +68,39 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (areas, mut unread) = (crate::areas::map(&args.run.dir, |_, dir| read(dir))?, Vec::new());
     let (events, Lacks { hosts: silent, commands }) =
         if areas.is_empty() { read(&args.run.dir)? } else { merge(areas, &mut unread) };
+    let has_gap = events.iter().any(Event::is_gap);
+    print(&args, events, &silent)?;
+    unread.iter().for_each(|it| eprintln!("warning: {it}"));
+    ensure!(unread.is_empty(), "the list lacks the events of those areas");
+    crate::areas::ensure_none_is_missed(&args.run.dir)?;
+    ensure!(silent.is_empty(), "the list may lack the last events of those hosts");
+    ensure!(!has_gap, "the list has a gap, where events may be missing");
+    if let Some(cause) = commands {
+        bail!("the list may lack commands that only the saved history has: {cause}");
+    }
+    Ok(())
+}
+
+fn follow(args: &Args, from: u64, grouping: Grouping) -> anyhow::Result<()> {
+    let follow = |area: Option<&str>, dir: &Path| {
+        Events::follow(Cluster::open(dir)?, from, grouping, |Events(mut events), lacks| {
+            events.iter_mut().for_each(|it| it.area = area.map(Into::into));
+            lacks.commands.inspect(|it| eprintln!("warning: commands may be missing: {it}"));
+            print(args, events, &lacks.hosts)
+        })
+    };
+    let tell = |name: &str, dir: &Path| {
+        follow(Some(name), dir).inspect_err(|it| eprintln!("warning: area {name}: {it:#}"))
+    };
+    match crate::areas::map(&args.run.dir, tell)? {
+        areas if areas.is_empty() => follow(None, &args.run.dir),
+        areas => areas.into_iter().try_for_each(|it| it.1),
+    }
+}
+
+fn print(args: &Args, events: Vec<Event>, silent: &BTreeMap<String, String>) -> anyhow::Result<()> {
     let is_whole = args.all || args.ungrouped || args.json;
-    let Events(events) = if is_whole { Events(events) } else { Events(events).fold_bursts() };
+    let Events(events) = if is_whole { Events(events) } else { Events(events).story() };
     let mut stdout = BufWriter::new(io::stdout().lock());
     for event in &events {
         let line = if args.json { serde_json::to_string(&event)? } else { event.to_string() };
@@ -74,17 +112,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let more @ 1.. = silent.len().saturating_sub(LISTED) {
         eprintln!("warning: the same for {more} more");
-    }
-    unread.iter().for_each(|it| eprintln!("warning: {it}"));
-    ensure!(unread.is_empty(), "the list lacks the events of those areas");
-    crate::areas::ensure_none_is_missed(&args.run.dir)?;
-    ensure!(silent.is_empty(), "the list may lack the last events of those hosts");
-    ensure!(
-        !events.iter().any(|it| it.is_gap()),
-        "the list has a gap, where events may be missing"
-    );
-    if let Some(cause) = commands {
-        bail!("the list may lack commands that only the saved history has: {cause}");
     }
     Ok(())
 }

@@ -26,7 +26,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let areas =
         crate::areas::map(&args.run.dir, |_, dir| survey(dir).map_err(|it| format!("{it:#}")))?;
     if areas.is_empty() {
-        return print(&Status::of(&Diagnosis::of(&survey(&args.run.dir)?)), args.json);
+        // A country's survey takes longer to free than to print.
+        let survey = Box::leak(Box::new(survey(&args.run.dir)?));
+        return print(&Status::of(&Diagnosis::of(survey)), args.json);
     }
     let diagnoses =
         areas.iter().map(|(name, survey)| (name.as_str(), survey.as_ref().map(Diagnosis::of)));

@@ -79,7 +79,20 @@ fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {
     failures.extend(runtime.block_on(join_all(ends)).into_iter().flatten());
     failures
         .retain(|it, error| !(retired.contains(it) && matches!(error, Error::Unreachable { .. })));
-    failures.iter().for_each(|(it, error)| eprintln!("host {}: {error}", hosts[it].name));
+    // Each may still run, so all are named. A site's hosts share a line.
+    let mut by_cause = BTreeMap::<_, (_, Vec<_>)>::new();
+    for (number, error) in &failures {
+        let cause = if let Error::Unreachable { cause, .. } = error {
+            cause.clone()
+        } else {
+            error.to_string()
+        };
+        by_cause.entry(cause).or_insert((error, Vec::new())).1.push(&*hosts[number].name);
+    }
+    for (error, names) in by_cause.into_values() {
+        eprintln!("host {}: {error}", names[0]);
+        (names.len() > 1).then(|| eprintln!("the same for {}", names[1..].join(", ")));
+    }
     let (failures, all) = (failures.len(), hosts.len());
     ensure!(failures == 0, "{failures} of {all} hosts did not confirm that they have stopped");
     Ok(())
@@ -135,14 +148,11 @@ async fn order(
     let (local, began, to) = (cluster.manifest.local, Instant::now(), api::supervisor(host));
     let attempt = async || {
         let ending = if local { None } else { Some(open_ending(client.clone(), host).await) };
-        Ok((client.post(to, api::STOP, "", LIMIT).await?, ending))
+        Ok((client.post_json(to, api::STOP, &(), LIMIT).await?, ending))
     };
     while began.elapsed() < LONGEST {
         match attempt().await {
-            // An earlier release answers with nothing.
-            Ok((body, ending)) => {
-                return Ok((serde_json::from_slice(&body).unwrap_or_default(), ending));
-            }
+            Ok(answer) => return Ok(answer),
             _ if cluster.is_stopped() => return Ok(Default::default()),
             Err(error @ Error::Refused { status: 403, .. }) => return Err(error),
             // A local run that holds its directory and does not listen is starting or ending.
@@ -160,7 +170,7 @@ async fn await_end(cluster: &Cluster, client: &Client, host: u32) -> Result<(), 
         match client.get(api::supervisor(host), api::MOVES, LIMIT).await {
             Err(_) if cluster.is_stopped() => return Ok(()),
             Err(Error::Unreachable { .. }) if !cluster.manifest.local => return Ok(()),
-            _ => tokio::time::sleep(POLL).await,
+            _ => tokio::time::sleep(POLL.max(began.elapsed() / 8)).await,
         }
     }
     Err(Error::TimedOut)

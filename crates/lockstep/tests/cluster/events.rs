@@ -154,6 +154,29 @@ fn the_retries_of_a_set_in_a_stall_push_nothing_out_of_the_live_list() {
 }
 
 #[test]
+fn a_follower_is_told_each_event_once_and_a_stall_again_at_its_end() {
+    let site = sandbox();
+    let _run = site.start("model.lus --placement placement.csv --no-restart");
+    site.await_more("run", 5);
+    let mut follower = site.spawn("events --dir run --follow --json");
+    let mut all = Vec::<Value>::new();
+    let mut await_line = |kind: &str, words: &str| {
+        while !all.iter().any(|it| it["kind"] == kind && it["text"].to_string().contains(words)) {
+            all.push(serde_json::from_str(&follower.line().unwrap()).unwrap());
+        }
+    };
+    await_line("start", "the run started");
+    site.order("run", Action::Hold, "c1");
+    await_line("stall", "until now, after c1 died");
+    site.ok("restart --dir run c1");
+    await_line("stall", " s, after c1 died");
+    site.ok("stop --dir run");
+    await_line("stop", "the run stopped");
+    assert_eq!(of_kind(&all, "command"), ["hold c1", "restart c1", "stop"]);
+    assert_eq!(follower.exit_code(), Some(0));
+}
+
+#[test]
 fn a_stall_is_put_down_to_the_pause_that_lasted_and_not_to_one_that_was_over() {
     let site = sandbox();
     let _run = site.start("model.lus --placement placement.csv --random-inputs");

@@ -26,6 +26,9 @@ pub const INSTRUMENTS: &str = "/v1/instruments.packed";
 /// `GET`, with the last answer's cursor or 0 as the path's last part: the JSON of [`NODES`], those lists and
 /// the host's [`Recent`](crate::events::Recent), packed, for a client that asks every host.
 pub const SURVEY: &str = "/v1/survey.packed";
+/// `GET` likewise: only the [`Recent`](crate::events::Recent). For both, a number as the query limits the observations
+/// of each sort that an asker gets who has no cursor of this boot.
+pub const RECENT: &str = "/v1/recent.packed";
 /// `GET` the logbook's [index](crate::events::Index), packed. With names and commas between them as the path's last
 /// part: those [pages](crate::events::Excerpts).
 pub const LOGBOOK: &str = "/v1/logbook.packed";

@@ -13,6 +13,8 @@ use std::fmt;
 
 /// How many causes or alarms the text lists.
 const LISTED: usize = 10;
+/// Of more than so many of one kind, it lists the first.
+const ALIKE: usize = 3;
 
 #[derive(Serialize)]
 pub struct Status<'a> {
@@ -239,21 +241,51 @@ impl fmt::Display for Status<'_> {
         writeln!(out, "{summary}\n")?;
         self.write_counts(out)?;
         self.write_versions(out)?;
-        list(out, "ALARM", alarms.iter().map(|alarm| alarm.text.clone()))?;
-        let causes = causes.iter().map(|finding| match &finding.cause.detail {
-            Some(detail) if finding.cause.kind != "starting" => format!("{finding} ({detail})"),
-            _ => finding.to_string(),
+        // Each declared alarm is a kind of its own.
+        let alarms = alarms
+            .iter()
+            .map(|it| ((it.kind, it.declared.as_ref().map(|it| &it.signal)), it.text.clone()));
+        list(out, "ALARM", fold(alarms))?;
+        let causes = causes.iter().map(|finding| {
+            let detail = finding.cause.detail.as_ref().filter(|_| finding.cause.kind != "starting");
+            let text = detail.map_or_else(|| finding.to_string(), |it| format!("{finding} ({it})"));
+            ((finding.cause.kind, finding.streams() > 0), text)
         });
-        list(out, "fault", causes)?;
-        list(out, "late", self.late.iter().map(|it| it.text.clone()))?;
+        list(out, "fault", fold(causes))?;
+        list(out, "late", fold(self.late.iter().map(|it| (it.kind, it.text.clone()))))?;
         let silent =
             |(why, hosts): (_, &Vec<_>)| format!("{}: {why}", crate::events::first_and_more(hosts));
         list(out, "silent", self.silent.iter().map(silent))?;
         list(out, "note", self.unevaluated.iter().cloned())?;
-        list(out, "starting", self.starting.iter().map(|(name, why)| format!("{name}: {why}")))?;
+        list(
+            out,
+            "starting",
+            fold(self.starting.iter().map(|(name, why)| (why, format!("{name}: {why}")))),
+        )?;
         let takeovers = self.incidents.iter().filter(|it| it.kind == "takeover");
-        list(out, "takeover", takeovers.map(|it| format!("{} {}", it.local_time(), it.text)))
+        list(
+            out,
+            "takeover",
+            fold(takeovers.map(|it| (it.cause, format!("{} {}", it.local_time(), it.text)))),
+        )
     }
+}
+
+/// The lines by their kinds, in the order of each kind's first.
+pub(crate) fn fold<Kind: PartialEq>(
+    lines: impl Iterator<Item = (Kind, String)>,
+) -> impl Iterator<Item = String> {
+    let mut kinds = Vec::<(Kind, Vec<String>)>::new();
+    for (kind, line) in lines {
+        match kinds.iter_mut().find(|it| it.0 == kind) {
+            Some((_, all)) => all.push(line),
+            None => kinds.push((kind, vec![line])),
+        }
+    }
+    kinds.into_iter().flat_map(|(_, all)| match all.len() {
+        ..=ALIKE => all,
+        count => vec![format!("{}; and {} more like it", all[0], count - 1)],
+    })
 }
 
 pub(crate) fn list(

@@ -2,6 +2,7 @@
 
 use crate::diagnosis::{Described, Diagnosis, StreamState, source};
 use crate::events::{Event, place};
+use crate::status::{fold, list};
 use crate::survey::Survey;
 use deploy::plan_info;
 use machine::program::BufferRef;
@@ -202,7 +203,7 @@ impl fmt::Display for Why<'_> {
             let detail = detail.as_ref().map(|detail| format!(": {detail}"));
             writeln!(out, "  {text}{}", detail.unwrap_or_default())?;
         }
-        crate::status::list(out, "late", self.late.iter().map(|it| it.text.clone()))?;
+        list(out, "late", fold(self.late.iter().map(|it| (it.kind, it.text.clone()))))?;
         if let Some(Lead { text, last_takeover }) = &self.lead {
             writeln!(out, "{text}")?;
             last_takeover.iter().try_for_each(|it| writeln!(out, "last takeover: {it}"))?;

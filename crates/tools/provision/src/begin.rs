@@ -17,7 +17,10 @@ use tokio::task::JoinSet;
 
 const LIMIT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
-const REMINDER: Duration = Duration::from_secs(3);
+/// The pause between two reminders doubles from the first to the second.
+const REMINDERS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(60)];
+/// How many hosts a reminder names.
+const NAMED: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Roll {
@@ -102,7 +105,7 @@ async fn call(
     enough: impl Fn(&DiskStatus) -> bool,
     remind: impl Fn(String),
 ) -> BTreeMap<u32, DiskStatus> {
-    let (mut found, mut reminded) = (BTreeMap::new(), Instant::now());
+    let (mut found, mut reminded, mut pause) = (BTreeMap::new(), Instant::now(), REMINDERS[0]);
     loop {
         let mut hosts = client.network().directory.all();
         hosts.retain(|host, _| !found.contains_key(host));
@@ -133,10 +136,13 @@ async fn call(
         if late.is_empty() {
             return found;
         }
-        if reminded.elapsed() >= REMINDER {
+        if reminded.elapsed() >= pause {
             late.sort();
+            if let more @ 2.. = late.len().saturating_sub(NAMED) {
+                late.splice(NAMED.., [format!("waiting for {more} more hosts")]);
+            }
             remind(late.join("\n"));
-            reminded = Instant::now();
+            (reminded, pause) = (Instant::now(), REMINDERS[1].min(2 * pause));
         }
         tokio::time::sleep(POLL).await;
     }

@@ -65,7 +65,8 @@ async fn take(
     stored.map(Json).map_err(|cause| (StatusCode::INSUFFICIENT_STORAGE, cause.to_string()))
 }
 
-/// For a host that was down or cut off. One more host in each round brings what its whole zone has missed.
+/// For a host that was down or cut off. A keeper asks one more host in each round, which brings what its whole zone has
+/// missed. So does a host that no keeper answers.
 pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
     let (client, directory) =
         (Client::for_polls(&host.bundle.network)?, &host.bundle.network.directory);
@@ -80,12 +81,14 @@ pub async fn keep_asking(host: Arc<Host>) -> anyhow::Result<()> {
     let is_keeper = others.remove(&host.bundle.number());
     // What a lost disk had is on only one other keeper for sure, and it may be either.
     let mut unheard = if is_marked { BTreeSet::new() } else { others.clone() };
+    let mut asks_around = true;
     loop {
         let mut hosts = others.clone();
-        hosts.extend(directory.hosts.keys().choose(&mut rand::rng()));
+        hosts.extend(directory.hosts.keys().filter(|_| asks_around).choose(&mut rand::rng()));
         hosts.remove(&host.bundle.number());
         let ask = async |it| revocations::ask(&client, it).await.ok().map(|_| it);
         let heard = join_all(hosts.into_iter().map(ask)).await;
+        asks_around = is_keeper || !others.iter().any(|&it| heard.contains(&Some(it)));
         unheard.retain(|&it| !heard.contains(&Some(it)));
         HAS_CAUGHT_UP.fetch_or(unheard.is_empty(), Relaxed);
         // This mends what the disk has lost, damaged or refused.

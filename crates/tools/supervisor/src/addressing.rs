@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// A neighbour that is heard has not moved. Other hosts may not be called before a change or an era needs them.
-const ROUNDS_FOR_OTHERS: u32 = 30;
+/// A neighbour that is heard has not moved. Other hosts may not be called before a change or an era needs them, so
+/// after the first round they take turns, one in a round at most.
+const ROUNDS_FOR_OTHERS: usize = 30;
 
 /// By neighbour: why the last greeting failed, if a name or a route on this host is the cause.
 #[derive(Default)]
@@ -38,14 +39,17 @@ pub fn note_greeting(host: &Host, neighbour: u32, error: Option<&net::Error>) {
 }
 
 pub async fn keep_following_names(host: Arc<Host>) -> anyhow::Result<()> {
-    let client = net::Client::new(&host.bundle.network)?;
-    let mut round = 0;
-    loop {
-        let (hosts, silent) =
-            (host.bundle.network.directory.all(), host.events.silent_neighbours());
-        let due = hosts.iter().filter(|it| round == 0 || silent.contains(&it.1.name));
-        join_all(due.map(|(&number, it)| client.follow_name(number, it))).await;
-        round = (round + 1) % ROUNDS_FOR_OTHERS;
+    let (client, directory) = (&host.driver.client, &host.bundle.network.directory);
+    let rounds = directory.hosts.len().max(ROUNDS_FOR_OTHERS);
+    for round in 0.. {
+        let silent = host.events.silent_neighbours();
+        let due = directory.hosts.iter().zip(0..).filter(|((_, it), turn)| {
+            round == 0 || round % rounds == *turn || silent.contains(&it.name)
+        });
+        let follow =
+            async |((&number, _), _)| client.follow_name(number, &directory.find(number)?).await;
+        join_all(Vec::from_iter(due).into_iter().map(follow)).await;
         tokio::time::sleep(INTERVAL).await;
     }
+    Ok(())
 }

@@ -240,7 +240,7 @@ impl Host {
     fn observe(&self) -> Vec<api::ControllerHealth> {
         let reports = self.instruments().health();
         if !self.processes().is_halted() {
-            self.events.observe(&self.bundle, &reports);
+            self.events.observe(self, &reports);
         }
         reports
     }

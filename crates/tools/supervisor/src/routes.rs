@@ -2,7 +2,7 @@
 
 use super::{Host, checker};
 use crate::claims::{self, Refusal};
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, body::Body, http::StatusCode};
@@ -66,11 +66,15 @@ async fn instruments(host: Shared) -> Packed<(Vec<ControllerHealth>, Vec<MediumR
     Packed((instruments.health(), instruments.media()))
 }
 
-async fn survey(host: Shared, Path(cursor): Path<u64>) -> impl IntoResponse {
+async fn survey(
+    host: Shared,
+    Path(cursor): Path<u64>,
+    RawQuery(most): RawQuery,
+) -> impl IntoResponse {
     let status = serde_json::to_string(&nodes(host.clone()).await.0).expect("it serializes");
     let (health, media) = (host.observe(), host.instruments().media());
     let (checking, unreached) = (checker::checking(&host), host.unreached.texts());
-    let recent = Recent { checking, unreached, ..host.events.recent(cursor) };
+    let recent = Recent { checking, unreached, ..host.events.recent(cursor, most) };
     Packed((status, (health, media), recent))
 }
 

@@ -40,7 +40,7 @@ pub(super) async fn indices(client: &net::Client, hosts: &BTreeMap<u32, net::Hos
         let mut awaited = hosts.iter().filter(|it| !answers.contains_key(it.0));
         let is_hopeless = awaited.all(|it| silent.contains(&it.1.name));
         let deadline = match is_hopeless {
-            true => (began + SILENT_LIMIT).max(Instant::now() + SILENT_LIMIT / 2),
+            true => (began + SILENT_LIMIT).max(Instant::now() + SILENT_LIMIT / 5),
             false => began + 2 * LIMIT,
         };
         let Ok(Some((host, answer))) = timeout_at(deadline, open.next()).await else { break };

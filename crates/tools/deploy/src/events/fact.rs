@@ -41,6 +41,9 @@ pub enum Fact {
     /// The media here get no answer from those of a neighbour.
     Silent {
         host: String,
+        /// Whether most hosts with its zone's recorders were silent too, so that the observer may be the one to blame.
+        #[serde(default)]
+        is_cut_off: bool,
     },
     /// It is heard again, or else it is no longer a neighbour.
     SilenceEnded {
@@ -115,17 +118,13 @@ pub enum Fact {
         #[serde(default)]
         inputs: Vec<String>,
     },
-    /// A driver wrote a stream's safe value after a live one. `boot_ms` is the time since the machine booted,
-    /// by which a fall that two starts have heard of is known for one.
+    /// Up to 0.6.0: one [`Fall`].
     Fell {
         node: String,
         stream: String,
         boot_ms: u64,
-        /// Whether the stream has no safe value, so that its driver was only told that it is stale.
-        #[serde(default)]
-        is_stale: bool,
     },
-    /// So many more did, too close together for the drivers to name them.
+    /// Up to 0.6.0: those with no name.
     FellUnnamed {
         node: String,
         count: u64,
@@ -167,14 +166,16 @@ pub enum Fact {
     StreamsMoved {
         streams: Vec<u32>,
     },
-    /// An instance that takes itself for the leader has waited for these for a second.
+    /// Instances that take themselves for leaders have waited for this for a second.
     Waits {
-        node: String,
-        awaited: Vec<Awaited>,
+        nodes: Vec<String>,
+        awaited: Awaited,
     },
-    /// Lamps that keep falling did so within ten seconds: each one's instance, its stream, and how often.
-    FellAgain {
-        falls: Vec<(String, String, u32)>,
+    /// Drivers wrote safe values after live ones, from this time on and within ten seconds.
+    Falls {
+        falls: Vec<Fall>,
+        /// The latest of this host, its links and its neighbours just then.
+        suspect: Option<Lateness>,
     },
     /// A part of this host has begun to hold values up, by so much at first.
     Late {
@@ -196,6 +197,35 @@ pub enum Part {
     Link(String),
     /// A recorder's.
     Disk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lateness {
+    pub host: String,
+    pub part: Part,
+    pub late_ms: u32,
+}
+
+impl Lateness {
+    /// How likely it is to be a cause. A late host makes the links to it late too, and a disk is only one of three.
+    pub fn weight(&self) -> u32 {
+        self.late_ms.saturating_mul(if self.part == Part::Host { 4 } else { 1 })
+    }
+}
+
+/// An instance, one of its lamps, how often that fell, and when it last did since the machine booted. By that time, a
+/// fall that two starts have heard of is known for one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fall(pub String, pub Lamp, pub u64, pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lamp {
+    Safe(String),
+    /// The stream has no safe value, so its driver was only told that it is stale.
+    Stale(String),
+    /// The falls were too close together for the drivers to name them.
+    Unnamed,
 }
 
 /// A controller, whether its standby leads, and those of its streams that stand still.

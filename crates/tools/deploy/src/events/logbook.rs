@@ -6,8 +6,9 @@
 use super::{Fact, Observation, boots};
 use crate::error::{At, Error};
 use crate::names;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -188,9 +189,11 @@ impl Logbook {
     /// Adds those of the sound lines of another copy that this one lacks, and returns them.
     pub fn merge(&self, page: Page, text: &[u8]) -> Result<Vec<u8>, Error> {
         let own = if text.is_empty() { Vec::new() } else { self.read(page) };
-        let mut known = HashSet::<_>::from_iter(lines(&own));
-        let new = lines(text).filter(|&line| known.insert(line));
-        let new = Vec::from_iter(new.flat_map(|(line, _)| line).copied());
+        let offered = Vec::from_iter(lines(text).map(|it| it.0));
+        // A line that equals a sound one is sound, so a long page needs no checking for a few new lines.
+        let mut lacking = FxHashSet::from_iter(offered.iter().copied());
+        own.split_inclusive(|&byte| byte == b'\n').for_each(|line| _ = lacking.remove(line));
+        let new = Vec::from_iter(offered.into_iter().filter(|it| lacking.remove(it))).concat();
         if new.is_empty() { Ok(new) } else { self.append(page, &new).map(|()| new) }
     }
 

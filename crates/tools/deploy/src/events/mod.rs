@@ -9,10 +9,12 @@ mod notice;
 
 pub use asking::Index;
 pub use boots::{Boot, boots, unheard};
-pub use fact::{Awaited, Command, Fact, Mishap, Part, Placement, Standing, Term};
+pub use fact::{
+    Awaited, Command, Fact, Fall, Lamp, Lateness, Mishap, Part, Placement, Standing, Term,
+};
 pub use gather::Gathered;
 pub use logbook::{Excerpts, Lengths, Logbook, Page};
-pub use notice::{Attempt, Notice};
+pub use notice::{AlarmTurn, Attempt, Notice};
 pub use protocol::health::Failing;
 
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,8 @@ pub struct Recent {
     pub checking: Option<Checking>,
     /// Such as "cannot reach host west: ...", for each neighbour that it has no address or no route for.
     pub unreached: Vec<String>,
+    /// The last turn of each declared alarm that this host watches.
+    pub alarms: Vec<AlarmTurn>,
 }
 
 /// How one host's checker is getting on.

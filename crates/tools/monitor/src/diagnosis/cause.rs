@@ -144,7 +144,8 @@ impl Cause {
             Self::StandbysLost { ref first, .. } => Some(first.words(survey).1),
             _ => None,
         };
-        Described { kind, nodes: names.collect(), text, detail, remedy: super::remedies::of(kind) }
+        let remedy = super::remedies::of(if let Self::Mute(_) = self { "mute" } else { kind });
+        Described { kind, nodes: names.collect(), text, detail, remedy }
     }
 
     /// Whether it is inferred from a host's lack of an answer.

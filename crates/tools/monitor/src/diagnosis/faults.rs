@@ -3,7 +3,7 @@
 //! A path is blamed whichever way it is broken: values need it one way, acknowledgements the other.
 
 use super::slowness::{has_hung_disk, slow_disks};
-use super::{Cause, LONG_WAIT};
+use super::{Cause, LONG_WAIT, NOTICEABLE_WAIT};
 use crate::survey::Survey;
 use deploy::Role;
 use deploy::api::Presence;
@@ -85,7 +85,8 @@ impl<'a> Faults<'a> {
     pub fn lost_recorders(&self) -> impl Iterator<Item = Vec<usize>> {
         let is_lost = |&seat: &usize| {
             let medium = self.media[&self.survey.manifest.nodes[seat].segment];
-            self.own[seat].is_some() || self.own[medium].is_some()
+            self.own[seat].as_ref().is_some_and(|it| *it != Cause::Mute(seat))
+                || self.own[medium].is_some()
         };
         self.zones.iter().map(move |seats| seats.iter().copied().filter(is_lost).collect())
     }
@@ -158,11 +159,17 @@ impl<'a> Faults<'a> {
         let reach =
             |&seat: &usize| self.own[seat].clone().or_else(|| self.of_path(controller, seat));
         let mut because: Vec<Cause> = self.zones[zone as usize].iter().filter_map(reach).collect();
+        // A recorder that is slow to answer a client may well commit, which its controllers know.
+        let silence = self.survey.health[controller].as_ref().map(|it| it.summary.log_silence);
+        because.retain(|it| match it {
+            Cause::Mute(_) => silence >= Some(LONG_WAIT),
+            Cause::HostSilent(_) => silence.is_none_or(|it| it >= NOTICEABLE_WAIT),
+            _ => true,
+        });
         if because.len() < 2 {
-            let summary = self.survey.health[controller].as_ref()?.summary;
             let cause =
                 || slow_disks(self.survey, zone).unwrap_or(Cause::NoQuorum { zone, because });
-            return (summary.log_silence >= LONG_WAIT).then(cause);
+            return (silence >= Some(LONG_WAIT)).then(cause);
         }
         // One fault that takes two recorders away is the cause by itself.
         because.sort();
@@ -216,18 +223,14 @@ fn shows_life(survey: &Survey, host: u32) -> bool {
         manifest.nodes.iter().filter(|it| it.host == host && it.role == Role::Medium);
     let is_heard = |medium: &deploy::Node| {
         let listens = |segment| {
-            let mut media = manifest.nodes.iter().zip(&survey.nodes).rev();
-            media.any(|(node, now)| {
-                (node.role, node.segment) == (Role::Medium, segment)
-                    && now.pid.is_some()
-                    && !now.paused
-            })
+            let now = &survey.nodes[survey.medium_of(segment)];
+            now.pid.is_some() && !now.paused
         };
-        // An idle link has nothing to wait for, so it takes all that listen to vouch for a medium.
+        // An idle link has nothing to wait for, so it takes nearly all that listen to vouch for a medium.
         let silences = survey.media.values().filter_map(|report| {
             report.silent_ms.get(&medium.segment).filter(|_| listens(report.segment))
         });
-        silences.map(|&ms| !is_silent(ms)).min().unwrap_or(false)
+        4 * silences.clone().filter(|&&ms| is_silent(ms)).count() < silences.count()
     };
     let is_led_here =
         |stream: usize| manifest.nodes[manifest.streams[stream].controller as usize].host == host;

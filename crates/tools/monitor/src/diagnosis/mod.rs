@@ -17,8 +17,10 @@ pub(crate) use cause::{Cause, Described};
 pub(crate) use chains::Chains;
 pub(crate) use faults::{Faults, presence};
 
+use crate::events::first_and_more;
 use crate::survey::{Survey, recorder_name};
 use chains::End;
+use deploy::events::AlarmTurn;
 use machine::program::BufferRef;
 use protocol::health::Wait;
 use serde::Serialize;
@@ -27,6 +29,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use trace::counted;
 
+/// The kind of the alarms that are outputs of the model.
+pub(crate) const DECLARED: &str = "declared";
+/// So many silent hosts are one story.
+const SITE: usize = 4;
 /// Triggers after which a wait is no longer put down to chance.
 const LONG_WAIT: u32 = 50;
 /// Triggers of standing still that a busy cluster's streams do not reach.
@@ -96,6 +102,17 @@ pub(crate) struct Alarm {
     pub text: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub remedy: Option<&'static str>,
+    #[serde(flatten)]
+    pub declared: Option<Declared>,
+}
+
+/// Of an alarm that is an output of the model.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Declared {
+    pub signal: String,
+    pub severity: String,
+    pub since_tick: u64,
+    pub since_ms: u64,
 }
 
 /// The answer that `status` leads with.
@@ -173,9 +190,20 @@ impl<'a> Diagnosis<'a> {
             None if alarms.is_empty() => State::Healthy,
             _ => State::Degraded,
         };
+        let silent = self.survey.hosts.iter().filter(|it| it.answer.is_err());
+        let silent = Vec::from_iter(silent.map(|it| &it.host.name));
+        let lost = causes.iter().filter(|it| it.cause.kind == "host_silent").count();
         let summary = match (causes.split_first(), alarms.first()) {
             _ if self.survey.is_unanswered() => {
                 "no host answers: the run has stopped, is down or is out of reach".into()
+            }
+            // All else most likely follows from that.
+            _ if lost >= SITE => {
+                let worst = causes.iter().find(|it| it.streams() + it.streams_slowed > 0);
+                let calm =
+                    if unknown > 0 { "whether streams wait is unknown" } else { "no stream waits" };
+                let effect = worst.map_or(calm.into(), Finding::to_string);
+                format!("host {} do not answer; {effect}", first_and_more(&silent))
             }
             (Some((first, [])), _) => first.to_string(),
             (Some((first, others)), _) => {
@@ -274,8 +302,17 @@ impl<'a> Diagnosis<'a> {
 
     pub(crate) fn alarms(&self) -> Vec<Alarm> {
         let survey = self.survey;
-        let mut alarms = Vec::new();
-        let mut raise = |kind, text| alarms.push(Alarm { kind, text, remedy: remedies::of(kind) });
+        let declared = |turn| {
+            let AlarmTurn { signal, text, severity, tick: since_tick, saved_ms: since_ms, .. } =
+                turn;
+            let text = format!("{text} ({severity}; {signal} is on since tick {since_tick})");
+            let declared = Some(Declared { signal, severity, since_tick, since_ms });
+            Alarm { kind: DECLARED, text, remedy: None, declared }
+        };
+        let mut alarms = Vec::from_iter(survey.alarms.iter().cloned().map(declared));
+        let mut raise = |kind, text| {
+            alarms.push(Alarm { kind, text, remedy: remedies::of(kind), declared: None })
+        };
         for (health, controller) in survey.health.iter().zip(0..) {
             for buffer in health.iter().flat_map(|health| &health.buffers) {
                 let at = BufferRef { controller, buffer: buffer.buffer };

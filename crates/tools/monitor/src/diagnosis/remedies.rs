@@ -5,11 +5,12 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "down" => "Start it with lockstep restart.",
         "paused" => "Resume it with kill -CONT, or use lockstep restart.",
         "hung" => "Use lockstep restart, and look at the host's load.",
+        "mute" => "Look at its host's load. If it stays mute, its host starts it again.",
         "cut_off" => "Heal it if an order cut it off, or else mend the network.",
         "link_down" => "Mend the network between the two hosts.",
         "host_silent" => "Start the host. If its machine is lost, use lockstep replace.",
         "supervisor_silent" => {
-            "Resume or restart its lockstep host process, or mend the network to it."
+            "Ask again, since it may only be slow. Then look at its lockstep host process and the network to it."
         }
         "no_address" => "Mend the first host's name service, or give it a route to that address.",
         "no_quorum" => "Bring back one of the zone's recorders, and look at their disks.",

@@ -127,6 +127,7 @@ pub(super) fn healthy() -> Survey {
         health: vec![Some(health); CONTROLLERS as usize],
         hung: vec![false; CONTROLLERS as usize],
         media: (0..3).map(medium).collect(),
+        alarms: Vec::new(),
         saved: Saved::of(&manifest, []),
         lacks_events: false,
         events: Default::default(),
@@ -364,6 +365,16 @@ fn a_recorder_that_runs_and_has_not_answered_is_not_taken_for_sound() {
     assert_eq!(survey.summary(), "rec-1 is starting; no stream waits on it");
     survey.saved.mute = vec!["rec-1".into()];
     assert_eq!(survey.summary(), "rec-1 runs, but does not answer; no stream waits on it");
+}
+
+#[test]
+fn recorders_that_are_slow_to_answer_have_lost_no_quorum_while_they_commit() {
+    let mut survey = healthy();
+    survey.saved.mute = vec!["rec-0".into(), "rec-1".into()];
+    let verdict = Diagnosis::of(&survey).verdict();
+    assert_eq!((verdict.state, verdict.alarms.len()), (State::Degraded, 0));
+    survey.health.iter_mut().flatten().for_each(|it| it.summary.log_silence = LONG_WAIT);
+    assert!(survey.summary().starts_with("zone 0 has no quorum (rec-0 runs, but does not answer"));
 }
 
 #[test]

@@ -3,18 +3,23 @@
 //! The faults of the streams' own leaders and of their hosts are its causes. Without any, it is the other fault that
 //! lasted longest, and without that, what a leader waited for and what was latest.
 
-use super::delays::Delay;
+use super::delays::{self, Delay};
 use super::event::Event;
 use super::faults::{Fault, Faults};
+use super::groups::LOOK_MS;
 use super::hosts::{self, Absence};
 use super::timeline::{AFTER_MS, BEFORE_MS, Timeline};
-use super::words::{first_and_more, sorted};
-use deploy::events::{Awaited, Fact, Mishap, STALL_MS};
+use super::words::{controller_of, first_and_more, sorted};
+use deploy::events::{Awaited, Fact, Lateness, Mishap, STALL_MS};
 use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use trace::counted;
+
+/// A part that has been late now and then for longer than this was seldom at its worst.
+const CHRONIC_MS: u64 = 5_000;
+const CHRONIC_SHARE: u32 = 8;
 
 pub(super) struct Suspects<'a> {
     labels: &'a Faults<'a>,
@@ -22,7 +27,9 @@ pub(super) struct Suspects<'a> {
     absences: Spans<&'a Absence<'a>>,
     delays: Spans<&'a Delay<'a>>,
     /// In order: when an instance began to wait, and for what.
-    waits: Vec<(u64, &'a str, &'a [Awaited])>,
+    waits: Vec<(u64, &'a str, &'a Awaited)>,
+    /// In order: when an instance took over, or else a host ended its plan.
+    moves: Vec<(u64, Option<&'a str>)>,
 }
 
 /// What a cause is sought for.
@@ -34,6 +41,8 @@ pub(super) struct Effect<'a> {
     /// The instances that led its streams, and their hosts.
     pub leaders: FxHashSet<&'a str>,
     pub hosts: FxHashSet<&'a str>,
+    /// What those hosts found late just then.
+    pub suspects: Vec<&'a Lateness>,
 }
 
 #[derive(Default)]
@@ -89,12 +98,22 @@ impl<'a> Suspects<'a> {
         absences: &'a [Absence],
         delays: &'a [Delay],
     ) -> Self {
-        let mut waits = Vec::from_iter(timeline.all.iter().filter_map(|it| match it.fact {
-            Fact::Waits { node, awaited } => Some((it.at, &**node, &awaited[..])),
-            Fact::Stalled { node, awaited, .. } => Some((it.at, node, awaited.as_slice())),
-            _ => None,
-        }));
+        let (mut waits, mut moves) = (Vec::new(), Vec::new());
+        for it in &timeline.all {
+            match it.fact {
+                Fact::Waits { nodes, awaited } => {
+                    waits.extend(nodes.iter().map(|node| (it.at, &**node, awaited)))
+                }
+                Fact::Stalled { node, awaited: Some(awaited), .. } => {
+                    waits.push((it.at, node, awaited))
+                }
+                Fact::Takeover { node, .. } => moves.push((it.at, Some(controller_of(node)))),
+                Fact::Replanned => moves.push((it.at, None)),
+                _ => {}
+            }
+        }
         waits.sort_by_key(|it| it.0);
+        moves.sort_by_key(|it| it.0);
         // Nothing ends a resignation that no takeover has followed.
         let limit = |it: &Fault| {
             if it.mishap == Mishap::Resigned { it.began.at + BEFORE_MS } else { u64::MAX }
@@ -107,6 +126,7 @@ impl<'a> Suspects<'a> {
             absences: Spans::new(absences.iter().map(|it| (it.span.began()..it.span.ended, it))),
             delays: Spans::new(delays.iter().map(|it| (it.span.began()..it.span.ended, it))),
             waits,
+            moves,
         }
     }
 
@@ -116,8 +136,7 @@ impl<'a> Suspects<'a> {
         let place = |time| self.waits.partition_point(|it| it.0 < time);
         let waits =
             self.waits[place(earliest)..place(latest)].iter().filter(|it| leaders.contains(it.1));
-        let awaited =
-            BTreeSet::from_iter(waits.flat_map(|it| it.2.iter().map(|what| (what, it.1))));
+        let awaited = BTreeSet::from_iter(waits.map(|it| (it.2, it.1)));
         let inputs = sorted(awaited.iter().filter_map(|it| match it.0 {
             Awaited::Input(input) => Some(input),
             _ => None,
@@ -150,14 +169,37 @@ impl<'a> Suspects<'a> {
             }
             _ => String::new(),
         };
-        let delays = self.delays.during([began.start.saturating_sub(STALL_MS), latest.max(*least)]);
-        if let Some((_, delay)) =
-            delays.max_by_key(|it| it.1.weight()).filter(|_| !is_enough && hung.is_empty())
-        {
-            cause.words += &format!(", while {} was late", delay.name(&[delay.span.first.host]));
-            cause.hosts = delay.hosts().map(String::from).collect();
+        let time = [began.start.saturating_sub(STALL_MS), latest.max(*least)];
+        if let Some(late) = self.latest(time, effect).filter(|_| !is_enough && hung.is_empty()) {
+            cause.words += &format!(", while {} was late", delays::name(&late.part, &[&late.host]));
+            cause.hosts = delays::ends(late).cloned().collect();
         }
         Cause { subject: cause.words.clone(), nodes: sorted(hung), ..cause }
+    }
+
+    fn latest<'b>(&'b self, time: [u64; 2], effect: &Effect<'b>) -> Option<&'b Lateness> {
+        let noted = self.delays.during(time).map(|(span, it)| {
+            let is_chronic = span.start < time[0] && span.end - span.start > CHRONIC_MS;
+            (it.what.weight() / if is_chronic { CHRONIC_SHARE } else { 1 }, &it.what)
+        });
+        Some(noted.chain(effect.suspects.iter().map(|&it| (it.weight(), it))).max()?.1)
+    }
+
+    /// A pause that is too short for a stall may still make lamps fall.
+    pub fn cause_of_fall(&self, effect: &Effect) -> Cause {
+        let (mut cause, began) = (self.cause_of(effect), effect.began.start);
+        let place = |time| self.moves.partition_point(|it| it.0 < time);
+        let moves = &self.moves[place(began.saturating_sub(STALL_MS))..place(began + AFTER_MS)];
+        let moved = sorted(moves.iter().filter_map(|it| it.1));
+        let words = match &cause.words[..] {
+            words if words.starts_with(", after") => return cause,
+            _ if moves.iter().any(|it| it.1.is_none()) => ", at a change".into(),
+            _ if !moved.is_empty() => format!(", as the lead of {} moved", first_and_more(&moved)),
+            "" => ", though no host, link or disk was found late".into(),
+            _ => return cause,
+        };
+        cause.words.insert_str(0, &words);
+        cause
     }
 
     fn troubles(&self, time: [u64; 2], Effect { leaders, hosts, .. }: &Effect) -> Vec<Trouble<'a>> {
@@ -170,7 +212,9 @@ impl<'a> Suspects<'a> {
             has_stood_still: false,
         };
         let mut absent = BTreeMap::new();
-        for (time, it) in self.absences.during(time) {
+        // A witness that has lost its recorders dates a stall by its last look, and a silence may be found late too.
+        let absences = self.absences.during([time[0], time[1] + LOOK_MS - AFTER_MS]);
+        for (time, it) in absences.filter(|it| it.0.start <= time[1] || hosts.contains(it.1.host)) {
             let own =
                 absent.entry(it.host).or_insert(new(it.host, None, hosts.contains(it.host), time));
             own.time = own.time.start.min(time.start)..own.time.end.max(time.end);

@@ -5,14 +5,13 @@ use super::groups::{Grouping, LOOK_MS, Likeness, Span};
 use super::hosts;
 use super::timeline::Timeline;
 use super::words::sorted;
-use deploy::events::{Fact, Part};
+use deploy::events::{Fact, Lateness, Part};
 use std::collections::HashMap;
 
 pub(super) struct Delay<'a> {
-    part: &'a Part,
+    /// At its worst, once it is over.
+    pub what: Lateness,
     pub span: Span<'a>,
-    /// The worst, once it is over.
-    pub late_ms: u32,
 }
 
 /// In the order of their starts.
@@ -24,11 +23,12 @@ pub(super) fn all<'a>(timeline: &Timeline<'a>) -> Vec<Delay<'a>> {
             match *seen.fact {
                 Fact::Late { ref part, late_ms } => {
                     open.insert(part, all.len());
-                    all.push(Delay { part, span: Span::open(seen, life, 0), late_ms });
+                    let what = Lateness { host: seen.host.into(), part: part.clone(), late_ms };
+                    all.push(Delay { what, span: Span::open(seen, life, 0) });
                 }
                 Fact::OnTime { ref part, worst_ms } if let Some(at) = open.remove(part) => {
                     all[at].span.close(seen.at);
-                    all[at].late_ms = worst_ms;
+                    all[at].what.late_ms = worst_ms;
                 }
                 _ => {}
             }
@@ -39,42 +39,35 @@ pub(super) fn all<'a>(timeline: &Timeline<'a>) -> Vec<Delay<'a>> {
 }
 
 pub(super) fn events<'a>(delays: &'a [Delay], grouping: Grouping) -> impl Iterator<Item = Event> {
-    let likeness = |it: &&'a Delay| Likeness(it.span, it.part, it.span.first.host);
-    grouping.join_within(LOOK_MS, delays.iter().collect(), likeness).into_iter().map(
-        |(span, mut group)| {
-            group.sort_by_key(|it| std::cmp::Reverse(it.late_ms));
-            let owners = Vec::from_iter(group.iter().map(|it| it.span.first.host));
-            let text = format!(
-                "{} was {} ms late {}",
-                group[0].name(&owners),
-                group[0].late_ms,
-                span.words()
-            );
-            Event {
-                hosts: sorted(group.iter().flat_map(|it| it.hosts())),
-                ..span.event("late", text)
-            }
-        },
-    )
+    let likeness = |it: &&'a Delay| Likeness(it.span, &it.what.part, &it.what.host);
+    let groups = grouping.join_within(LOOK_MS, delays.iter().collect(), likeness);
+    groups.into_iter().map(|(span, mut group)| {
+        group.sort_by_key(|it| std::cmp::Reverse(it.what.late_ms));
+        let (owners, worst) =
+            (Vec::from_iter(group.iter().map(|it| &it.what.host)), &group[0].what);
+        let text = format!(
+            "{} was {} ms late {}",
+            name(&worst.part, &owners),
+            worst.late_ms,
+            span.words()
+        );
+        Event {
+            hosts: sorted(group.iter().flat_map(|it| ends(&it.what))),
+            ..span.event("late", text)
+        }
+    })
 }
 
-impl Delay<'_> {
-    /// Such as "the disk of host west".
-    pub fn name(&self, owners: &[&str]) -> String {
-        match self.part {
-            Part::Host => hosts::name(owners),
-            Part::Link(to) => format!("the link from {} to host {to}", hosts::name(owners)),
-            Part::Disk => format!("the disk of {}", hosts::name(owners)),
-        }
+/// Such as "the disk of host west".
+pub(super) fn name(part: &Part, owners: &[&String]) -> String {
+    match part {
+        Part::Host => hosts::name(owners),
+        Part::Link(to) => format!("the link from {} to host {to}", hosts::name(owners)),
+        Part::Disk => format!("the disk of {}", hosts::name(owners)),
     }
+}
 
-    pub fn hosts(&self) -> impl Iterator<Item = &str> {
-        let other = if let Part::Link(to) = self.part { Some(to.as_str()) } else { None };
-        [self.span.first.host].into_iter().chain(other)
-    }
-
-    /// A late host makes the links to it late too, and a disk is only one of three.
-    pub fn weight(&self) -> u32 {
-        if *self.part == Part::Host { 4 * self.late_ms } else { self.late_ms }
-    }
+/// The hosts that it is about.
+pub(super) fn ends(Lateness { host, part, .. }: &Lateness) -> impl Iterator<Item = &String> {
+    [host].into_iter().chain(if let Part::Link(to) = part { Some(to) } else { None })
 }

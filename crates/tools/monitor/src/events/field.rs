@@ -1,16 +1,13 @@
-//! Inputs that took their safe values, and outputs that fell to theirs.
+//! Inputs that took their safe values.
 
-use super::causes::{Effect, Suspects};
 use super::context::Context;
 use super::event::Event;
-use super::groups::{Grouping, LOOK_MS, Likeness, Span};
+use super::groups::{LOOK_MS, Likeness, Span};
 use super::leads::Leads;
 use super::timeline::{Life, Timeline};
 use super::words::{controller_of, first_and_more, sorted};
 use deploy::events::{Fact, STALL_MS, Term};
-use rustc_hash::FxHashSet;
 use std::collections::HashMap;
-use trace::counted;
 
 struct Substitution<'a> {
     node: &'a str,
@@ -86,73 +83,5 @@ pub(super) fn substitutions(timeline: &Timeline, leads: &Leads, context: &Contex
             signals,
             ..span.event(if are_links { "link" } else { "substitute" }, text)
         }
-    }))
-}
-
-/// How a line words some falls.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Sort {
-    Safe,
-    Stale,
-    Unnamed,
-    Again,
-}
-
-pub(super) fn falls(timeline: &Timeline, suspects: &Suspects, grouping: Grouping) -> Vec<Event> {
-    let (mut told, mut things) = (FxHashSet::default(), Vec::new());
-    for &seen in &timeline.all {
-        match seen.fact {
-            // A driver tells a host's next start again of a lamp that is still out.
-            Fact::Fell { node, stream, boot_ms, is_stale }
-                if told.insert((seen.host, stream, boot_ms)) =>
-            {
-                things.push((
-                    seen,
-                    node,
-                    Some(stream),
-                    1,
-                    if *is_stale { Sort::Stale } else { Sort::Safe },
-                ))
-            }
-            Fact::FellUnnamed { node, count } => {
-                things.push((seen, node, None, *count, Sort::Unnamed))
-            }
-            Fact::FellAgain { falls } => things.extend(
-                falls.iter().map(|it| (seen, &it.0, Some(&it.1), it.2.into(), Sort::Again)),
-            ),
-            _ => {}
-        }
-    }
-    let groups = grouping.join(things, |it| Likeness(Span::moment(it.0), it.4, (it.1, it.2)));
-    Vec::from_iter(groups.into_iter().map(|(span, falls)| {
-        let signals = sorted(falls.iter().flat_map(|it| it.2));
-        let controllers = sorted(falls.iter().map(|it| controller_of(it.1)));
-        let (names, count) = (first_and_more(&signals), falls.iter().map(|it| it.3).sum::<u64>());
-        let text = match falls[0].4 {
-            Sort::Safe if signals.len() == 1 => format!("{names} fell to its safe value"),
-            Sort::Safe => format!("{names} fell to their safe values"),
-            Sort::Stale => format!("{names} went stale"),
-            Sort::Unnamed => format!(
-                "{} of {} fell",
-                counted(count as usize, "output"),
-                first_and_more(&controllers)
-            ),
-            Sort::Again => {
-                format!("{names} fell {} within 10 s", counted(count as usize, "more time"))
-            }
-        };
-        // A lamp outlasts the start of a gap by up to its age limit.
-        let cause = suspects.cause_of(&Effect {
-            began: span.began()..span.began(),
-            outlasted: [span.began().saturating_sub(STALL_MS), span.began()],
-            leaders: falls.iter().map(|it| it.1.as_str()).collect(),
-            hosts: falls.iter().map(|it| it.0.host).collect(),
-        });
-        cause.add_to(Event {
-            signals,
-            controllers,
-            count: Some(count),
-            ..span.first.event("fall", text)
-        })
     }))
 }

@@ -32,7 +32,7 @@ pub(super) fn events(
     for (host, notes) in unheard(observations) {
         // A host of the present plan is asked itself.
         let (is_asked, last) =
-            (context.hosts.values().any(|it| it == host), timeline.lives_of(host).last());
+            (context.hosts.values().any(|&it| it == host), timeline.lives_of(host).last());
         let note = || timeline.all.iter().rfind(|it| notes.last() == Some(&it.observation));
         if !is_asked
             && last.is_none_or(|it| !it.boot.has_stopped())

@@ -13,6 +13,8 @@ use std::collections::HashMap;
 pub(super) struct Absence<'a> {
     pub host: &'a str,
     pub span: Span<'a>,
+    /// As in [`Fact::Silent`].
+    is_cut_off: bool,
 }
 
 impl Absence<'_> {
@@ -30,11 +32,11 @@ pub(super) fn absences<'a>(timeline: &Timeline<'a>) -> Vec<Absence<'a>> {
             match seen.fact {
                 Fact::StoodStill { duration_ms } => {
                     let span = Span { ended: seen.at + duration_ms, ..Span::moment(seen) };
-                    all.push(Absence { host: life.host, span });
+                    all.push(Absence { host: life.host, span, is_cut_off: false });
                 }
-                Fact::Silent { host } => {
+                &Fact::Silent { ref host, is_cut_off } => {
                     open.insert(host, all.len());
-                    all.push(Absence { host, span: Span::open(seen, life, STALL_MS) });
+                    all.push(Absence { host, span: Span::open(seen, life, STALL_MS), is_cut_off });
                 }
                 Fact::SilenceEnded { host, is_heard } if let Some(at) = open.remove(host) => {
                     all[at].span.close(seen.at);
@@ -45,6 +47,17 @@ pub(super) fn absences<'a>(timeline: &Timeline<'a>) -> Vec<Absence<'a>> {
         }
     }
     all.sort_by_key(|it| it.span.began());
+    // A cut is told from the side that has kept its recorders.
+    let mut accusations = HashMap::<_, Vec<_>>::new();
+    for it in all.iter().filter(|it| !it.is_cut_off && !it.is_standstill()) {
+        accusations.entry(it.host).or_default().push(it.span);
+    }
+    all.retain(|&Absence { host, span, is_cut_off }| {
+        let mut own = accusations.get(span.first.host).into_iter().flatten();
+        !(is_cut_off
+            && timeline.has_lived_on(host, span.began() + STALL_MS / 2) == Some(true)
+            && own.any(|it| it.began() < span.ended && span.began() < it.ended))
+    });
     all
 }
 

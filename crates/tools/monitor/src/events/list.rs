@@ -6,7 +6,9 @@ use super::faults::Faults;
 use super::places::Places;
 use super::timeline::{Seen, Timeline};
 use super::words::seconds;
-use super::{causes, delays, field, gaps, hosts, leads, notices, orders, sets, stalls, takeovers};
+use super::{
+    causes, delays, falls, field, gaps, hosts, leads, notices, orders, sets, stalls, takeovers,
+};
 use deploy::events::{Fact, Observation};
 use std::collections::{BTreeSet, HashSet};
 
@@ -40,7 +42,7 @@ impl Events {
         );
         all.extend(stalls::events(timeline, (places, &leads), &suspects, grouping));
         all.extend(field::substitutions(timeline, &leads, context));
-        all.extend(field::falls(timeline, &suspects, grouping));
+        all.extend(falls::events(timeline, &suspects, grouping));
         all.extend(notices(timeline));
         all.extend(timeline.all.iter().filter_map(wrong_clock));
         all.extend(gaps::events(observations, timeline, context));

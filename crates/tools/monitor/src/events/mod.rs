@@ -3,14 +3,15 @@
 //! One host sees a leader fail, and another sees its standby take over. `events`, `status` and the page all
 //! get their lists from [`Events::of`], and differ only in how many observations they give it.
 
-mod bursts;
 mod causes;
 mod context;
 mod delays;
 mod doubts;
 mod event;
+mod falls;
 mod faults;
 mod field;
+mod follow;
 mod gaps;
 mod groups;
 mod hosts;
@@ -25,6 +26,7 @@ mod read;
 mod saved;
 mod sets;
 mod stalls;
+mod story;
 mod takeovers;
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,7 @@ use super::event::Event;
 use super::words::{first_and_more, seconds};
 use crate::diagnosis::devices;
 use crate::diagnosis::machines::{faulty_host, software_fault};
-use deploy::events::{Attempt, Notice};
+use deploy::events::{AlarmTurn, Attempt, Notice};
 use deploy::faults::Found;
 use protocol::field::MOST_OWED;
 
@@ -75,6 +75,15 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
             let event = new(kind, devices::unwritten(host, units, *has_ended));
             Event { hosts: vec![host.into()], signals: devices::signals(units), ..event }
         }
+        Notice::Alarm(AlarmTurn { signal, text, severity, tick, saved_ms, is_on }) => {
+            let (kind, how) = if *is_on { ("alarm", "on") } else { ("alarm_ended", "off") };
+            let text = format!("{text} ({severity}; {signal} went {how} at tick {tick})");
+            Event {
+                signals: vec![signal.clone()],
+                tick: Some(*tick),
+                ..Event::new(kind, *saved_ms, text)
+            }
+        }
         Notice::ClockStepped { by_ms } => {
             let way = if *by_ms < 0 { "back" } else { "forward" };
             let by = seconds(by_ms.unsigned_abs());
@@ -89,6 +98,7 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
     match notice {
         Notice::Found { flaw, tick } => Some(flaw.describe(&tick.to_string())),
         Notice::EraOpened { era, .. } => Some(format!("era {era:?}")),
+        Notice::Alarm(it) => Some(format!("alarm {} {} {}", it.signal, it.tick, it.is_on)),
         Notice::Revoked(badge) => Some(format!("{badge:?}")),
         Notice::MachineFault(_) | Notice::HostFaulty { .. } | Notice::SoftwareSuspected(_) => None,
         Notice::InDoubt(Attempt { id, .. }) => Some(format!("{id} in doubt")),

@@ -23,7 +23,7 @@ impl<'a> Places<'a> {
     pub fn of(timeline: &Timeline<'a>, context: &Context<'a>) -> Self {
         let (mut all, manifest) = (Self::default(), context.manifest);
         for (node, number) in manifest.nodes.iter().zip(0..).filter(|it| it.0.role.fires()) {
-            let host = context.hosts.get(&node.host).map_or("", String::as_str);
+            let host = context.hosts.get(&node.host).copied().unwrap_or_default();
             all.instances.insert((manifest.run, &node.name), Place { host, segment: node.segment });
             all.controllers.insert((manifest.run, number), controller_of(&node.name));
         }

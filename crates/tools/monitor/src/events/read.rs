@@ -30,7 +30,30 @@ impl Events {
         span: Range<u64>,
         grouping: Grouping,
     ) -> Result<(Self, Lacks), deploy::Error> {
-        let (mut gathered, mut observations) = gather(cluster, span.start)?;
+        Reading::of(cluster, span, grouping).map(|it| (it.events, it.lacks))
+    }
+}
+
+/// A list, with what it was made from.
+pub(super) struct Reading {
+    pub events: Events,
+    pub lacks: Lacks,
+    pub observations: BTreeSet<Observation>,
+    pub models: Models,
+}
+
+impl Reading {
+    pub fn of(
+        cluster: &Cluster,
+        span: Range<u64>,
+        grouping: Grouping,
+    ) -> Result<Self, deploy::Error> {
+        let (models, gathered) = std::thread::scope(|scope| {
+            let (models, gathered) =
+                (scope.spawn(|| Models::of(cluster)), gather(cluster, span.start));
+            (models.join().expect("a panic ends the process"), gathered)
+        });
+        let ((mut gathered, mut observations), models) = (gathered?, models?);
         let mut saved = saved::Saved::default();
         if saved::is_needed(cluster, &gathered, &observations) {
             saved = saved::read(cluster, span.start);
@@ -41,18 +64,13 @@ impl Events {
         if !gathered.running.is_empty() && sets::has_news(&saved, &observations) {
             (gathered, observations) = gather(cluster, span.start)?;
         }
-        let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
         let context = Context {
-            manifest: &cluster.manifest,
-            hosts: &hosts.collect(),
-            models: &Models::of(cluster)?,
-            links: &cluster.settings.field.links,
-            running: &gathered.running,
             is_whole: true,
             grouping,
+            ..Context::of(cluster, &models, &gathered.running)
         };
         let timeline = Timeline::of(&observations, context.running);
-        let Self(mut all) = Self::along(&observations, &timeline, &context);
+        let Events(mut all) = Events::along(&observations, &timeline, &context);
         let mut listed = HashSet::<_>::from_iter(all.iter().filter_map(|it| it.latch.clone()));
         all.retain(|event| span.contains(&event.time_ms) || gaps::is_open_at(event, span.start));
         doubts::settle(&mut all, &observations, cluster);
@@ -60,7 +78,8 @@ impl Events {
         all.extend(sets::unlisted(&saved, &listed, &timeline));
         all.sort_by_key(|event| event.order);
         let commands = failure.filter(|_| sets::may_be_unnoted(&observations, &gathered.running));
-        Ok((Self(all), Lacks { hosts: gathered.lacking, commands }))
+        let lacks = Lacks { hosts: gathered.lacking, commands };
+        Ok(Self { events: Events(all), lacks, observations, models })
     }
 }
 

@@ -245,6 +245,7 @@ impl<'a> Stall<'a> {
                 .filter_map(|(plan, it)| Some(places.instance(*plan, it)?.host))
                 .collect(),
             leaders: leaders.iter().map(|it| &*it.1).collect(),
+            suspects: Vec::new(),
         })
     }
 

@@ -21,7 +21,7 @@ enum Loss {
     HandedOver,
     /// Its host saw nothing happen to it.
     Unheard,
-    /// Nothing tells where it was, as under an earlier plan of an earlier release.
+    /// Nothing tells, as under an earlier plan of an earlier release, or in a partial list.
     Unknown,
 }
 
@@ -158,6 +158,7 @@ pub(super) fn events(
                     Some(Failing::HandedOver) => Loss::HandedOver,
                     _ if faulty_hosts.contains(old) => Loss::FaultyHost,
                     Some(Failing::StoodStill) => Loss::HostSilent,
+                    None if context.is_partial && deposed_on.is_none() => Loss::Unknown,
                     None => Loss::Unheard,
                 }
             }

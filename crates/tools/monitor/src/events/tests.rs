@@ -4,7 +4,9 @@ mod clocks;
 mod outages;
 
 use super::*;
-use deploy::events::{Awaited, Command, Fact, Failing, Id, Mishap, Observation, Stamp, Term};
+use deploy::events::{
+    Awaited, Command, Fact, Failing, Fall, Id, Lamp, Mishap, Observation, Stamp, Term,
+};
 use std::collections::BTreeSet;
 
 const DAY: u64 = 86_400_000;
@@ -73,10 +75,11 @@ fn with_context<T>(
     let context = Context {
         links: &Default::default(),
         manifest: &crate::diagnosis::tests::standbys::paired().manifest,
-        hosts: &(0..).zip(ALL.map(String::from)).collect(),
+        hosts: (0..).zip(ALL).collect(),
         models: &Models::default(),
         running: &running.iter().filter_map(boot).collect(),
         is_whole: true,
+        is_partial: false,
         grouping,
     };
     read(&observations.iter().cloned().collect(), context)
@@ -269,16 +272,14 @@ fn a_command_to_several_hosts_is_one_and_two_to_one_host_are_two() {
 
 #[test]
 fn a_fall_that_is_told_twice_counts_once_and_one_with_no_name_counts_too() {
-    let fell = |stream: &str, is_stale| Fact::Fell {
-        node: "c0".into(),
-        stream: stream.into(),
-        boot_ms: 7,
-        is_stale,
-    };
-    let unnamed = Fact::FellUnnamed { node: "c0".into(), count: 28 };
-    let east =
-        [(100, fell("a", false)), (110, fell("b", true)), (170, fell("a", false)), (300, unnamed)];
-    let expected = ["a fell to its safe value", "b went stale", "28 outputs of c0 fell"];
+    let fall = |lamp, count| Fall("c0".into(), lamp, count, 7);
+    let falls = [(Lamp::Safe("a".into()), 1), (Lamp::Stale("b".into()), 3), (Lamp::Unnamed, 28)];
+    let east = [
+        (100, Fact::Fell { node: "c0".into(), stream: "a".into(), boot_ms: 7 }),
+        (900, Fact::Falls { falls: falls.map(|it| fall(it.0, it.1)).into(), suspect: None }),
+    ];
+    let expected = ["a fell to its safe value", "b went stale 3 times", "28 outputs of c0 fell"]
+        .map(|it| format!("{it}, though no host, link or disk was found late"));
     assert_eq!(texts("fall", &ALL, &east, &[]), expected);
 }
 

@@ -1,7 +1,6 @@
 //! Names and times as events put them.
 
 use deploy::STANDBY_SUFFIX;
-use std::collections::BTreeSet;
 
 pub(crate) fn controller_of(instance: &str) -> &str {
     instance.strip_suffix(STANDBY_SUFFIX).unwrap_or(instance)
@@ -21,7 +20,10 @@ pub(super) fn other_than(instance: &str) -> String {
 }
 
 pub(super) fn sorted(names: impl IntoIterator<Item = impl Into<String> + Ord>) -> Vec<String> {
-    BTreeSet::from_iter(names).into_iter().map(Into::into).collect()
+    let mut names = Vec::from_iter(names);
+    names.sort_unstable();
+    names.dedup();
+    names.into_iter().map(Into::into).collect()
 }
 
 /// To the nearest second, or in tenths if it is shorter.

@@ -1,22 +1,21 @@
 //! The latest observations of all hosts, which a surveyor adds to with each look.
 
-use super::Survey;
-use crate::events::{Context, Events, Grouping, Models};
+use crate::events::{Context, Events, Models};
 use deploy::Cluster;
 use deploy::events::{Observation, Recent};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
-/// So many are read from a logbook, and twice as many are kept.
-const ROOM: usize = 1 << 15;
+/// So many are read from a logbook, or of each sort from all hosts together. Twice as many are kept.
+const ROOM: usize = 1 << 13;
 
 pub struct History {
     models: Models,
     observations: BTreeSet<Observation>,
     /// The same, in the order in which they came.
     arrivals: VecDeque<Observation>,
-    /// By host: its last cursor and boot.
-    hosts: HashMap<u32, (u64, u64)>,
+    /// By host: its last cursor.
+    hosts: HashMap<u32, u64>,
     /// With the boots that ran. None once there are new observations.
     events: Option<(BTreeSet<u64>, Arc<Events>)>,
     /// Whether the hosts have kept observations that are not here.
@@ -36,12 +35,13 @@ impl History {
         })
     }
 
-    pub fn cursor(&self, host: u32) -> u64 {
-        self.hosts.get(&host).map_or(0, |it| it.0)
+    /// What follows the path of a host's survey.
+    pub fn question(&self, host: u32, hosts: usize) -> String {
+        format!("{}?{}", self.hosts.get(&host).unwrap_or(&0), ROOM.div_ceil(hosts))
     }
 
     pub fn hear(&mut self, host: u32, recent: &mut Recent) {
-        self.hosts.insert(host, (recent.cursor, recent.boot));
+        self.hosts.insert(host, recent.cursor);
         self.is_partial |= recent.is_partial;
         self.add(std::mem::take(&mut recent.observations));
     }
@@ -66,30 +66,13 @@ impl History {
         }
     }
 
-    pub fn events(&mut self, cluster: &Cluster, survey: &Survey) -> Arc<Events> {
-        let manifest = &cluster.manifest;
-        let answered = cluster
-            .network
-            .directory
-            .hosts
-            .keys()
-            .zip(&survey.hosts)
-            .filter(|it| it.1.answer.is_ok());
-        let running = answered.filter_map(|(host, _)| Some(self.hosts.get(host)?.1));
-        let present = running.collect();
+    /// `present` has the boots of the hosts that have answered.
+    pub fn events(&mut self, cluster: &Cluster, present: BTreeSet<u64>) -> Arc<Events> {
         if let Some((_, events)) = self.events.as_ref().filter(|it| it.0 == present) {
             return events.clone();
         }
-        let hosts = cluster.network.directory.all().into_iter().map(|(at, it)| (at, it.name));
-        let context = Context {
-            links: &cluster.settings.field.links,
-            manifest,
-            hosts: &hosts.collect(),
-            models: &self.models,
-            running: &present,
-            is_whole: false,
-            grouping: Grouping::Together,
-        };
+        let context =
+            Context { is_partial: self.is_partial, ..Context::of(cluster, &self.models, &present) };
         let events = Arc::new(Events::of(&self.observations, &context));
         self.events.insert((present, events)).1.clone()
     }

@@ -12,7 +12,7 @@ pub(crate) use saved::recorder_name;
 
 use crate::Events;
 use deploy::api::{self, ControllerHealth, HostStatus, MediumReport, NodeStatus};
-use deploy::events::Recent;
+use deploy::events::{AlarmTurn, Recent};
 use deploy::{Cluster, Manifest, PlanInfo, Settings};
 use futures_util::future::join_all;
 use history::History;
@@ -52,6 +52,8 @@ pub struct Survey {
     pub(crate) saved: Saved,
     /// The latest.
     pub(crate) events: Arc<Events>,
+    /// The declared alarms that are on, as in [`Recent::alarms`].
+    pub(crate) alarms: Vec<AlarmTurn>,
     /// Whether a lamp has fallen in the last [`FRESH_MS`].
     pub(crate) has_fresh_falls: bool,
     /// Whether the hosts have kept events that those lack.
@@ -189,8 +191,10 @@ impl Surveyor {
         } else {
             let (client, patience) =
                 (&self.client, &Patience::begin(self.client.round_trips()).times(self.patience));
-            let ask = |&host| ask_host(client, patience, host, self.history.cursor(host));
-            let hosts = cluster.network.directory.hosts.keys().map(ask);
+            let hosts = &cluster.network.directory.hosts;
+            let ask =
+                |&host| ask_host(client, patience, host, self.history.question(host, hosts.len()));
+            let hosts = hosts.keys().map(ask);
             let saved = Saved::survey(client, patience, &cluster.manifest);
             let (answers, (mut saved, sample)) = tokio::join!(join_all(hosts), saved);
             if answers.iter().any(Result::is_err) && !saved.recorders.is_empty() {
@@ -207,6 +211,7 @@ impl Surveyor {
         };
 
         let (mut hosts, mut nodes, mut media) = (Vec::new(), HashMap::new(), BTreeMap::new());
+        let mut alarms = BTreeMap::<String, AlarmTurn>::new();
         let mut health = vec![None; self.pulses.len()];
         let (mut checkers, mut recovered, mut has_fresh_falls) = (Vec::new(), Vec::new(), false);
         for ((number, host), answer) in cluster.network.directory.all().into_iter().zip(answers) {
@@ -219,6 +224,12 @@ impl Surveyor {
                 (takeovers, unreached) = (recent.takeovers, recent.unreached);
                 checkers.extend(recent.checking.map(|it| (host.name.clone(), it)));
                 recovered.extend(recent.recovered);
+                for it in recent.alarms {
+                    // A host that is cut off has not seen the last turn.
+                    if alarms.get(&it.signal).is_none_or(|known| known.tick < it.tick) {
+                        alarms.insert(it.signal.clone(), it);
+                    }
+                }
                 nodes.extend(status.nodes.into_iter().map(|node| (node.name.clone(), node)));
                 for ControllerHealth { controller, instance, health: report } in controllers {
                     let instances = self.manifest.instances(controller);
@@ -252,6 +263,8 @@ impl Surveyor {
         let (manifest, plan_info) = (self.manifest.clone(), self.plan_info.clone());
         let tick_limit = self.cluster.settings.tick_limit;
         let slowest_clock = 1.0 - self.cluster.settings.drift_ppm / 1e6;
+        let present = hosts.iter().filter(|it| it.answer.is_ok()).map(|it| it.boot);
+        let events = self.history.events(&self.cluster, present.collect());
         let survey = Survey {
             manifest,
             plan_info,
@@ -264,7 +277,8 @@ impl Surveyor {
             hung,
             media,
             saved,
-            events: Arc::default(),
+            events,
+            alarms: alarms.into_values().filter(|it| it.is_on).collect(),
             lacks_events: self.history.is_partial,
             checkers,
             keep_ticks: self.cluster.settings.keep_ticks(),
@@ -274,8 +288,7 @@ impl Surveyor {
             away: BTreeSet::new(),
             unknown_leads: BTreeSet::new(),
         };
-        let survey = survey.with_leaders_first();
-        Survey { events: self.history.events(&self.cluster, &survey), ..survey }
+        survey.with_leaders_first()
     }
 
     /// The samples were taken between `began` and now.
@@ -317,9 +330,9 @@ async fn ask_host(
     client: &Client,
     patience: &Patience,
     host: u32,
-    cursor: u64,
+    question: String,
 ) -> Result<HostAnswer, net::Error> {
-    let path = format!("{}/{cursor}", api::SURVEY);
+    let path = format!("{}/{question}", api::SURVEY);
     let answer = patience.wait(|| client.get_packed(api::supervisor(host), &path, AT_MOST));
     let (status, instruments, recent): (String, _, _) = answer.await?;
     let status =

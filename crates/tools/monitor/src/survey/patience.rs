@@ -12,6 +12,10 @@ use tokio::time::{Instant, timeout_at};
 const AT_LEAST: Duration = Duration::from_millis(400);
 /// What the rest get after any answer.
 const LULL: Duration = Duration::from_millis(200);
+/// From this age of a survey on, they get half of that. An asker that is itself slow has answers more often.
+const LATE: Duration = Duration::from_millis(700);
+/// A server that is only slow must not be sent ever more handshakes.
+const MOST_REQUESTS: usize = 4;
 /// The quiet after which a request is made again, beside those that are open.
 const ASK_AGAIN: Duration = Duration::from_millis(60);
 /// An asker that wakes this late has not been running, and the rest get another lull.
@@ -73,12 +77,14 @@ impl Patience {
             let (now, last) = (Instant::now(), *heard());
             // A new connection takes a round trip for TCP, one for TLS and one for the request.
             let least = (self.least * self.factor).max(3 * self.round_trips.longest() + LULL);
-            let end = (self.began + least).max(last.unwrap_or(self.began) + LULL);
+            let latest = last.unwrap_or(self.began);
+            let lull = if latest > self.began + LATE * self.factor { LULL / 2 } else { LULL };
+            let end = (self.began + least).max(latest + lull);
             if now >= end {
                 return Err(net::Error::TimedOut);
             }
             if last.is_some_and(|last| now >= last.max(asked) + ask_again) {
-                open.push(ask());
+                open.extend((open.len() < MOST_REQUESTS).then(&mut ask));
                 asked = now;
             }
             let until = end.min(last.unwrap_or(now).max(asked) + ask_again);
@@ -132,7 +138,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[ignore = "expected to fail: journal/bugs/s-status-outlasts-its-second.md"]
     async fn servers_that_return_in_turn_do_not_stretch_a_survey_beyond_a_second() {
         let (_, ended, _) = survey(&[&[350], &[520], &[690], &[860], &[1030], &[5000]]).await;
         assert!(ended <= 1_000, "it took {ended} ms");

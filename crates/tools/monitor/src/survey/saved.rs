@@ -49,22 +49,15 @@ pub struct Saved {
 
 impl Saved {
     pub(crate) fn of(manifest: &Manifest, statuses: impl IntoIterator<Item = Status>) -> Self {
-        let (mut known, mut recorders, mut reach) = (Counts::default(), Vec::new(), HashMap::new());
-        for mut status in statuses {
-            let ticks = status
-                .columns
-                .iter()
-                .filter_map(|progress| progress.next)
-                .fold(0, u64::saturating_add);
-            reach.insert((status.zone, status.seat), ticks);
-            known.add(status.seat, std::mem::take(&mut status.columns));
-            recorders.push(status);
-        }
-        let streams = (0..manifest.streams.len() as u32).map(Column::Output);
-        let inputs = (0..manifest.inputs.len() as u32).map(Column::Input);
+        let mut recorders = Vec::from_iter(statuses);
+        let reach = HashMap::from_iter(recorders.iter().map(|it| {
+            let ticks = it.columns.iter().filter_map(|it| it.next).fold(0, u64::saturating_add);
+            ((it.zone, it.seat), ticks)
+        }));
+        let [inputs, streams] = agree(manifest, &mut recorders, 1);
         Self {
-            streams: streams.map(|column| known.get(column, 1)).collect(),
-            inputs: inputs.map(|column| known.get(column, 1)).collect(),
+            streams,
+            inputs,
             gaps: manifest.gaps.clone(),
             recorders,
             silent: Vec::new(),
@@ -109,10 +102,10 @@ impl Saved {
             sleep_until((Instant::now() + pause).min(began + CONFIRMATION)).await;
             // The time is the recorders' own, however slow this client or its network is.
             (pause, is_last) = (2 * pause, began.elapsed() >= CONFIRMATION);
-            let known =
-                self.ask_again(client, patience, manifest, |zone| zones.contains(&zone)).await;
-            for it in self.streams.iter_mut().flatten() {
-                known.get(it.column, WITNESSES).inspect(|&later| Counts::renew(it, later));
+            let mut answers = self.ask_again(client, patience, manifest, &zones).await;
+            let [_, later] = agree(manifest, &mut answers, WITNESSES);
+            for (known, later) in self.streams.iter_mut().zip(later) {
+                known.iter_mut().zip(later).for_each(|(known, later)| Counts::renew(known, later));
             }
         }
     }
@@ -124,14 +117,24 @@ impl Saved {
         manifest: &Manifest,
         (at, first): Sample,
     ) {
-        sleep_until(at + MOVEMENT).await;
-        let later = timeout(CONFIRMATION, self.ask_again(client, patience, manifest, |_| true));
-        let later = later.await.unwrap_or_default();
         let ticks = |it: Progress| it.stored.max(it.next);
-        let has_moved = |(stream, &first): (usize, &Option<Progress>)| {
-            Some((stream, ticks(later.get(first?.column, 1)?)? > ticks(first?)?))
+        let compare = |later: &[Option<Progress>]| {
+            let pairs = first.iter().zip(later).enumerate();
+            Vec::from_iter(pairs.filter_map(|(at, (&a, &b))| Some((at, ticks(b?) > ticks(a?)))))
         };
-        self.has_moved = first.iter().enumerate().filter_map(has_moved).collect();
+        // Most have been seen to move while their counts were confirmed.
+        self.has_moved = compare(&self.streams).into_iter().filter(|it| it.1).collect();
+        let open =
+            manifest.streams.iter().enumerate().filter(|it| !self.has_moved.contains_key(&it.0));
+        let zones = HashSet::from_iter(open.map(|it| it.1.zone));
+        if !zones.is_empty() {
+            sleep_until(at + MOVEMENT).await;
+            let answers = timeout(CONFIRMATION, self.ask_again(client, patience, manifest, &zones));
+            let [_, later] = agree(manifest, &mut answers.await.unwrap_or_default(), 1);
+            for (stream, has_moved) in compare(&later) {
+                *self.has_moved.entry(stream).or_default() |= has_moved;
+            }
+        }
     }
 
     /// Asks those of some zones that have answered, and serve.
@@ -140,23 +143,19 @@ impl Saved {
         client: &Client,
         survey: &Patience,
         manifest: &Manifest,
-        is_wanted: impl Fn(u32) -> bool,
-    ) -> Counts {
+        zones: &HashSet<u32>,
+    ) -> Vec<Status> {
         let (patience, has_time) = (survey.again(), !survey.rest().is_zero());
-        let ask = |it: &&Status| {
-            let seat = &manifest.zones[it.zone as usize][usize::from(it.seat)];
-            patience
-                .wait(|| client.get_packed::<Status>(seat.endpoint, api::PACKED_STATUS, AT_MOST))
+        let ask = |&&Status { zone, seat, .. }: &&Status| {
+            ask_seat(client, &patience, (zone, &manifest.zones[zone as usize]), seat)
         };
-        let is_asked = |it: &&Status| is_wanted(it.zone) && it.phase == Phase::Serving;
+        let is_asked = |it: &&Status| zones.contains(&it.zone) && it.phase == Phase::Serving;
         let mut asked = Vec::from_iter(self.recorders.iter().filter(is_asked));
         asked.retain(|it| has_time || !self.lapsed.contains(&(it.zone, it.seat)));
         let answers = join_all(asked.iter().map(ask)).await;
         let silent = asked.iter().zip(&answers).filter(|it| it.1.is_err());
         self.lapsed.extend(silent.map(|(it, _)| (it.zone, it.seat)));
-        let mut known = Counts::default();
-        answers.into_iter().flatten().for_each(|status| known.add(status.seat, status.columns));
-        known
+        answers.into_iter().flatten().collect()
     }
 
     /// By controller: the latest epoch that has written its log at any recorder that serves.
@@ -288,6 +287,36 @@ fn read_zone(cluster: &Cluster, disks: &deploy::ZoneDisks) -> Option<Status> {
     None
 }
 
+/// The inputs and the streams, as far as so many of these recorders vouch for them. It takes their columns.
+fn agree(manifest: &Manifest, all: &mut [Status], witnesses: usize) -> [Vec<Option<Progress>>; 2] {
+    let [mut inputs, mut streams] =
+        [manifest.inputs.len(), manifest.streams.len()].map(|it| vec![None; it]);
+    all.sort_by_key(|it| it.zone);
+    // One zone at a time, whose table stays in the cache.
+    for statuses in all.chunk_by_mut(|a, b| a.zone == b.zone) {
+        let (mut known, zone) = (Counts::default(), statuses[0].zone);
+        statuses.iter_mut().for_each(|it| known.add(it.seat, std::mem::take(&mut it.columns)));
+        for (at, _) in (0..).zip(&manifest.inputs).filter(|it| it.1.zone == zone) {
+            inputs[at as usize] = known.get(Column::Input(at), witnesses);
+        }
+        for (at, _) in (0..).zip(&manifest.streams).filter(|it| it.1.zone == zone) {
+            streams[at as usize] = known.get(Column::Output(at), witnesses);
+        }
+    }
+    [inputs, streams]
+}
+
+/// A faulty recorder may be wrong even about its seat.
+async fn ask_seat(
+    client: &Client,
+    patience: &Patience,
+    (zone, seats): (u32, &[Service]),
+    seat: u8,
+) -> Result<Status, net::Error> {
+    let ask = || client.get_packed(seats[usize::from(seat)].endpoint, api::PACKED_STATUS, AT_MOST);
+    Ok(Status { zone, seat, ..patience.wait(ask).await? })
+}
+
 /// Also gives the names of those that are [mute](Saved::mute).
 async fn ask_zone(
     client: &Client,
@@ -295,13 +324,8 @@ async fn ask_zone(
     (zone, seats): (u32, &[Service]),
     stragglers: Duration,
 ) -> (Vec<Status>, Vec<String>) {
-    // A faulty recorder may be wrong even about its seat.
-    let ask = |(seat, &Service { endpoint, .. })| {
-        let status = patience
-            .wait(move || client.get_packed::<Status>(endpoint, api::PACKED_STATUS, AT_MOST));
-        status.map_ok(move |status| Status { zone, seat, ..status }).map_err(move |it| (seat, it))
-    };
-    let mut asked: FuturesUnordered<_> = (0..).zip(seats).map(ask).collect();
+    let ask = |seat| ask_seat(client, patience, (zone, seats), seat).map_err(move |it| (seat, it));
+    let mut asked: FuturesUnordered<_> = (0..seats.len() as u8).map(ask).collect();
     let (mut statuses, mut mute, mut witnesses) = (Vec::new(), Vec::new(), 0);
     let limit = |witnesses| if witnesses < WITNESSES { AT_MOST } else { stragglers };
     while let Ok(Some(answer)) = timeout(limit(witnesses), asked.next()).await {

@@ -88,7 +88,7 @@ pub async fn compare(host: &Host, keepers: &BTreeSet<u32>) -> Option<()> {
         let author = lock(&log.author);
         author.compared < author.sequence
     };
-    let client = is_due.then(|| net::Client::new(&host.bundle.network))?.ok()?;
+    let client = is_due.then_some(&host.driver.client)?;
     let read = async |keeper| {
         let asked = Reading::now().steady_ms;
         let date: i64 = client.get_json(api::supervisor(keeper), api::CLOCK, LIMIT).await.ok()?;

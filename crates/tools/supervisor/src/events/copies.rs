@@ -36,8 +36,8 @@ pub struct Copies {
     /// By keeper, if that is known: how much of each page of this host's it has.
     given: Mutex<BTreeMap<u32, Lengths>>,
     news: News,
-    /// While a change is about to retire this host: the next plan's keepers, and a network that has them.
-    heirs: watch::Sender<Option<(BTreeSet<u32>, net::Network)>>,
+    /// While a change is about to retire this host: the next plan's keepers, and a client that knows them.
+    heirs: watch::Sender<Option<(BTreeSet<u32>, net::Client)>>,
     /// Also held during a merge, so that no line is added twice.
     ages: Mutex<Ages>,
 }
@@ -87,8 +87,7 @@ pub async fn keep_copying(host: Arc<Host>) -> anyhow::Result<()> {
     // Until a keeper has the start, nothing would tell of this boot if the disk were lost.
     let is_boot = lock(&host.events.author).compared == 0;
     let news = &host.events.copies.news;
-    let copies =
-        copy_to_each(news, is_boot, &keepers, |it| copy_to(host, &host.bundle.network, it));
+    let copies = copy_to_each(news, is_boot, &keepers, |it| copy_to(host, &host.driver.client, it));
     let clocks = after_news(news, is_boot, || async {
         clock::compare(host, &keepers).await;
         let author = lock(&host.events.author);
@@ -135,8 +134,9 @@ async fn after_news<Round: Future<Output = bool>>(
 /// For a host that a change is about to retire. These hosts refuse it from the moment that they follow the change,
 /// so until then it gives them all that it sees without a pause.
 pub async fn hand_over(host: &Host, network: net::Network, heirs: BTreeSet<u32>) {
-    host.events.copies.heirs.send_replace(Some((heirs.clone(), network.clone())));
-    copy_to(host, &network, heirs).await;
+    let Ok(client) = net::Client::new(&network) else { return };
+    host.events.copies.heirs.send_replace(Some((heirs.clone(), client.clone())));
+    copy_to(host, &client, heirs).await;
 }
 
 async fn keep_bequeathing(host: &Host) {
@@ -148,29 +148,28 @@ async fn keep_bequeathing(host: &Host) {
 
 /// Returns whether all that the host has noted will outlast a change that is under way.
 pub async fn bequeath(host: &Host) -> bool {
-    let Some((heirs, network)) = host.events.copies.heirs.borrow().clone() else { return true };
-    let copies = heirs.into_iter().map(|it| copy_to(host, &network, [it].into()));
+    let Some((heirs, client)) = host.events.copies.heirs.borrow().clone() else { return true };
+    let copies = heirs.into_iter().map(|it| copy_to(host, &client, [it].into()));
     let any = FuturesUnordered::from_iter(copies).any(std::future::ready);
     tokio::time::timeout(BEQUEST, any).await.unwrap_or(false)
 }
 
 /// For a host that ends.
 pub async fn copy(host: &Host) {
-    tokio::join!(copy_to(host, &host.bundle.network, keepers(host)), bequeath(host));
+    tokio::join!(copy_to(host, &host.driver.client, keepers(host)), bequeath(host));
 }
 
 /// Returns whether each of these hosts has all.
-async fn copy_to(host: &Host, network: &net::Network, keepers: BTreeSet<u32>) -> bool {
-    let (log, keep_seconds) = (host.events, host.bundle.settings.keep_seconds);
+async fn copy_to(host: &Host, client: &net::Client, keepers: BTreeSet<u32>) -> bool {
+    let (log, keep) = (host.events, host.bundle.settings.keep_seconds.map(Duration::from_secs));
+    let counts_ages = keepers.is_empty() || lock(&log.copies.given).is_empty();
     let pages = spawn_blocking(move || {
-        let unwritten = log.flush();
-        lock(&log.copies.ages).advance(Instant::now(), keep_seconds.map(Duration::from_secs));
-        (log.logbook.pages(), unwritten)
+        log.flush();
+        counts_ages.then(|| lock(&log.copies.ages).advance(Instant::now(), keep));
+        (log.scribe.unwritten(), log.logbook.pages())
     });
-    let (Ok((pages, unwritten)), Ok(client)) = (pages.await, net::Client::new(network)) else {
-        return false;
-    };
-    let give = |keeper| give(log, &client, keeper, &pages, &unwritten);
+    let Ok((unwritten, pages)) = pages.await else { return false };
+    let give = |keeper| give(log, client, keeper, &pages, &unwritten);
     join_all(keepers.into_iter().map(give)).await.iter().all(Option::is_some)
 }
 
@@ -248,8 +247,7 @@ pub async fn take(
             Observation::all_in(&new).for_each(|it| lock(&log.latest).add_copy(it));
             (!new.is_empty()).then(|| log.copies.prompt());
         }
-        let pages = log.logbook.pages();
-        Ok::<_, Error>(excerpts.iter().map(|it| *pages.get(&it.0).unwrap_or(&0)).collect())
+        Ok::<_, Error>(excerpts.iter().map(|it| log.logbook.length(it.0)).collect())
     };
     let lengths = spawn_blocking(merge).await.ok().and_then(Result::ok);
     lengths.map(Json).ok_or(StatusCode::INSUFFICIENT_STORAGE)

@@ -1,9 +1,8 @@
 //! Writes down when the host, one of its links or its disk becomes late, and when that is over.
 
 use super::Host;
-use deploy::events::{Fact, Part};
-use node::medium::Panel;
-use std::cell::LazyCell;
+use deploy::events::{Fact, Lateness, Part};
+use node::medium::{Panel, Report};
 use std::collections::BTreeMap;
 
 /// One that is late again within this time has never been on time.
@@ -14,29 +13,44 @@ fn least_ms(part: &Part) -> u32 {
     match part {
         Part::Host => 15,
         Part::Link(_) => 50,
-        Part::Disk => 100,
+        Part::Disk => 50,
     }
 }
 
-/// By the measure that moves leads. A link to a silent host is not late.
-pub fn of_media(host: &Host, is_silent: impl Fn(&String) -> bool) -> Vec<(Part, u32)> {
+/// Of this host, its links and its neighbours, by the measure that moves leads. A link to a silent host is not late.
+pub fn around(host: &Host, read: impl Fn(&Panel) -> Report) -> Vec<Lateness> {
+    let (bundle, media) = (&host.bundle, Vec::from_iter(host.instruments().panels().map(read)));
+    let (own, silent) = (&bundle.host().name, host.events.silent_neighbours());
+    let (hosts, now_ns) =
+        (std::cell::LazyCell::new(|| bundle.hosts_by_segment()), node::clock::now_ns());
+    let mut all = Vec::new();
+    let mut add = |host: &String, part, late_ms| {
+        all.extend((late_ms > 0).then(|| Lateness { host: host.clone(), part, late_ms }))
+    };
+    // The panel of a medium that does not run stays as it was.
+    for report in media.iter().filter(|it| now_ns < it.at_ns + super::PERIOD.as_nanos() as u64) {
+        add(own, Part::Host, report.strain.recent_us / 1_000);
+        for link in &report.links {
+            let peer =
+                hosts.get(&link.peer.segment).and_then(|it| bundle.network.directory.hosts.get(it));
+            if let Some(name) =
+                peer.map(|it| &it.name).filter(|&it| it != own && !silent.contains(it))
+            {
+                add(name, Part::Host, link.strain.map_or(0, |it| it.recent_us / 1_000));
+                add(own, Part::Link(name.clone()), link.fault.map_or(0, |it| it.late_ms));
+            }
+        }
+    }
+    all
+}
+
+/// Those of this host's own parts. A calm medium has no late link.
+pub fn of_media(host: &Host) -> Vec<(Part, u32)> {
     let read = |it: &Panel| {
         Some(it.summary()).filter(|it| it.load.is_calm()).unwrap_or_else(|| it.report())
     };
-    let (bundle, media) = (&host.bundle, Vec::from_iter(host.instruments().panels().map(read)));
-    let (hosts, now_ns) = (LazyCell::new(|| bundle.hosts_by_segment()), node::clock::now_ns());
-    let mut all = Vec::new();
-    // The panel of a medium that does not run stays as it was.
-    for report in media.iter().filter(|it| now_ns < it.at_ns + super::PERIOD.as_nanos() as u64) {
-        all.push((Part::Host, report.strain.recent_us / 1_000));
-        all.extend(report.links.iter().filter_map(|link| {
-            let (fault, number) = (link.fault?, hosts.get(&link.peer.segment)?);
-            let name = &bundle.network.directory.hosts.get(number)?.name;
-            (*number != bundle.number() && !is_silent(name))
-                .then(|| (Part::Link(name.clone()), fault.late_ms))
-        }));
-    }
-    all
+    let own = around(host, read).into_iter().filter(|it| it.host == host.bundle.host().name);
+    own.map(|it| (it.part, it.late_ms)).collect()
 }
 
 /// Each part that is late: when it last was, and its worst delay.

@@ -1,25 +1,20 @@
-//! Writes down the falls that an instance's drivers have put into its bell.
+//! Writes down the falls that drivers have put into the instances' bells.
 //!
-//! A lamp that keeps falling is only counted, so that an overloaded railway does not bury its own record.
+//! All that one look finds are one fact. While lamps keep falling, they are only counted, so that an overloaded railway
+//! does not bury its own record.
 
-use cells::DriverSide;
-use deploy::events::Fact;
-use port::Sealed;
+use deploy::events::{Fact, Fall, Lamp, Lateness};
 use protocol::field::Bell;
 use std::collections::BTreeMap;
 
-/// So many falls of one lamp in a row are each dated, and then one in so many milliseconds.
-const DATED: u64 = 5;
-const DATED_EVERY_MS: u64 = 60_000;
-/// How often the others are written down.
-const COUNTED_MS: u64 = 10_000;
+/// So many looks in a row have their falls written down at once, and then one in so many milliseconds.
+const PROMPT: u64 = 10;
+const EVERY_MS: u64 = 10_000;
 
+/// Of one instance.
 pub struct Lamps {
-    /// Each one's name, and whether it lacks a safe value.
-    streams: Vec<(String, bool)>,
-    bell: Bell,
-    /// By place: the time at which all of its dated falls are paid for.
-    owed: BTreeMap<usize, u64>,
+    pub all: Vec<Lamp>,
+    pub bell: Bell,
 }
 
 /// A host's falls that have not been written down yet.
@@ -27,68 +22,59 @@ pub struct Lamps {
 pub struct Tally {
     /// The time of the last fall, whether or not it is counted here.
     pub latest: Option<u64>,
-    first: u64,
-    counts: BTreeMap<(String, String), u32>,
+    /// Each with the time of its first.
+    falls: BTreeMap<(String, Lamp), (u64, Fall)>,
+    suspect: Option<Lateness>,
+    /// The time at which all facts so far are paid for.
+    owed: u64,
 }
 
 impl Lamps {
-    pub fn new(streams: Vec<(String, bool)>) -> Self {
-        Self { streams, bell: Bell::default(), owed: BTreeMap::new() }
-    }
-
-    pub fn look(
-        &mut self,
-        (node, port): (&str, &mut Sealed<DriverSide>),
-        now: u64,
-        tally: &mut Tally,
-        note: &mut impl FnMut(u64, Fact),
-    ) {
-        let bell = Bell::recall(port);
+    /// Returns whether any has fallen.
+    pub fn hear(&mut self, node: &str, bell: Bell, now: u64, tally: &mut Tally) -> bool {
         // A read that a driver has overtaken shows nothing.
-        if !bell.latest.is_empty() && bell != self.bell {
-            self.hear(node, bell, now, tally, note)
+        if bell.latest.is_empty() || bell == self.bell {
+            return false;
         }
-    }
-
-    fn hear(
-        &mut self,
-        node: &str,
-        bell: Bell,
-        now: u64,
-        tally: &mut Tally,
-        note: &mut impl FnMut(u64, Fact),
-    ) {
         let mut unnamed = bell.falls.saturating_sub(self.bell.falls);
         for &(place, time) in bell.latest.iter().filter(|fall| !self.bell.latest.contains(fall)) {
-            let Some((stream, is_stale)) = self.streams.get(place).cloned() else { continue };
-            let (boot_ms, owed) = (time.as_millis() as u64, self.owed.entry(place).or_default());
-            tally.latest = tally.latest.max(Some(boot_ms));
-            if *owed < now + (DATED - 1) * DATED_EVERY_MS + 1 {
-                *owed = now.max(*owed) + DATED_EVERY_MS;
-                note(boot_ms, Fact::Fell { node: node.into(), stream, boot_ms, is_stale });
-            } else {
-                tally.first = if tally.counts.is_empty() { boot_ms } else { tally.first };
-                *tally.counts.entry((node.into(), stream)).or_default() += 1;
-            }
+            let Some(lamp) = self.all.get(place) else { continue };
+            tally.add(Fall(node.into(), lamp.clone(), 1, time.as_millis() as u64));
             unnamed = unnamed.saturating_sub(1);
         }
         if unnamed > 0 {
-            tally.latest = Some(now);
-            note(now, Fact::FellUnnamed { node: node.into(), count: unnamed });
+            tally.add(Fall(node.into(), Lamp::Unnamed, unnamed, now));
         }
         self.bell = bell;
+        true
     }
 }
 
 impl Tally {
+    fn add(&mut self, Fall(node, lamp, count, time): Fall) {
+        self.latest = self.latest.max(Some(time));
+        let none = (time, Fall(node.clone(), lamp.clone(), 0, time));
+        let (_, Fall(.., sum, last)) = self.falls.entry((node, lamp)).or_insert(none);
+        (*sum, *last) = (*sum + count, time);
+    }
+
+    pub fn suspect(&mut self, all: Vec<Lateness>) {
+        self.suspect = all.into_iter().chain(self.suspect.take()).max_by_key(Lateness::weight);
+    }
+
     /// Writes them down if that is due by `now`.
     pub fn tell(&mut self, now: u64, note: &mut impl FnMut(u64, Fact)) {
-        if !self.counts.is_empty() && now >= self.first + COUNTED_MS {
-            let falls = std::mem::take(&mut self.counts).into_iter();
-            note(
-                self.first,
-                Fact::FellAgain { falls: falls.map(|(it, n)| (it.0, it.1, n)).collect() },
-            );
+        if self.falls.is_empty() || self.owed.saturating_sub(now) > (PROMPT - 1) * EVERY_MS {
+            return;
+        }
+        self.owed = now.max(self.owed).saturating_add(EVERY_MS);
+        let mut rest = Vec::from_iter(std::mem::take(&mut self.falls).into_values());
+        rest.sort_by_key(|it| it.0);
+        // A driver also tells a new start of the lamps that have long been out.
+        while let Some(&(first, _)) = rest.first() {
+            let some = rest.drain(..rest.partition_point(|it| it.0 <= first + EVERY_MS));
+            let falls = some.map(|it| it.1).collect();
+            note(first, Fact::Falls { falls, suspect: self.suspect.take_if(|_| rest.is_empty()) });
         }
     }
 }
@@ -98,19 +84,33 @@ mod tests {
     use super::*;
     use std::time::Duration;
 
-    #[test]
-    fn a_lamp_that_keeps_falling_takes_few_lines_and_every_fall_is_counted() {
-        let mut lamps = Lamps::new(vec![("a".into(), false)]);
-        let (mut tally, mut facts) = (Tally::default(), Vec::new());
-        let mut note = |_, fact| facts.push(fact);
-        for falls in 1..=240 {
-            let latest = [(0, Duration::from_millis(500 * falls))].into_iter().collect();
-            lamps.hear("c0", Bell { falls, latest }, 500 * falls, &mut tally, &mut note);
-            tally.tell(500 * falls, &mut note);
+    /// At each look, the lamps have fallen at these times. Gives each fact's time and count.
+    fn told(looks: impl Iterator<Item = [u64; 2]>) -> Vec<(u64, u64)> {
+        let all = ["a", "b"].map(|it| Lamp::Safe(it.into())).into();
+        let (mut lamps, mut tally) = (Lamps { all, bell: Bell::default() }, Tally::default());
+        let mut facts = Vec::new();
+        let mut note = |time, fact| {
+            let Fact::Falls { falls, .. } = fact else { unreachable!() };
+            facts.push((time, falls.iter().map(|it| it.2).sum()))
+        };
+        for (times, look) in looks.zip(1..) {
+            let latest = (0..).zip(times.map(Duration::from_millis)).collect();
+            lamps.hear("c0", Bell { falls: 2 * look, latest }, times[1], &mut tally);
+            tally.tell(times[1], &mut note);
         }
         tally.tell(u64::MAX, &mut note);
-        let count = |it: &Fact| if let Fact::FellAgain { falls } = it { falls[0].2 } else { 1 };
-        assert!(facts[..5].iter().all(|it| matches!(it, Fact::Fell { .. })) && facts.len() < 20);
-        assert_eq!(facts.iter().map(count).sum::<u32>(), 240);
+        facts
+    }
+
+    #[test]
+    fn lamps_that_keep_falling_take_few_lines_and_every_fall_is_counted() {
+        let facts = told((1..=240).map(|it| [500 * it; 2]));
+        assert!(facts[..10].iter().all(|it| it.1 == 2) && facts.len() < 24);
+        assert_eq!(facts.iter().map(|it| it.1).sum::<u64>(), 480);
+    }
+
+    #[test]
+    fn a_lamp_that_has_long_been_out_does_not_date_a_new_fall() {
+        assert_eq!(told([[5, 60_000]].into_iter()), [(5, 1), (60_000, 1)]);
     }
 }

@@ -90,10 +90,13 @@ impl Latest {
         self.dropped = dropped.map(|it| it.0).fold(self.dropped, u64::max);
     }
 
-    pub fn since(&self, cursor: u64, steady_ms: u64) -> Recent {
+    /// An asker with no cursor of this boot gets at `most` so many from each queue.
+    pub fn since(&self, cursor: u64, most: usize, steady_ms: u64) -> Recent {
         let Self { own, commands, copies, placements, cursors, dropped, takeovers } = self;
-        let known = if (cursors.start..=cursors.end).contains(&cursor) { cursor } else { 0 };
-        let all = [copies, commands, own, placements].into_iter().flat_map(|it| &it.observations);
+        let is_known = (cursors.start..=cursors.end).contains(&cursor);
+        let (known, most) = if is_known { (cursor, usize::MAX) } else { (0, most) };
+        let queues = [copies, commands, own, placements].map(|it| &it.observations);
+        let all = queues.iter().flat_map(|it| it.range(it.len().saturating_sub(most)..));
         let observations = all.filter(|it| it.0 > known).map(|it| it.1.clone()).collect();
         let recovered = own.observations.iter().filter_map(|(_, it)| {
             let Fact::Recovered { node, .. } = &it.fact else { return None };
@@ -102,7 +105,7 @@ impl Latest {
         let (cursor, recovered) = (cursors.end, recovered.collect());
         Recent {
             observations,
-            is_partial: *dropped > known,
+            is_partial: *dropped > known || queues.iter().any(|it| it.len() > most),
             cursor,
             takeovers: *takeovers,
             recovered,
@@ -121,8 +124,8 @@ mod tests {
         let mut latest = Latest::new();
         let mut add = |fact: Fact, count| {
             (0..count).for_each(|_| latest.add_own(Observation::lone("h".into(), fact.clone())));
-            let Recent { observations, is_partial, cursor, .. } = latest.since(0, 0);
-            assert!(!latest.since(cursor, 0).is_partial);
+            let Recent { observations, is_partial, cursor, .. } = latest.since(0, ROOM, 0);
+            assert!(!latest.since(cursor, 0, 0).is_partial && latest.since(0, 0, 0).is_partial);
             (observations.iter().any(|it| it.fact == Fact::Stopped), is_partial)
         };
         let what = "set x to 1".into();

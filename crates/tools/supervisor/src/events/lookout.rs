@@ -6,9 +6,10 @@ use super::lamps::{Lamps, Tally};
 use cells::DriverSide;
 use deploy::HostBundle;
 use deploy::api::ControllerHealth;
-use deploy::events::{Awaited, Fact, STALL_MS, Term};
+use deploy::events::{Awaited, Fact, Lamp, Lateness, STALL_MS, Term};
 use deploy::share::Job;
 use port::Sealed;
+use protocol::field::Bell;
 use protocol::health::{Health, Summary, Wait};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -60,19 +61,31 @@ impl Lookout {
         bundle: &HostBundle,
         now: u64,
         reports: &[ControllerHealth],
+        lateness: impl FnOnce() -> Vec<Lateness>,
         mut note: impl FnMut(u64, Fact),
     ) {
         if self.instances.is_empty() {
             self.take_up(bundle);
         }
+        let (mut waits, mut have_fallen) = (BTreeMap::<_, (u64, Vec<_>)>::new(), false);
         for ((instance, field), report) in self.instances.iter_mut().zip(reports) {
-            if let Some(health) = &report.health {
-                instance.look(now, health, &self.inputs, &mut note);
+            let new =
+                report.health.as_ref().map(|it| instance.look(now, it, &self.inputs, &mut note));
+            for (awaited, since) in new.into_iter().flatten() {
+                let (first, nodes) = waits.entry(awaited).or_insert((since, Vec::new()));
+                *first = since.min(*first);
+                nodes.push(instance.node.clone());
             }
             if let Some(Field { port, lamps, findings }) = field {
                 findings.look(port, &mut note);
-                lamps.look((&instance.node, port), now, &mut self.tally, &mut note);
+                have_fallen |= lamps.hear(&instance.node, Bell::recall(port), now, &mut self.tally);
             }
+        }
+        for (awaited, (since, nodes)) in waits {
+            note(since, Fact::Waits { nodes, awaited });
+        }
+        if have_fallen {
+            self.tally.suspect(lateness());
         }
         self.tally.tell(now, &mut note);
     }
@@ -88,12 +101,13 @@ impl Lookout {
             let Job::Controller { outputs, .. } = &member.job else { continue };
             let node = member.node.name.clone();
             let (path, shape, inputs) = ports.next().expect("each instance has one");
-            let streams = outputs
-                .iter()
-                .map(|it| (it.name.clone(), bundle.settings.field.safe_row(&it.name).is_none()));
+            let lamp = |it: &trace::Column| match bundle.settings.field.safe_row(&it.name) {
+                Some(_) => Lamp::Safe(it.name.clone()),
+                None => Lamp::Stale(it.name.clone()),
+            };
             let field = DriverSide::open(&path, &shape.layout(), plan).ok().map(|port| Field {
                 port,
-                lamps: Lamps::new(streams.collect()),
+                lamps: Lamps { all: outputs.iter().map(lamp).collect(), bell: Bell::default() },
                 findings: Findings::new(shape, inputs),
             });
             // A new port counts from zero.
@@ -106,19 +120,19 @@ impl Lookout {
 }
 
 impl Instance {
+    /// Gives what it has newly been found to wait for, each with the start of that wait.
     fn look(
         &mut self,
         now: u64,
         health: &Health,
         inputs: &BTreeMap<u32, String>,
         note: &mut impl FnMut(u64, Fact),
-    ) {
+    ) -> BTreeMap<Awaited, u64> {
         let last = std::mem::replace(&mut self.summary, health.summary);
         self.follow_lead(now, &last, note);
-        if let Some(term) = self.term {
-            self.find_waits(now, (health, &last), inputs, note);
-            self.find_substitutes((now, term), (health, &last), inputs, note);
-        }
+        let Some(term) = self.term else { return BTreeMap::new() };
+        self.find_substitutes((now, term), (health, &last), inputs, note);
+        self.find_waits(now, (health, &last), inputs)
     }
 
     fn follow_lead(&mut self, now: u64, last: &Summary, note: &mut impl FnMut(u64, Fact)) {
@@ -149,8 +163,7 @@ impl Instance {
         now: u64,
         (Health { summary, buffers, .. }, last): (&Health, &Summary),
         inputs: &BTreeMap<u32, String>,
-        note: &mut impl FnMut(u64, Fact),
-    ) {
+    ) -> BTreeMap<Awaited, u64> {
         let length = |triggers: u32| (f64::from(triggers) * self.trigger_ms) as u64;
         let long = buffers.iter().filter(|it| length(it.idle) >= STALL_MS);
         let mut all = Vec::from_iter(long.filter_map(|it| {
@@ -172,11 +185,9 @@ impl Instance {
         all.retain(|it| it.1 >= STALL_MS);
         let before =
             std::mem::replace(&mut self.awaited, all.iter().map(|it| it.0.clone()).collect());
-        let longest = all.iter().filter(|it| !before.contains(&it.0)).map(|it| it.1).max();
-        if let Some(ms) = longest {
-            let awaited = self.awaited.difference(&before).cloned().collect();
-            note(now.saturating_sub(ms), Fact::Waits { node: self.node.clone(), awaited });
-        }
+        all.sort_by_key(|it| it.1);
+        let new = all.into_iter().filter(|it| !before.contains(&it.0));
+        new.map(|(awaited, ms)| (awaited, now.saturating_sub(ms))).collect()
     }
 
     fn find_substitutes(
@@ -241,13 +252,14 @@ mod tests {
         let mut instance = Instance { node: "c3".into(), trigger_ms: 20.0, ..Instance::default() };
         let (inputs, mut facts) = (BTreeMap::from([(4, "track".into())]), Vec::new());
         for (now, report) in (1..).map(|it| 2000 * it).zip(reports) {
-            instance.look(now, report, &inputs, &mut |time, fact| facts.push((time, fact)));
+            let new = instance.look(now, report, &inputs, &mut |time, it| facts.push((time, it)));
+            facts.extend(new.into_iter().map(|(awaited, since)| (since, waits(awaited))));
         }
         facts
     }
 
     fn waits(awaited: Awaited) -> Fact {
-        Fact::Waits { node: "c3".into(), awaited: vec![awaited] }
+        Fact::Waits { nodes: vec!["c3".into()], awaited }
     }
 
     #[test]

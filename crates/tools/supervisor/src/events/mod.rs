@@ -1,6 +1,6 @@
 //! Writes down what happens on the host, whether or not anyone looks.
 //!
-//! A thread of its own waits for the disk. The latest observations are in memory too, for surveys.
+//! The latest observations are in memory too, for surveys.
 
 mod ages;
 mod clock;
@@ -11,12 +11,14 @@ mod flow;
 mod lamps;
 mod latest;
 mod lookout;
+mod scribe;
 mod silences;
+mod standing;
 mod witness;
 
 use super::Host;
 use crate::claims::Refusal;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
 use clock::{Clock, Reading};
@@ -25,15 +27,15 @@ pub use copies::{copy, hand_over, keep_copying};
 use deploy::HostBundle;
 use deploy::api::{self, ControllerHealth};
 use deploy::events::{
-    Excerpts, Fact, Index, Logbook, Notice, Observation, Page, Part, Placement, Recent, STALL_MS,
+    AlarmTurn, Fact, Index, Logbook, Notice, Observation, Page, Part, Placement, Recent, STALL_MS,
     Stamp,
 };
-use deploy::share::{self, Member};
+use deploy::share::{Job, Member};
 use latest::Latest;
 use lookout::Lookout;
+use scribe::Scribe;
 use silences::Silences;
 use std::collections::BTreeSet;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tokio::task::spawn_blocking;
@@ -41,15 +43,14 @@ pub use witness::keep_witnessing;
 
 /// Between two looks at the controllers' health.
 pub const PERIOD: Duration = Duration::from_millis(500);
-/// Between two attempts to write, and how much may wait for one that succeeds.
-const RETRY: Duration = Duration::from_secs(1);
-const UNWRITTEN_BYTES: usize = 16 << 20;
 
 pub struct EventLog {
     host: String,
     boot: u64,
     logbook: Logbook,
-    jobs: Sender<Job>,
+    scribe: Scribe,
+    /// Set once the logbook has all that the host has inherited.
+    is_open: OnceLock<()>,
     author: Mutex<Author>,
     latest: Mutex<Latest>,
     lookout: Mutex<Lookout>,
@@ -57,12 +58,8 @@ pub struct EventLog {
     delays: Mutex<delays::Delays>,
     /// When a zone with a recorder here last saved anything. The next plan's streams stand still from then on.
     last_saved: Mutex<Option<(u64, witness::Watch)>>,
+    alarms: Mutex<standing::Standing>,
     pub copies: Copies,
-}
-
-enum Job {
-    Write(Page, Vec<u8>),
-    Flush(SyncSender<Excerpts>),
 }
 
 /// What gives each observation its stamp and its page.
@@ -100,7 +97,7 @@ impl EventLog {
             log.take_up(bundle);
             return Ok(log);
         }
-        let ((jobs, inbox), logbook) = (mpsc::channel(), Logbook::within(&bundle.data));
+        let ((calls, inbox), logbook) = (std::sync::mpsc::channel(), Logbook::within(&bundle.data));
         let author = Author {
             clock: Clock::new(Reading::now()),
             sequence: 0,
@@ -114,7 +111,9 @@ impl EventLog {
             boot: rand::random(),
             copies: Copies::new(&logbook),
             logbook,
-            jobs,
+            scribe: Scribe::new(calls),
+            is_open: OnceLock::new(),
+            alarms: Mutex::default(),
             author: author.into(),
             latest: Latest::new().into(),
             lookout: Mutex::default(),
@@ -139,17 +138,24 @@ impl EventLog {
             let _ = log.logbook.merge_all(&pages.collect());
             let earlier = log.logbook.latest(room);
             (earlier.len() >= room).then(|| lock(&log.latest).lack_earlier());
-            earlier.into_iter().for_each(|it| lock(&log.latest).add_copy(it));
-            log.keep_writing(&inbox)
+            for it in earlier {
+                if let Fact::Notice(Notice::Alarm(turn)) = &it.fact {
+                    lock(&log.alarms).take(turn, false);
+                }
+                lock(&log.latest).add_copy(it);
+            }
+            let _ = log.is_open.set(());
+            log.scribe.work(&inbox, &log.logbook, &log.copies)
         };
         std::thread::Builder::new().name("events".into()).spawn(work)?;
         Ok(log)
     }
 
     fn take_up(&self, bundle: &HostBundle) {
+        lock(&self.alarms).end_watch();
         lock(&self.latest).fit(&bundle.share);
         let instances = bundle.share.members.iter().filter_map(|Member { node, job }| {
-            let share::Job::Controller { image, .. } = job else { return None };
+            let Job::Controller { image, .. } = job else { return None };
             let (controller, segment) = (image.controller, node.segment);
             Some(Placement { node: node.name.clone(), controller, segment })
         });
@@ -205,7 +211,7 @@ impl EventLog {
         author.sequence += 1;
         let (time_ms, host) = (author.clock.date_of(steady_ms), self.host.clone());
         let observation = Observation { time_ms, host, fact, stamp };
-        let _ = self.jobs.send(Job::Write(page, observation.line()));
+        self.scribe.write(page, observation.line());
         lock(&self.latest).add_own(observation);
     }
 
@@ -215,11 +221,25 @@ impl EventLog {
         self.note(Fact::Stopped)
     }
 
-    /// Waits until all that is noted is on disk, and gives what cannot be written.
-    pub fn flush(&self) -> Excerpts {
-        let (asker, done) = mpsc::sync_channel(1);
-        let _ = self.jobs.send(Job::Flush(asker));
-        done.recv().unwrap_or_default()
+    /// Waits until all that is noted is on disk, unless that fails.
+    pub fn flush(&self) {
+        self.scribe.flush()
+    }
+
+    /// For each edge of a declared alarm's saved value, and for its value when the host begins to watch it.
+    #[allow(dead_code, reason = "the watcher of declared alarms is yet to come")]
+    pub fn alarm(&self, turn: AlarmTurn) {
+        self.is_open.wait();
+        if lock(&self.alarms).take(&turn, true) {
+            self.note(Fact::Notice(Notice::Alarm(turn)));
+        }
+    }
+
+    /// Those that are on, also by the word of an earlier plan or start.
+    #[allow(dead_code, reason = "the watcher of declared alarms is yet to come")]
+    pub fn standing_alarms(&self) -> Vec<AlarmTurn> {
+        self.is_open.wait();
+        lock(&self.alarms).all().map(|it| it.0).filter(|it| it.is_on).collect()
     }
 
     /// From now on, reports are of new instances, whose ports are in `memory`.
@@ -229,63 +249,23 @@ impl EventLog {
         crate::discard(std::mem::replace(&mut *lookout, next));
     }
 
-    pub fn observe(&self, bundle: &HostBundle, reports: &[ControllerHealth]) {
-        lock(&self.lookout).look(bundle, now_ms(), reports, |time, fact| self.note_at(time, fact));
+    pub(super) fn observe(&self, host: &Host, reports: &[ControllerHealth]) {
+        let (lateness, note) =
+            (|| delays::around(host, |it| it.report()), |time, it| self.note_at(time, it));
+        lock(&self.lookout).look(&host.bundle, now_ms(), reports, lateness, note);
     }
 
     fn note_delays(&self, delays: Vec<(Part, u32)>) {
         lock(&self.delays).look(now_ms(), delays, |time, fact| self.note_at(time, fact))
     }
 
-    pub fn recent(&self, cursor: u64) -> Recent {
+    /// With the path's last part and the query of [`api::RECENT`].
+    pub fn recent(&self, cursor: u64, most: Option<String>) -> Recent {
+        let most = most.and_then(|it| it.parse().ok()).unwrap_or(usize::MAX);
         let fell_ms = lock(&self.lookout).tally.latest.map(|it| now_ms().saturating_sub(it));
-        Recent {
-            boot: self.boot,
-            fell_ms,
-            ..lock(&self.latest).since(cursor, Reading::now().steady_ms)
-        }
-    }
-
-    /// A full disk must not end the host.
-    fn keep_writing(&self, inbox: &Receiver<Job>) {
-        let (mut unwritten, mut marked, mut is_failing) = (Excerpts::new(), None, false);
-        loop {
-            let first = if is_failing { inbox.recv_timeout(RETRY).ok() } else { inbox.recv().ok() };
-            let mut askers = Vec::new();
-            for job in first.into_iter().chain(inbox.try_iter()) {
-                let waiting: usize = unwritten.iter().map(|it| it.1.len()).sum();
-                match (job, unwritten.last_mut()) {
-                    // The missing sequence numbers show as a gap.
-                    (Job::Write(..), _) if waiting >= UNWRITTEN_BYTES => {}
-                    (Job::Write(page, line), Some(last)) if last.0 == page => last.1.extend(line),
-                    (Job::Write(page, line), _) => unwritten.push((page, line)),
-                    (Job::Flush(asker), _) => askers.push(asker),
-                }
-            }
-            if !unwritten.is_empty() {
-                let mut write = |(page, lines): &mut (Page, Vec<u8>)| {
-                    if marked != Some(*page) {
-                        self.logbook.mark_as_own(*page)?;
-                    }
-                    marked = Some(*page);
-                    self.logbook.append(*page, lines)?;
-                    lines.clear();
-                    Ok::<_, deploy::Error>(())
-                };
-                let failure = unwritten.iter_mut().try_for_each(&mut write).err();
-                match &failure {
-                    None => unwritten.clear(),
-                    Some(error) if !is_failing => {
-                        self.copies.hurry();
-                        tracing::warn!("cannot record events: {error}")
-                    }
-                    Some(_) => {}
-                }
-                is_failing = failure.is_some();
-                self.copies.prompt();
-            }
-            askers.into_iter().for_each(|asker| _ = asker.send(unwritten.clone()));
-        }
+        let alarms = lock(&self.alarms).all().filter(|it| it.1).map(|it| it.0).collect();
+        let latest = lock(&self.latest).since(cursor, most, Reading::now().steady_ms);
+        Recent { boot: self.boot, fell_ms, alarms, ..latest }
     }
 }
 
@@ -300,7 +280,9 @@ pub async fn vouch(host: &Host) -> Result<(), Refusal> {
 
 /// Looks at the instances, the neighbours and the clock, and writes down any time in which it could not.
 pub async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
-    let (log, mut last) = (host.events, now_ms());
+    let (log, mut last, directory) = (host.events, now_ms(), &host.bundle.network.directory);
+    let keepers = directory.keepers.iter().filter_map(|it| Some(&directory.hosts.get(it)?.name));
+    let keepers = Vec::from_iter(keepers);
     loop {
         tokio::time::sleep(PERIOD).await;
         let (now, period) = (now_ms(), PERIOD.as_millis() as u64);
@@ -314,9 +296,8 @@ pub async fn keep_observing(host: Arc<Host>) -> anyhow::Result<()> {
         log.read_clock(&mut lock(&log.author));
         host.observe();
         let waits = silences::waits(&host);
-        lock(&log.silences).look(now, waits, |time, fact| log.note_at(time, fact));
-        let silent = lock(&log.silences).suspects();
-        log.note_delays(delays::of_media(&host, |it| silent.contains(it)));
+        lock(&log.silences).look(now, waits, &keepers, |time, fact| log.note_at(time, fact));
+        log.note_delays(delays::of_media(&host));
     }
 }
 
@@ -324,8 +305,10 @@ pub fn routes(host: Arc<Host>) -> Router {
     type Log = State<&'static EventLog>;
     let pages = async |State(log): Log, Path(names): Path<String>| {
         let read = move || {
-            let (wanted, mut all) =
-                (BTreeSet::from_iter(names.split(',').filter_map(Page::parse)), log.flush());
+            let (wanted, mut all) = (
+                BTreeSet::from_iter(names.split(',').filter_map(Page::parse)),
+                log.scribe.unwritten(),
+            );
             all.retain(|it| wanted.contains(&it.0));
             all.extend(wanted.into_iter().map(|page| (page, log.logbook.read(page))));
             net::Packed(all).bytes()
@@ -336,7 +319,8 @@ pub fn routes(host: Arc<Host>) -> Router {
     let index = async move || {
         crate::reports::note_senders(&host);
         let read = move || {
-            let (unwritten, mut pages) = (log.flush(), log.logbook.pages());
+            log.is_open.wait();
+            let (unwritten, mut pages) = (log.scribe.unwritten(), log.logbook.pages());
             for (page, lines) in unwritten {
                 *pages.entry(page).or_default() += lines.len() as u64;
             }
@@ -345,7 +329,10 @@ pub fn routes(host: Arc<Host>) -> Router {
         };
         spawn_blocking(read).await.or(Err(StatusCode::GONE))
     };
+    let recent =
+        async |State(log): Log, Path(cursor), RawQuery(most)| net::Packed(log.recent(cursor, most));
     Router::new()
+        .route(&format!("{}/{{cursor}}", api::RECENT), get(recent))
         .route(&format!("{}/{{names}}", api::LOGBOOK), get(pages))
         .route(api::LOGBOOK, get(index))
         .route(api::CLOCK, get(async || Json(deploy::events::unix_ms())))

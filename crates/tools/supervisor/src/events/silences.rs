@@ -55,10 +55,19 @@ impl Silences {
         self.unheard.keys().cloned().collect()
     }
 
-    pub fn look(&mut self, now: u64, waits: Option<Waits>, mut note: impl FnMut(u64, Fact)) {
+    /// `keepers` has the host of each of its zone's recorders.
+    pub fn look(
+        &mut self,
+        now: u64,
+        waits: Option<Waits>,
+        keepers: &[&String],
+        mut note: impl FnMut(u64, Fact),
+    ) {
         let Some(waits) = waits else { return self.stop_listening() };
         let listening = *self.listening.get_or_insert(now);
         let is_heard = |wait: &Option<u64>| wait.is_some_and(|ms| ms < SUSPICIOUS_MS);
+        let lost = keepers.iter().filter(|&&it| waits.get(it).is_some_and(|it| !is_heard(it)));
+        let is_cut_off = 2 * lost.count() > keepers.len();
         self.unheard.retain(|host, (since, is_noted)| {
             let wait = waits.get(host);
             let Some(wait) = wait.filter(|it| !is_heard(it)) else {
@@ -69,7 +78,7 @@ impl Silences {
             };
             let patience = if wait.is_some() { STALL_MS } else { FIRST_CONTACT_MS };
             if now >= *since + patience && !std::mem::replace(is_noted, true) {
-                note(*since, Fact::Silent { host: host.clone() });
+                note(*since, Fact::Silent { host: host.clone(), is_cut_off });
             }
             true
         });
@@ -89,7 +98,9 @@ mod tests {
         let (mut silences, mut facts) = (Silences::default(), Vec::new());
         for (second, wait) in (0..).zip(waits) {
             let waits = wait.map(|it| [("west".into(), it)].into());
-            silences.look(1000 * second, waits, |time, fact| facts.push((time, fact)));
+            silences.look(1000 * second, waits, &[&"west".into()], |time, fact| {
+                facts.push((time, fact))
+            });
         }
         facts
     }
@@ -100,7 +111,10 @@ mod tests {
         let waits = [heard(0), heard(600), heard(1600), None, Some(None), heard(2)];
         let host = || "west".to_owned();
         let ended = Fact::SilenceEnded { host: host(), is_heard: true };
-        assert_eq!(facts(&waits), [(400, Fact::Silent { host: host() }), (5000, ended)]);
+        assert_eq!(
+            facts(&waits),
+            [(400, Fact::Silent { host: host(), is_cut_off: true }), (5000, ended)]
+        );
     }
 
     #[test]
@@ -110,6 +124,9 @@ mod tests {
             facts(&[&late[..], &[None, None, Some(Some(2500)), Some(Some(0))]].concat()),
             []
         );
-        assert_eq!(facts(&[Some(None); 6]), [(0, Fact::Silent { host: "west".into() })]);
+        assert_eq!(
+            facts(&[Some(None); 6]),
+            [(0, Fact::Silent { host: "west".into(), is_cut_off: true })]
+        );
     }
 }

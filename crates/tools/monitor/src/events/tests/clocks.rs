@@ -85,7 +85,7 @@ fn a_line_that_no_host_has_is_a_gap() {
 #[test]
 fn a_leap_of_all_clocks_changes_nothing_whichever_boots_live_through_it() {
     let order = |verb| Fact::Command(Command::plain(verb));
-    let silent = Fact::Silent { host: "east".into() };
+    let silent = Fact::Silent { host: "east".into(), is_cut_off: false };
     let west = [(4_000, order("b")), (8_000, order("d")), (10_100, silent), (70_000, order("e"))];
     let first = [(2_000, order("a")), (6_000, order("c")), (10_000, Fact::Stopped)];
     for by_ms in [-3_600_000, -45_000, 3_600_000] {

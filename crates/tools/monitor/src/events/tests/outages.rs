@@ -1,11 +1,11 @@
 //! Stalls, and hosts that fall silent. Controller n has the streams 10n and 10n + 1.
 
 use super::*;
-use deploy::events::{Part, Standing};
+use deploy::events::{Lateness, Part, Standing};
 
 fn silence(host: &str, from: u64, to: u64) -> Vec<(u64, Fact)> {
     let ended = Fact::SilenceEnded { host: host.into(), is_heard: true };
-    vec![(from, Fact::Silent { host: host.into() }), (to, ended)]
+    vec![(from, Fact::Silent { host: host.into(), is_cut_off: false }), (to, ended)]
 }
 
 fn pause(node: &str, from: u64, to: u64) -> Vec<(u64, Fact)> {
@@ -27,7 +27,7 @@ fn stood(controller: u32, from: u64, to: u64) -> Vec<(u64, Fact)> {
 }
 
 fn waits(time: u64, node: &str, awaited: Awaited) -> Vec<(u64, Fact)> {
-    vec![(time, Fact::Waits { node: node.into(), awaited: vec![awaited] })]
+    vec![(time, Fact::Waits { nodes: vec![node.into()], awaited })]
 }
 
 fn died(time: u64, node: &str) -> Vec<(u64, Fact)> {
@@ -68,6 +68,18 @@ fn a_recorders_host_that_is_cut_off_invents_no_stall() {
         texts("stall", &ALL, &stood(0, 10_000, 12_000), &west),
         ["2 streams stalled for 2 s"]
     );
+}
+
+#[test]
+fn a_cut_is_told_from_the_side_that_has_kept_its_recorders() {
+    let mut west = silence("east", 10_000, 18_000);
+    west[0].1 = Fact::Silent { host: "east".into(), is_cut_off: true };
+    let told = |east: &[(u64, Fact)]| texts("silence", &ALL, east, &west);
+    assert_eq!(
+        told(&silence("west", 10_100, 18_100)),
+        ["host west was silent to host east for 8 s"]
+    );
+    assert_eq!(told(&[]), ["host east was silent to host west for 8 s"]);
 }
 
 #[test]
@@ -224,8 +236,9 @@ fn a_fall_names_a_fault_or_else_the_latest_host_link_or_disk() {
         ]
     };
     let cause = |time, west: &[Vec<(u64, Fact)>]| {
-        let fell =
-            Fact::Fell { node: "c0".into(), stream: "a".into(), boot_ms: 7, is_stale: false };
+        let suspect = Some(Lateness { host: "north".into(), part: Part::Host, late_ms: 9 });
+        let falls = vec![Fall("c0".into(), Lamp::Safe("a".into()), 1, 7)];
+        let fell = Fact::Falls { falls, suspect: suspect.filter(|_| time < 40_000) };
         texts("fall", &ALL, &[(time, fell)], &west.concat())[0]
             .replace("a fell to its safe value", "")
     };
@@ -238,7 +251,13 @@ fn a_fall_names_a_fault_or_else_the_latest_host_link_or_disk() {
     assert_eq!(cause(10_000, &all[..1]), ", while the link from host west to host east was late");
     assert_eq!(cause(10_000, &all[..2]), ", while the disk of host west was late");
     assert_eq!(cause(10_000, &all[..3]), ", while host west was late");
-    assert_eq!([cause(10_000, &all), cause(20_000, &all)], [", after c1 died", ""]);
+    assert_eq!(cause(10_000, &all), ", after c1 died");
+    let mut chronic = late(Part::Disk, 120);
+    chronic[1].0 = 30_000;
+    assert_eq!(cause(20_000, &[chronic]), ", while host north was late");
+    let moved = vec![(49_900, takeover("c1+standby", 2))];
+    assert_eq!(cause(50_000, &[moved]), ", as the lead of c1 moved");
+    assert_eq!(cause(50_000, &[vec![(49_900, Fact::Replanned)]]), ", at a change");
     assert_eq!(texts("late", &ALL, &[], &all[2]), ["host west was 80 ms late for 3 s"]);
 }
 
@@ -247,6 +266,13 @@ fn a_stall_behind_a_cut_link_has_that_cause_even_if_it_is_dated_before_the_silen
     let east = [silence("west", 10_300, 18_000), stood(0, 10_000, 18_000)];
     let west = [silence("east", 10_320, 18_000), stood(0, 10_000, 18_000)];
     assert_eq!(stalls(&east, &west), ["2 streams stalled for 8 s, after host east fell silent"]);
+}
+
+#[test]
+fn a_stall_that_is_dated_a_look_early_is_still_put_down_to_its_leaders_host() {
+    let west =
+        [stood(0, 10_000, 0), pause("rec-0c", 10_460, 10_700), silence("east", 10_750, 18_000)];
+    assert_eq!(stalls(&[], &west), ["2 streams stalled until now, after host east fell silent"]);
 }
 
 #[test]
