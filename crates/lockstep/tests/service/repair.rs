@@ -96,6 +96,8 @@ fn a_repair_waits_for_hosts_that_are_out_of_reach_and_the_dead_machine_returns_a
     it.start(2);
     await_line(&service, "spares that are ready: h4");
     assert!(it.path("data-h2/post/former/recorders/rec-0b").exists());
+    it.await_event("client", "stop", &["host h2 stopped"]);
+    it.ok("events --dir client");
 
     // The deployment file still has each host's first machine.
     it.ok(&format!("change --bundles bundles {NEW} --hosts hosts.toml --yes"));

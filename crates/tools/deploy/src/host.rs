@@ -333,9 +333,10 @@ impl HostBundle {
         crate::stopped::shelves(disks.iter().chain([&self.data, &self.original]))
     }
 
-    /// What had happened to the run that the deployment goes on from, if its bundle may have that.
-    pub fn inherited_logbook(&self) -> Option<Logbook> {
-        (self.original != self.data).then(|| Logbook::within(&self.original))
+    /// What had happened to the run that the deployment goes on from, and what this machine saw as its former host.
+    pub fn inherited_logbooks(&self) -> Vec<Logbook> {
+        let dirs = [self.original.clone(), self.original.join(crate::post::FORMER)];
+        dirs.iter().filter(|&it| *it != self.data).map(|it| Logbook::within(it)).collect()
     }
 
     /// Where it has a client's files, if it has a recorder of the first zone.

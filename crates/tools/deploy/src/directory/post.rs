@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 /// In a post: the host and the tenure of the bundle that it stands in for.
 const GIVEN_TO: &str = "given-to.json";
-/// In a post: the former host's data, which nothing reads or deletes.
+/// In a post: the former host's data, which nothing deletes. Only its logbook is read.
 pub const FORMER: &str = "former";
 
 /// What a host's data has of that one host. Its failed self-checks, its drivers' files and the replacements that it knows

@@ -131,7 +131,7 @@ impl EventLog {
             follows: last.and_then(|it| it.id()),
         });
         log.take_up(bundle);
-        let (inherited, room) = (bundle.inherited_logbook(), lock(&log.latest).room());
+        let (inherited, room) = (bundle.inherited_logbooks(), lock(&log.latest).room());
         let work = move || {
             let pages = inherited.iter().flat_map(Logbook::read_all);
             // The next start tries again.
