@@ -44,3 +44,7 @@ On two cores of a loaded machine, real-time priority was best. It also shut out 
 
 We take the cause to be that media wake each other with datagrams, and the kernel moves a task towards its waker. So a medium with twelve or more peers now [lets datagrams gather](wake-ups.md), even if all are on its own machine.
 That applies from about 2,650 controllers. **This change is only argued: its gain by itself has not been measured.**
+
+## After the flat engine
+
+Do 2,500 controllers of `junctions` hold 48.5 Hz on 32 cores, and do 5,000 make 20 Hz with no needless takeover? What makes up the gap at a change of 640? Each needs a whole idle machine.
