@@ -107,3 +107,43 @@ No variant reached 48.5 Hz, so the whole country was not run.
 
 A quarter now [holds the rate](fewer-visits-at-three-sites.md#a-quarter-of-the-country), though lamps still fall. What does the whole show that a quarter does not? We want its rate, what its falls coincide with,
 the cost of its servers and supervisors, the loss and return of a data centre, and the time that an operator's commands take. Only 400 machines have its fan-out, and as many chances of a stall.
+
+**It made 44.0 Hz on a bad rental, with 196,000 falls a minute.** The release had made 29.0 Hz with 710,000, on another rental; it did not run on this one. All 133 million saved values equalled the reference.
+Bare probes under the lean load had a p99.9 of 91 ms. The median machine lost 11% of its time to the hypervisor, and a tenth lost over 35%. Neighbouring machines' losses were not correlated. This is one run, with seed 172942.
+
+| | Hz | Saved gap, ms | Falls | Lamp-seconds dark | Elections | Handovers | Needless substitutes |
+|---|---|---|---|---|---|---|---|
+| Calm, 60 s | 44.0 | 904 | 196,445 | 35,092 | 35 | 940 | 1,217 |
+| A data centre is cut off, 18 s | 40.9 | 1,064 | 126,770 | 25,009 | 127 | 279 | 71 |
+| It has returned, 22 s | 39.1 | 1,229 | 150,869 | 33,211 | 131 | 493 | 907 |
+
+The return opened no era. The cut reached the machines over some seconds.
+
+```text
+where the time goes                                   50%      90%     last
+calm: 2650 ticks, ms (limit 53000)                  59863    59996    60245  north-02
+machines: busy, % of their cores                       29       44       75
+  computing: controllers and standbys                  10       15       24
+  sending: media                                        4        6       10
+  saving: recorders                                     0        3        9
+  drivers                                               3        4        7
+  supervisors and the rest of ours                      1        1        9
+idle while the disk works, %                            0        2       17
+idle otherwise, %                                      55       75       93
+taken by the hypervisor, %                             11       35       58
+packets sent a second                                1368     4185    10930
+bare timer's worst delay, ms                           18       59      180
+bare fsync's worst time, ms                            33      148      892
+bare datagrams' worst delay, ms                        76      182      833
+```
+
+The limit is the clocks' 20 ms a tick. There is no tail, since all wait for the same machines. The last four hosts were in the north, and had lost 25 to 53% of their time. Two of them were each other's partners.
+
+What a quarter had not shown:
+
+- **There is no calm second.** In each, up to 17 machines had datagrams that were over 100 ms late, and the longest saved gap was at least 150 ms. The best seconds made 49 to 50 Hz, and still dropped 130 to 1,500 lamps.
+- **The far regions have no margin.** In those seconds the median age was 244 ms in the east, 258 in the south, 271 in the west, 316 in the middle and 352 in the north.
+- **Leads moved three times a second**, and about 140 hosts counted as late at once. We expected the moves to explain the lost ticks, but a second's rate hardly went with their number (a correlation of -0.1). It went a little more with the number of late machines (-0.3).
+- A tick cost 515 us: leaders 156, media 114, recorders 83, standbys 70, drivers 62 and supervisors 18. The busiest recorder wrote 345 GB a day. Reaction through a centre had a p99 of 361 ms.
+- `status` took 1.0 and 1.8 s, `why` 1.0 and `events` 1.1. With the data centre cut off they took 1.9, 2.4 and 1.4, and `status` led with a slow link in place of the lost site.
+- Reactions of over 3 s come with needless substitutes. By reading, the benchmark pairs such an occupation with the train before it.

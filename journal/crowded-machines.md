@@ -48,3 +48,5 @@ That applies from about 2,650 controllers. **This change is only argued: its gai
 ## After the flat engine
 
 Do 2,500 controllers of `junctions` hold 48.5 Hz on 32 cores, and do 5,000 make 20 Hz with no needless takeover? What makes up the gap at a change of 640? Each needs a whole idle machine.
+
+**Two rented machines could not tell.** On the first, which was about half as fast as ours, `8dd3cbd9` saved no tick with 2,500 controllers, while about 600 leads moved each second, and 5,000 did not begin. The second lost 57% of its time to the hypervisor.

@@ -213,3 +213,7 @@ Neither has a tail, since all hosts wait for the same late machines. In profiles
 2. Machines that lose a third of their core or more. On the bad rentals a tenth of them did, so many pairs and zones had no sound host to turn to.
 3. The media, which cost as much as before, and the hubs' hosts, which still send over twice the median's datagrams.
 4. A site's loss, which leaves 600 to 900 ms on a bad rental. Strained hosts have a long time-out, which we suspect.
+
+## The next question
+
+What do a bounded time-out, a reserve that drains at once and a margin for relighting gain on the same 63 machines, beside `8dd3cbd9` and the release?
