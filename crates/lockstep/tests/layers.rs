@@ -20,7 +20,8 @@ const LAYERS: [(&str, &[&str]); 7] = [
 const EXCEPTIONS: [(&str, &str); 3] = [("field", "trace"), ("modbus", "trace"), ("node", "trace")];
 
 /// What a crate must not reach, even through others, although its layer may.
-const UNKNOWN_TO: [(&str, &[&str]); 5] = [
+const UNKNOWN_TO: [(&str, &[&str]); 6] = [
+    ("lockstep", &["lockstep-opcua"]),
     ("trace", &["lustre"]),
     ("machine", &["port", "quorum", "protocol"]),
     ("quorum", &["machine", "protocol"]),

@@ -194,7 +194,7 @@ fn first_bundle(name: &str) -> Operator {
     Operator { badge: Some(Badge::first(name)), rights, ..Operator::OWNER }
 }
 
-fn unnamed_bearer(network: &Network, token: &str) -> Option<Operator> {
+pub(crate) fn unnamed_bearer(network: &Network, token: &str) -> Option<Operator> {
     let (shown, Network { credentials, .. }) = (digest(token), network);
     if digest(&credentials.token) == shown {
         return Some(Operator::OWNER);

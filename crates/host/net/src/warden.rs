@@ -39,7 +39,7 @@ const RENEWAL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(100);
 /// A console's read asks again after this, and waits no longer than this.
 const MOMENT: Duration = Duration::from_millis(100);
-const UNSURE: &str = "this host cannot tell whether the bundle has been revoked, since it does not reach two of its zone's hosts with recorders that have caught up; `client` still works from its place in the bundles, beside authority.json";
+pub(crate) const UNSURE: &str = "this host cannot tell whether the bundle has been revoked, since it does not reach two of its zone's hosts with recorders that have caught up; `client` still works from its place in the bundles, beside authority.json";
 
 /// Of one deployment. The console of a railway has one for each area.
 pub(crate) struct Warden {

@@ -1,7 +1,8 @@
 //! A server's wardens, and which of them have a say in a request.
 
-use crate::Network;
-use crate::warden::{Warden, lock};
+use crate::guard::unnamed_bearer;
+use crate::warden::{UNSURE, Warden, Wish, lock};
+use crate::{Denial, Network, Operator};
 use futures_util::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -53,6 +54,25 @@ impl Wardens {
         let mut all = self.all();
         all.retain(|it| it.network.credentials.certificate.is_some());
         join_all(all.iter().map(Warden::consult)).await;
+    }
+
+    /// Whose token it is, for a server that does not speak HTTP.
+    pub fn bearer(&self, token: &str) -> Option<Operator> {
+        let network = &self.own.network;
+        unnamed_bearer(network, token).or_else(|| Operator::of_token(&network.credentials, token))
+    }
+
+    /// Judges such a server's login as it would a `GET`, and has a denial written down.
+    pub async fn let_read(&self, operator: &Operator) -> Result<(), String> {
+        let wish = Wish::new(true, "");
+        let Some(refusal) = self.own.check(operator, wish).await else { return Ok(()) };
+        let Some(denial) = refusal.extensions().get::<Denial>() else { return Err(UNSURE.into()) };
+        self.own.report(operator, denial).await;
+        Err(denial.to_string())
+    }
+
+    pub fn has_revoked(&self, operator: &Operator) -> bool {
+        self.own.is_revoked(operator)
     }
 
     /// Those whose named bundles it takes.

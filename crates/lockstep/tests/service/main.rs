@@ -19,6 +19,7 @@ mod interruptions;
 mod keep;
 mod last_events;
 mod odd_requests;
+mod opcua;
 mod operators;
 mod outages;
 mod outposts;
