@@ -13,3 +13,6 @@ These tests of `quorum` asserted the long time-outs that [dropped lamps](../boun
 | `only_a_stall_of_the_whole_host_that_lamps_could_outlast_raises_the_cap` | `no_stall_of_the_whole_host_raises_the_cap` |
 
 `only_many_links_that_have_just_fallen_silent_are_an_outage` went with the code that it tested.
+
+A leader that resigns now ends its log, so `a_leader_that_resigns_runs_on_for_three_triggers_after_the_other_has_echoed` asks for two triggers, and for a successor that starts on all of that log with no commit.
+In `no_more_leads_move_than_the_partner_has_room_for…`, a strain of 4 ms moves leads after 8 s in place of at once. The test of a controller that overruns reads the host's cost in place of its excess.

@@ -17,6 +17,8 @@ const UNECHOED: u8 = 12;
 const GETTING_USED: u8 = 50;
 /// For how many triggers a writer asks to be replaced. That outlasts an election on the slowest disks.
 const RESIGNING: u8 = 150;
+/// Once it is relieved, it appends nothing for so many triggers. It then goes on, since the election has failed.
+const ENDING: u8 = 8;
 /// A new leader replays once its neighbours' rows have come, which is within so many triggers.
 const REPLAYING: u8 = 15;
 
@@ -32,6 +34,14 @@ pub(crate) enum Beat {
     Resign(u8),
     /// In place of either, while the writer's next trigger may be a long replay.
     Replaying(u8),
+    /// The writer has resigned, and no entry follows those that it shows.
+    Last(u8),
+}
+
+impl Beat {
+    pub fn resigns(self) -> bool {
+        matches!(self, Self::Resign(_) | Self::Last(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -45,6 +55,8 @@ pub(crate) struct Beats {
     triggers: u8,
     /// Triggers for which it still asks to be replaced.
     resigning: u8,
+    /// The beats since it was relieved, if it has been since it resigned.
+    relieved: Option<u8>,
     pub replays_slowly: bool,
     /// Triggers for which it still says so.
     replaying: u8,
@@ -57,12 +69,24 @@ impl Beats {
     pub fn begin(&mut self, echoes: [u8; SEATS]) {
         (self.counts, self.echoes, self.usual, self.resigning) =
             (echoes, echoes, [UNECHOED; SEATS], 0);
+        self.relieved = None;
         self.replaying = if self.replays_slowly { REPLAYING } else { 0 };
     }
 
     /// The request lapses if no standby takes it up.
     pub fn resign(&mut self) {
+        self.relieved.take_if(|_| self.resigning == 0);
         self.resigning = RESIGNING;
+    }
+
+    pub fn hear_relief(&mut self, is_relieved: bool) {
+        self.relieved = self.relieved.or((is_relieved && self.resigning > ENDING).then_some(0));
+    }
+
+    /// Whether its last beat has said that no entry follows.
+    #[inline]
+    pub fn has_ended(&self) -> bool {
+        matches!(self.relieved, Some(1..=ENDING))
     }
 
     pub fn has_resigned(&self) -> bool {
@@ -82,6 +106,8 @@ impl Beats {
         let (resigns, replays) = (self.resigning > 0, self.replaying > 0);
         self.replaying -= u8::from(replays);
         self.resigning -= u8::from(resigns);
+        self.relieved = self.relieved.map(|it| it.saturating_add(1));
+        let has_ended = self.has_ended();
         self.triggers = (self.triggers + 1) % GETTING_USED;
         let lateness = [0, 1, 2].map(|seat| {
             let (ahead, usual) =
@@ -98,6 +124,7 @@ impl Beats {
                 (&mut self.counts[seat], if lateness[seat] < UNECHOED { late } else { UNECHOED });
             *count = count.wrapping_add((late < UNECHOED).into());
             match late {
+                _ if has_ended => Beat::Last(*count),
                 _ if resigns => Beat::Resign(*count),
                 _ if replays => Beat::Replaying(*count),
                 // The phases of two timers make one beat's difference.

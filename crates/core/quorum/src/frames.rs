@@ -98,6 +98,8 @@ pub(crate) enum Call {
     Alert(u8, EraTag),
     /// The recorder had seen this reading of the writer's clock before it read its own.
     Answer(u32),
+    /// For a leader that has resigned: its successor is ready.
+    Relief,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -333,6 +335,7 @@ impl Run {
             Beat::Late(count, late) => out.put_array([2, count, late]),
             Beat::Resign(count) => out.put_array([3, count]),
             Beat::Replaying(count) => out.put_array([4, count]),
+            Beat::Last(count) => out.put_array([5, count]),
         }
     }
 

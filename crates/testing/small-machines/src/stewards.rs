@@ -42,6 +42,9 @@ impl Site {
                     self.depositions_ns.push(at_ns);
                 }
             }
+            if (at_ns + 7 * step_ns * host as u64) % steward.period().as_nanos() as u64 >= step_ns {
+                continue;
+            }
             for order in steward.look(&media, |node| self.cluster.health_of(node)) {
                 match order {
                     Order::Leave { leaders, reason, .. } => {

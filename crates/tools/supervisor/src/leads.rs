@@ -1,7 +1,7 @@
 //! Carries out what the host's [`Steward`] decides about its leads.
 
 use super::Host;
-use control::leads::{Order, PERIOD, Reason, Steward};
+use control::leads::{Order, Reason, Steward};
 use deploy::events::{Fact, Notice};
 use port::NodeId;
 use std::collections::HashMap;
@@ -17,7 +17,7 @@ pub async fn keep_stewarding(host: Arc<Host>) -> anyhow::Result<()> {
     let hosts = host.bundle.network.directory.all();
     let name = |number| hosts.get(&number).map_or_else(String::new, |it| it.name.clone());
     loop {
-        tokio::time::sleep(PERIOD).await;
+        tokio::time::sleep(steward.period()).await;
         if host.is_given_leads.swap(false, Relaxed) {
             steward.trust();
         }

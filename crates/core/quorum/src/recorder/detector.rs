@@ -112,6 +112,21 @@ impl Detector {
         hosts.hear_other(self.hosts[0]);
     }
 
+    /// A beat says that the leader's commits are late.
+    pub fn hear_late(&mut self, hosts: &mut Hosts) {
+        self.hear_other(hosts);
+        hosts.note_late(self.hosts[0]);
+    }
+
+    /// Whether the recorders have lately served another host on time.
+    pub fn is_late_alone(&self, hosts: &Hosts) -> bool {
+        hosts.has_punctual(self.gap, longest_time_out(self.gap))
+    }
+
+    pub fn has_just_heard(&self, hosts: &Hosts) -> bool {
+        self.heard_at == hosts.now()
+    }
+
     /// The other instance, which was deposed for its silence, has not died.
     pub fn hear_deposed(&self, hosts: &mut Hosts) {
         hosts.hear_deposed(self.hosts[1], self.gap);
@@ -322,6 +337,21 @@ mod tests {
             watched.limits_ms(&[0, 1])[1]
         });
         assert_eq!(time_outs, [108; 4]);
+    }
+
+    #[test]
+    fn a_host_is_late_alone_only_while_another_has_long_been_on_time() {
+        let mut watched = Watched::new(0);
+        watched.beat(&[], 200, 0);
+        let mut is_alone = |late: &[usize], looks| {
+            for _ in 0..looks {
+                watched.beat(&[], 1, 0);
+                late.iter().for_each(|&it| watched.leaders[it].hear_late(&mut watched.hosts));
+            }
+            watched.leaders[0].is_late_alone(&watched.hosts)
+        };
+        let cases = [(&[0][..], 1), (&[0, 2], 1), (&[0], 100), (&[0], 50)];
+        assert_eq!(cases.map(|(late, looks)| is_alone(late, looks)), [true, false, false, true]);
     }
 
     #[test]

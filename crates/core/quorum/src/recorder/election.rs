@@ -22,8 +22,8 @@
 //! A recorder that still hears the leader tells its peers of a suspicion only once it has the echo itself. So a leader that
 //! runs gives way only to an instance that reaches two recorders, and so can start.
 //!
-//! A leader whose commits are late counts as silent for that long. Late recorders would make any leader late, so the
-//! other instance must first win a *race*: it has echoed, and a whole interval later the leader is still late.
+//! A leader whose commits are late counts as silent for that long. Late recorders would make any leader late, so unless
+//! another host's leaders are on time, the other instance must first win a *race*: it has echoed, and a whole interval later the leader is still late.
 //!
 //! All of this only chooses which samples go unread, and the log is safe under any such loss. A
 //! wrong suspicion costs a gap, and never a value.
@@ -39,7 +39,10 @@ use core::time::Duration;
 use port::Port;
 
 /// A leader that resigns runs on for this long after the other instance's echo. That one's neighbours then have their rows ready, with ages.
-const PREPARATION: Duration = Duration::from_millis(60);
+const PREPARATION: Duration = Duration::from_millis(40);
+/// It is then *relieved*, and ends its log. That lets the log settle, so the successor starts with no commit of its own.
+/// The election waits for at most so long.
+const SETTLING: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Election {
@@ -71,6 +74,8 @@ pub(super) struct Election {
     has_had_echo: bool,
     /// Whether it is suspected only for its late commits, and the other instance has yet to prove quicker.
     is_racing: bool,
+    /// Whether a leader that has resigned is to end its log.
+    pub relieves: bool,
     /// The highest epoch that is known to have won.
     winner: Epoch,
     /// The epoch of a leader that was deposed for its silence, and has not been heard since.
@@ -99,6 +104,10 @@ impl Alert {
     fn is_answered(&self) -> bool {
         self.is_raised && self.echo == self.nonce
     }
+
+    fn has_stood(&self, time: Duration) -> bool {
+        self.is_raised && self.answered >= time
+    }
 }
 
 impl Election {
@@ -122,6 +131,7 @@ impl Election {
             is_silent: false,
             has_had_echo: false,
             is_racing: false,
+            relieves: false,
             winner: Epoch::default(),
             deposed: None,
         }
@@ -149,7 +159,7 @@ impl Election {
             core::mem::swap(link, &mut self.other);
             (self.leader, self.asked) = (promised.instance(), None);
             let is_for_era = is_for_era && !without!(EraDeposesNobody);
-            let was_silent = !matches!(self.beat, Beat::Resign(_)) && !is_for_era;
+            let was_silent = !self.beat.resigns() && !is_for_era;
             self.detector.change_leader(was_silent);
             self.deposed = (was_silent && self.outdone.is_zero()).then_some(self.promised);
         } else if promised.nonce != self.promised.nonce && !is_for_era {
@@ -157,7 +167,7 @@ impl Election {
         }
         (self.promised, self.winner, self.outdone) = (promised, promised, Duration::ZERO);
         (self.beat, self.read_from) = (Beat::None, None);
-        (self.suspects, self.alert.is_raised) = (false, false);
+        (self.suspects, self.relieves, self.alert.is_raised) = (false, false, false);
         self.detector.begin_epoch(hosts);
         true
     }
@@ -195,11 +205,13 @@ impl Election {
         match (core::mem::replace(&mut self.beat, beat), beat) {
             (last, _) if last == beat => return false,
             (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(hosts),
+            (_, Beat::Late(..)) => self.detector.hear_late(hosts),
             _ => self.detector.hear_other(hosts),
         }
         if let Beat::Count(count)
         | Beat::Late(count, _)
         | Beat::Resign(count)
+        | Beat::Last(count)
         | Beat::Replaying(count) = beat
         {
             self.count = count;
@@ -247,12 +259,13 @@ impl Election {
 
     /// Counts the time since the last step, and the peers' last words. Returns whether there is anything new to show.
     #[inline]
-    pub fn count(&mut self, peers: [Holding; 2], hosts: &Hosts) -> bool {
-        let shown = |it: &Self| (it.alert(), it.suspects());
+    pub fn count(&mut self, peers: [Holding; 2], is_settled: bool, hosts: &Hosts) -> bool {
+        let shown = |it: &Self| (it.alert(), it.suspects(), it.relieves);
         let before = shown(self);
         let is_supported = peers.iter().any(|it| it.suspects);
-        let verdict = self.judge(hosts, is_supported);
+        let verdict = self.judge(hosts, is_supported, is_settled);
         self.suspect(verdict >= Verdict::Overdue, is_supported, hosts);
+        self.relieves = self.beat.resigns() && is_supported && self.alert.has_stood(PREPARATION);
         // A promise is never below the epoch of the log, so this word cannot be an old one.
         let has_elected = |it: &Holding| it.rank.epoch == self.promised && it.leader != self.leader;
         if verdict == Verdict::Gone && is_supported && self.alert.is_answered()
@@ -264,7 +277,7 @@ impl Election {
     }
 
     #[inline]
-    fn judge(&mut self, hosts: &Hosts, is_supported: bool) -> Verdict {
+    fn judge(&mut self, hosts: &Hosts, is_supported: bool, is_settled: bool) -> Verdict {
         let (own, others) = (self.notes[self.leader as usize], self.others_note());
         // A host that stalls may be unable to take back a note that the stall has caused.
         self.outdone = match others.outdoes(&own) {
@@ -272,17 +285,21 @@ impl Election {
             true => self.outdone,
             false => Duration::ZERO,
         };
-        (self.is_silent, self.is_racing) = (!matches!(self.beat, Beat::Resign(_)), false);
+        (self.is_silent, self.is_racing) = (!self.beat.resigns(), false);
         let usual = match (own.is_strained, others.is_strained) {
             (true, true) => Expecting::Indispensable,
             (false, false) => Expecting::Beat,
             _ => Expecting::Rest,
         };
         let expecting = match self.beat {
-            Beat::Resign(_) if !self.alert.is_raised || self.alert.answered < PREPARATION => {
-                return Verdict::Overdue;
+            // The entries that come with a beat are taken later in its step.
+            Beat::Last(_) if is_settled && !self.detector.has_just_heard(hosts) => {
+                return Verdict::Gone;
             }
-            Beat::Resign(_) => return Verdict::Gone,
+            Beat::Resign(_) | Beat::Last(_) => {
+                let is_over = self.alert.has_stood(PREPARATION + SETTLING - hosts.step());
+                return if is_over { Verdict::Gone } else { Verdict::Overdue };
+            }
             Beat::Replaying(_) if !self.detector.is_crash_looping() => Expecting::Replay,
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
@@ -298,7 +315,8 @@ impl Election {
         let verdict = by_silence.max(by_notes);
         let Beat::Late(_, beats) = self.beat else { return verdict };
         let by_commits = self.detector.judge_commits(hosts, beats, expecting);
-        let has_lost = self.alert.is_raised && self.alert.answered >= self.detector.interval();
+        let has_lost =
+            self.alert.has_stood(self.detector.interval()) || self.detector.is_late_alone(hosts);
         self.is_racing = verdict == Verdict::Alive && !has_lost;
         verdict.max(if has_lost { by_commits } else { by_commits.min(Verdict::Overdue) })
     }

@@ -23,6 +23,9 @@ const LONGEST_STALL: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Host {
     heard_at: Duration,
+    /// When it last had a beat, and when a beat last said that commits were late.
+    beaten_at: Duration,
+    late_at: Duration,
     /// Whether its last two beats were of two leaders.
     leads_several: bool,
     /// The longest excess over the interval between two beats: in the present span of [`MEMORY`], which is `span` long so far,
@@ -92,6 +95,17 @@ impl Hosts {
         self.hosts[host].recent.max(self.hosts[host].earlier)
     }
 
+    pub fn note_late(&mut self, host: usize) {
+        self.hosts[host].late_at = self.now;
+    }
+
+    /// Whether any host has beaten within `interval`, and has been neither still nor late for so long a `time`.
+    pub fn has_punctual(&self, interval: Duration, time: Duration) -> bool {
+        self.hosts
+            .iter()
+            .any(|it| self.now <= it.beaten_at + interval && self.now > it.late_at + time)
+    }
+
     /// A leader that was due within `interval` is heard after this `silence`.
     #[inline]
     pub fn hear_beat(&mut self, host: usize, silence: Duration, interval: Duration) {
@@ -100,7 +114,10 @@ impl Hosts {
         if silence > interval + BLUR {
             host.recent = host.recent.max(silence - interval);
         }
-        host.leads_several = silence > still;
+        (host.leads_several, host.beaten_at) = (silence > still, self.now);
+        if still > interval + BLUR {
+            host.late_at = self.now;
+        }
         host.span += self.now - core::mem::replace(&mut host.heard_at, self.now);
         if host.span >= MEMORY {
             (host.earlier, host.span) = (core::mem::take(&mut host.recent), Duration::ZERO);

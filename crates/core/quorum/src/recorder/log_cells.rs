@@ -252,6 +252,7 @@ impl LogCells {
             (Some(Promise { epoch, gathered: 0, .. }), Some((asker, clock))) if asker == epoch => {
                 Call::Answer(clock)
             }
+            (None, _) if self.election.as_ref().is_some_and(|it| it.relieves) => Call::Relief,
             _ => Call::None,
         };
         self.dates = Dates::next(self.dates, (rank, meta.promised, call), ledger.clock);

@@ -101,8 +101,9 @@ fn what_a_writer_encodes_and_decodes_by_hand_has_postcards_bytes() {
         let (epoch, digest) = (Epoch { counter: number, nonce: !number }, Digest(number ^ 0x55));
         let before = Prefix { length: number + 1, digest };
         for rest in [Rest::NotShown, Rest::Ring(number as u32), Rest::WithPeers] {
-            let counted = [Beat::Count, |it| Beat::Late(it, 7), Beat::Resign, Beat::Replaying]
-                .map(|it| it(200));
+            let counted =
+                [Beat::Count, |it| Beat::Late(it, 7), Beat::Resign, Beat::Replaying, Beat::Last]
+                    .map(|it| it(200));
             for beat in counted.into_iter().chain([Beat::None]) {
                 let run = Run { epoch, before, settled: number + 2, seal: 0x0102_0384, rest, beat };
                 let mut out = port::bytes::Pen { bytes: &mut [0; RUN_HEAD], at: 0 };

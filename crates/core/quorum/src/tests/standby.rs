@@ -256,13 +256,29 @@ fn a_recorder_that_cannot_hear_its_peers_lets_no_instance_outbid_the_other() {
 }
 
 #[test]
-fn a_leader_that_resigns_runs_on_for_three_triggers_after_the_other_has_echoed() {
+fn a_leader_that_resigns_runs_on_while_the_other_prepares_and_then_ends_its_log() {
     let mut zone = running();
     zone.controllers[HOME].as_mut().unwrap().writer.resign();
-    zone.run(2 + 3);
-    assert!(leads(&zone, HOME));
-    zone.run(1);
-    assert!(leads(&zone, STANDBY));
+    let ended = zone.run_until(10, |zone| zone.writer(HOME).room() == 0);
+    assert!(ended >= 2 + 2 && leads(&zone, HOME), "{ended}");
+    let length = zone.writer(HOME).len();
+    zone.run_until(2, |zone| zone.writer(STANDBY).phase() != WriterPhase::Electing);
+    assert!(leads(&zone, STANDBY), "it needs a commit of its own");
+    assert_eq!(zone.writer(STANDBY).committed(), length);
+}
+
+#[test]
+fn a_leader_that_has_ended_its_log_goes_on_if_no_election_follows() {
+    let mut zone = running();
+    zone.controllers[HOME].as_mut().unwrap().writer.resign();
+    let has_ended = (0..10).any(|_| {
+        zone.run(1);
+        zone.trigger(HOME);
+        zone.writer(HOME).room() == 0
+    });
+    assert!(has_ended && leads(&zone, HOME));
+    (0..8).for_each(|_| zone.trigger(HOME));
+    assert!(zone.writer(HOME).room() > 0);
 }
 
 fn set_note(zone: &mut Zone, writer: usize, inputs: u16, streams: u64) {

@@ -189,10 +189,10 @@ impl Writer {
         (self.tail.first()..).zip(self.tail.entries())
     }
 
-    /// How many more entries, of any size, may be appended now. It is 0 unless running.
+    /// How many more entries, of any size, may be appended now. It is 0 unless running, and while it hands over.
     #[inline]
     pub fn room(&self) -> usize {
-        if self.phase != WriterPhase::Running {
+        if self.phase != WriterPhase::Running || self.beats.has_ended() {
             return 0;
         }
         self.room_after(self.tail.settled)

@@ -7,7 +7,7 @@ use super::standby::shown_twice;
 use super::{Writer, WriterPhase};
 use crate::SEATS;
 use crate::epoch::{Epoch, Pairs, Vote};
-use crate::frames::{Progress, Status, decode};
+use crate::frames::{Call, Progress, Status, decode};
 use port::{Kept, Port};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -88,6 +88,7 @@ impl Writer {
             is_outdated: latest > self.epoch || self.has_lost_era(),
         };
         if self.wiring.instance.is_some() {
+            self.beats.hear_relief(all.into_iter().flatten().any(|it| it.call == Call::Relief));
             self.other_note = shown_twice(all.map(|it| it.map(|it| it.note))).or(self.other_note);
         }
         self.must_show_control = true;

@@ -117,7 +117,7 @@ pub(super) fn shown_twice<T: Copy + PartialEq>([a, b, c]: [Option<T>; SEATS]) ->
 #[inline(never)]
 fn leaders_era(statuses: &[Option<Status>; SEATS]) -> Option<EraTag> {
     let standing = |status: &Status| match status.call {
-        Call::None | Call::Answer(_) => (status.promised(), None),
+        Call::None | Call::Answer(_) | Call::Relief => (status.promised(), None),
         Call::Rest(era) | Call::Alert(_, era) => (status.promised(), Some(era)),
     };
     let agreed = shown_twice(statuses.each_ref().map(|it| it.as_ref().map(standing)));

@@ -49,7 +49,7 @@ pub(crate) use process::bind;
 pub use process::{run, run_after};
 pub use segment::Medium;
 pub use session::Boot;
-pub use strain::{Excess, Strain};
+pub use strain::Strain;
 
 /// Where datagrams go. They may be lost.
 pub trait Wire: FnMut(std::net::SocketAddr, &[u8]) {}

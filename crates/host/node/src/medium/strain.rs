@@ -40,22 +40,13 @@ pub struct Strain {
     pub spare: u16,
 }
 
-/// Why leads would be better off on another host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Excess {
-    /// Its cells are far later just now.
-    Gross,
-    /// They are usually later.
-    Late,
-    Full,
-}
-
 impl Strain {
-    /// A usual strain that makes a host late, and by how much more it is worth a handover.
+    /// A usual strain that makes a host late.
     pub const NOTABLE_US: u32 = 1_000;
-    const WORTH_US: u32 = 3_000;
-    /// A recent strain that is both.
+    /// A recent strain that does.
     const GROSS_US: u32 = 15_000;
+    /// What a full host counts as.
+    const FULL_US: u32 = 10_000;
     /// The hundredths of a core that a lead takes on a rented machine, with its datagrams, and that must stay idle.
     const LEAD: u16 = 3;
     const RESERVE: u16 = 12;
@@ -69,16 +60,14 @@ impl Strain {
         self.recent_us >= Self::GROSS_US
     }
 
-    /// None unless this host is strained, and the other is clearly less so.
-    pub fn excess_over(self, other: Self) -> Option<Excess> {
-        let is_later = |one: Self, it: Self| one.usual_us > 2 * it.usual_us + Self::WORTH_US;
-        match () {
-            () if other.is_full => None,
-            () if self.recent_us > 2 * other.recent_us + Self::GROSS_US => Some(Excess::Gross),
-            () if other.is_gross() && other.recent_us >= self.recent_us => None,
-            () if is_later(self, other) => Some(Excess::Late),
-            () => (self.is_full && !is_later(other, self)).then_some(Excess::Full),
-        }
+    /// What its leads cost their readers, in microseconds.
+    pub fn cost_us(self) -> u32 {
+        self.recent_us.max(self.usual_us).max(Self::FULL_US * u32::from(self.is_full))
+    }
+
+    /// By how much it is over the recent strain that no `switch` holds against.
+    pub fn gross_excess_us(self, other: Self) -> i64 {
+        i64::from(self.recent_us) - 2 * i64::from(other.recent_us) - i64::from(Self::GROSS_US)
     }
 
     /// How many more leads the host can take.
@@ -316,9 +305,9 @@ mod tests {
                     now_ns - u64::from(phase_ms < trigger_ms) * phase_ms * MILLISECOND_NS;
                 meter.judge(now_ns, vec![0; 3], [now_ns, now_ns, large_ns].into_iter());
             }
-            (meter.strain().is_strained(), meter.strain().excess_over(after(&[])))
+            (meter.strain().is_strained(), meter.strain().cost_us() > 3_000)
         };
-        assert_eq!([10, 20].map(excess), [(false, None), (true, Some(Excess::Late))]);
+        assert_eq!([10, 20].map(excess), [(false, false), (true, true)]);
     }
 
     #[test]

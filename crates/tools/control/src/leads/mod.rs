@@ -2,9 +2,7 @@
 //!
 //! | It leaves if | After |
 //! |---|---|
-//! | its [strain](Strain::excess_over) is usually far over the partner's | no wait, since that is an average already |
-//! | it is grossly over just now | a second |
-//! | it is full | two seconds, in which its nodes rest |
+//! | its [strain](Strain::cost_us) is over the partner's | the time in which that excess adds up to the [`PRICE`] of a handover |
 //! | a link that its leaders need has a fault, and the partner has none to that host | a second, or two at the end with the lower number |
 //! | such a link has just fallen silent | one look |
 //!
@@ -22,18 +20,22 @@ use alloc::vec::Vec;
 use core::time::Duration;
 use deploy::share::Share;
 use needs::{Group, Paired};
-use node::medium::{Excess, Panel, Report, Strain};
+use node::medium::{Panel, Report, Strain};
 use port::NodeId;
 use protocol::health::Health;
 use view::View;
 
-/// The time between two looks.
+/// The time between two looks. A calm host takes twice as long.
 pub const PERIOD: Duration = Duration::from_millis(50);
 
-/// How long a gross strain or a fault must last.
+/// A host leaves once its excess over a partner adds up to so many microseconds for a millisecond each.
+/// A gross strain takes about a second, a full host two, and 4 ms take eight.
+const PRICE: i64 = 16_000_000;
+/// An excess that counts for nothing, in microseconds.
+const MARGIN_US: i64 = 2_000;
+/// How long a fault must last.
 const TURN: Duration = Duration::from_secs(1);
-/// The same for a full host. One that has rested for only a moment counts as full for 1.5 s. The partner's room also
-/// takes so long to show its guests.
+/// A partner's room takes so long to show its guests.
 const RESTING: Duration = Duration::from_secs(2);
 /// A fault that has not shown for so long has ended.
 const BREAK: Duration = Duration::from_millis(400);
@@ -42,7 +44,7 @@ const BREAK: Duration = Duration::from_millis(400);
 const JUST_SILENT: core::ops::Range<u32> = 120..600;
 /// How long a link must have had its fault before a faulty machine is the better place.
 const LAST_RESORT: Duration = Duration::from_secs(6);
-/// The least time between two handovers for usual strain. A link's fault keeps the homes away for as long after it.
+/// The least time for which a departure keeps the homes away, after its reason has ended.
 const HOLD: Duration = Duration::from_secs(5);
 /// A host that has left for its strain stays away so long, unless its partner fares worse. Without leads it looks sound.
 const STAY: Duration = Duration::from_secs(120);
@@ -76,6 +78,7 @@ pub struct Steward {
     /// The media's time at the last look.
     now: Duration,
     trusted_until: Duration,
+    is_calm: bool,
 }
 
 /// How things stand between a host and one partner.
@@ -83,8 +86,9 @@ pub struct Steward {
 struct Standing {
     /// Whether this host has left for its strain, and still keeps its homes away.
     is_relieved: bool,
-    worse_since: Option<Duration>,
-    gross_since: Option<Duration>,
+    /// What this host's excess over the partner has added up to, and the partner's over this host. Neither exceeds the [`PRICE`].
+    debts: [i64; 2],
+    observed_at: Duration,
     /// For each host whose link has a fault that the partner avoids: when that was first and last seen.
     faults: BTreeMap<u32, (Duration, Duration)>,
     /// The host whose link it has left for, and when that fault was last seen.
@@ -105,6 +109,7 @@ impl Steward {
             partners: partners.map(|(host, all)| (host, (all, Standing::default()))).collect(),
             now: Duration::ZERO,
             trusted_until: Duration::ZERO,
+            is_calm: false,
         };
         (!steward.partners.is_empty()).then_some(steward)
     }
@@ -112,7 +117,12 @@ impl Steward {
     /// An operator gives this host leads. For ten minutes, only a gross strain or a link's fault takes them away again.
     pub fn trust(&mut self) {
         self.trusted_until = self.now + LASTING;
-        self.partners.values_mut().for_each(|it| it.1.is_relieved = false);
+        self.partners.values_mut().for_each(|it| (it.1.is_relieved, it.1.debts) = (false, [0; 2]));
+    }
+
+    /// The time until the next look.
+    pub fn period(&self) -> Duration {
+        if self.is_calm { 2 * PERIOD } else { PERIOD }
     }
 
     /// Reads the links only if the next [look](Self::look) may have a use for them, which spares a calm host most of its work.
@@ -125,7 +135,7 @@ impl Steward {
         }
     }
 
-    /// Once in a [`PERIOD`], with the reports of all the host's media. `health` is called only if leads may move.
+    /// Once in a [period](Self::period), with the reports of all the host's media. `health` is called only if leads may move.
     pub fn look(
         &mut self,
         media: &[Report],
@@ -133,14 +143,16 @@ impl Steward {
     ) -> Vec<Order> {
         // By the media's clock, a report that stands still proves nothing twice.
         let now = Duration::from_nanos(media.iter().map(|it| it.at_ns).min().unwrap_or(0));
-        self.now = self.now.max(now);
+        (self.now, self.is_calm) = (self.now.max(now), media.iter().all(|it| it.load.is_calm()));
         let (view, mut orders) =
             (View::new(media, (self.host, &self.hosts_of_segments)), Vec::new());
         for (&partner, (instances, standing)) in &mut self.partners {
             let look = Look { now: self.now, view: &view, host: self.host, partner };
-            standing.observe(&look);
-            let is_trusted = self.now < self.trusted_until;
-            orders.extend(standing.leave(&look, is_trusted, instances, &mut health));
+            let is_shared = || {
+                instances.iter().any(|it| health(it.node).is_some_and(|it| it.summary.stands_by))
+            };
+            standing.observe(&look, self.now < self.trusted_until, is_shared);
+            orders.extend(standing.leave(&look, instances, &mut health));
             let is_away = standing.is_relieved || standing.left_for.is_some();
             if core::mem::replace(&mut standing.is_away, is_away) != is_away {
                 let homes = instances.iter().map(|it| it.node).filter(|it| !it.is_standby());
@@ -159,14 +171,6 @@ struct Look<'a> {
 }
 
 impl Look<'_> {
-    fn strains(&self) -> Option<[Strain; 2]> {
-        Some([self.view.own, self.view.peers.get(&self.partner)?.strain?])
-    }
-
-    fn excess(&self) -> Option<Excess> {
-        self.strains().and_then(|[own, other]| own.excess_over(other))
-    }
-
     /// Whether the group would meet a fault on the partner that it does not have here.
     fn would_hold_up(&self, group: &Group) -> bool {
         let Self { view, partner, .. } = self;
@@ -180,16 +184,33 @@ impl Look<'_> {
 }
 
 impl Standing {
-    fn observe(&mut self, look @ &Look { now, view, partner, .. }: &Look) {
-        let excess = look.excess();
-        let since = |last: Option<Duration>, holds: bool| holds.then(|| last.unwrap_or(now));
-        self.gross_since = since(self.gross_since, excess == Some(Excess::Gross));
-        self.worse_since = since(self.worse_since, excess.is_some());
-        if let Some([own, other]) = look.strains() {
-            let has_stayed = self.has_waited(now, STAY) && !own.is_strained() && own.room() > 0;
-            let must_help = other.excess_over(own).is_some() && own.room() > 0;
-            self.is_relieved &= !(has_stayed || must_help && self.has_waited(now, HOLD));
+    /// The pair `is_shared` while both hosts lead. Readers then wait for the stalls of both, so a small excess counts. A host
+    /// with no leads seems sounder than it would be with them.
+    fn observe(
+        &mut self,
+        &Look { now, view, partner, .. }: &Look,
+        is_trusted: bool,
+        is_shared: impl FnOnce() -> bool,
+    ) {
+        let own = view.own;
+        let other = view.peers.get(&partner).and_then(|it| it.strain).unwrap_or(own);
+        let excess = |one: Strain, it: Strain, quarters: i64| {
+            i64::from(one.cost_us()) - quarters * i64::from(it.cost_us()) / 4 - MARGIN_US
+        };
+        let own_excess = match excess(own, other, 5) {
+            _ if is_trusted => own.gross_excess_us(other),
+            small if small <= 0 || is_shared() => small,
+            _ => excess(own, other, 8),
+        };
+        let ms =
+            (now - core::mem::replace(&mut self.observed_at, now)).min(TURN).as_millis() as i64;
+        let sides = [(own_excess, other), (excess(other, own, 8), own)];
+        for (debt, (excess, to)) in self.debts.iter_mut().zip(sides) {
+            *debt = if to.is_full { 0 } else { (*debt + excess * ms).clamp(0, PRICE) };
         }
+        let has_stayed = self.has_waited(now, STAY) && !own.is_strained();
+        let must_help = self.debts[1] == PRICE && self.has_waited(now, HOLD);
+        self.is_relieved &= !(own.room() > 0 && (has_stayed || must_help));
         self.faults.retain(|_, it| now < it.1 + BREAK);
         for &host in view.faults.keys().filter(|&&it| view.is_avoided(it, partner)) {
             self.faults.entry(host).or_insert((now, now)).1 = now;
@@ -199,18 +220,6 @@ impl Standing {
         if self.left_at.is_some_and(|it| now >= it + LASTING) {
             self.departures = 0;
         }
-    }
-
-    /// The excess that is reason enough by now.
-    fn due_excess(&self, look @ &Look { now, .. }: &Look, is_trusted: bool) -> Option<Excess> {
-        let has_lasted = |since: Option<Duration>, wait| since.is_some_and(|it| now >= it + wait);
-        let is_free =
-            !is_trusted && self.has_waited(now, if self.is_relieved { RESTING } else { HOLD });
-        look.excess().filter(|excess| match excess {
-            Excess::Gross => has_lasted(self.gross_since, TURN),
-            Excess::Late => is_free,
-            Excess::Full => is_free && has_lasted(self.worse_since, RESTING),
-        })
     }
 
     fn has_waited(&self, now: Duration, wait: Duration) -> bool {
@@ -240,13 +249,15 @@ impl Standing {
     fn leave(
         &mut self,
         look @ &Look { now, partner, view, .. }: &Look,
-        is_trusted: bool,
         instances: &[Paired],
         health: &mut impl FnMut(NodeId) -> Option<Health>,
     ) -> Option<Order> {
         self.has_waited(now, TURN).then_some(())?;
-        let (excess, faults) = (self.due_excess(look, is_trusted), self.due_faults(look));
-        if excess.is_none() && faults.is_empty() {
+        // A host that is grossly late with time to spare is not late for its work, so more work does not make its partner so.
+        let takes_all = view.own.is_gross() && !view.own.is_full;
+        let is_worse = self.debts[0] == PRICE && (takes_all || self.has_waited(now, RESTING));
+        let faults = self.due_faults(look);
+        if !is_worse && faults.is_empty() {
             return None;
         }
         let is_last_resort = faults.values().any(|&it| it >= LAST_RESORT);
@@ -266,10 +277,11 @@ impl Standing {
         if has_guest && faults.contains_key(&partner) {
             return None;
         }
-        // Only a fault that more work cannot cause is worth filling the partner. Its own leads return first.
-        if !is_for_link && (excess? != Excess::Gross || view.own.is_full) {
+        (is_worse || is_for_link).then_some(())?;
+        // The partner's own leads return first.
+        if !is_for_link && !takes_all {
             group.0.sort_by_key(|it| !it.0.node.is_standby());
-            group.0.truncate(look.strains()?[1].room());
+            group.0.truncate(view.peers.get(&partner)?.strain?.room());
         }
         if group.0.is_empty() || look.would_hold_up(&group) {
             return None;
@@ -284,10 +296,9 @@ impl Standing {
             Reason::Link { host }
         } else {
             self.is_relieved = true;
-            match excess? {
-                Excess::Gross => Reason::Strain { late_us: view.own.recent_us },
-                Excess::Late => Reason::Strain { late_us: view.own.usual_us },
-                Excess::Full => Reason::Full,
+            match view.own.is_full {
+                true => Reason::Full,
+                false => Reason::Strain { late_us: view.own.cost_us() },
             }
         };
         self.departures += u32::from(!is_straggler);

@@ -17,9 +17,9 @@ fn departures(other: OtherInstance, is_late: fn(u64) -> bool) -> Vec<u64> {
         let orders = (0..20).filter_map(|look| {
             let now = Duration::from_secs(second) + PERIOD * look;
             let look = Look { now, view: &view, host: 0, partner: 1 };
-            standing.observe(&look);
+            standing.observe(&look, false, || true);
             let mut health = |_| Some(Health { summary, other, ..Health::default() });
-            standing.leave(&look, false, &instances, &mut health)
+            standing.leave(&look, &instances, &mut health)
         });
         orders.count() > 0
     };
@@ -67,8 +67,8 @@ fn a_leader_follows_a_neighbour_that_has_gone_across_a_cut_unannounced() {
     };
     let order = (0..50).find_map(|look| {
         let look = Look { now: PERIOD * look, view: &view, host: 0, partner: 1 };
-        standing.observe(&look);
-        standing.leave(&look, false, &instances, &mut health)
+        standing.observe(&look, false, || true);
+        standing.leave(&look, &instances, &mut health)
     });
     let (leaders, reason) = (vec![NodeId::Controller(0)], Reason::Link { host: 1 });
     assert_eq!(order, Some(Order::Leave { leaders, partner: 1, reason }));
@@ -90,8 +90,8 @@ fn a_host_does_not_leave_across_a_cut_for_a_partner_that_has_left_for_it() {
         };
         (0..200).any(|look| {
             let look = Look { now: PERIOD * look, view: &view, host: 0, partner: 1 };
-            standing.observe(&look);
-            standing.leave(&look, false, &instances, &mut health).is_some()
+            standing.observe(&look, false, || true);
+            standing.leave(&look, &instances, &mut health).is_some()
         })
     };
     assert_eq!([false, true].map(leaves), [true, false]);
@@ -107,14 +107,12 @@ fn relief([own, later]: [Strain; 2], partners: Strain) -> (Vec<(u64, usize)>, bo
     for second in 0..300 {
         view.own = if second < 20 { own } else { later };
         let look = Look { now: Duration::from_secs(second), view: &view, host: 0, partner: 1 };
-        standing.observe(&look);
+        standing.observe(&look, false, || true);
         let mut health = |node| {
             let summary = Summary { running: !gone.contains(&node), ..Summary::default() };
             Some(Health { summary, ..Health::default() })
         };
-        if let Some(Order::Leave { leaders, .. }) =
-            standing.leave(&look, false, &instances, &mut health)
-        {
+        if let Some(Order::Leave { leaders, .. }) = standing.leave(&look, &instances, &mut health) {
             moves.push((second, leaders.len()));
             gone.extend(leaders);
         }
@@ -132,7 +130,7 @@ fn no_more_leads_move_than_the_partner_has_room_for_unless_a_host_is_grossly_lat
     let moves = |own, spare| relief([own, CALM], Strain { spare, ..CALM }).0;
     assert_eq!(moves(FULL, 50), [(2, 10)]);
     assert_eq!(moves(FULL, 24), [(2, 4), (4, 4), (6, 2)]);
-    assert_eq!(moves(late, 30), [(0, 6), (2, 4)]);
+    assert_eq!(moves(late, 30), [(8, 6), (10, 4)]);
     assert_eq!(moves(gross, 0), [(1, 10)]);
     for own in [FULL, late, Strain { is_full: true, ..gross }] {
         assert_eq!(moves(own, 10), []);

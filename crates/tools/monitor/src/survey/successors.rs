@@ -88,8 +88,7 @@ impl Survey {
             };
             // Its host would hand the lead straight back. A home that is left is kept away, so a standby's cannot.
             let would_bounce = || {
-                strains(host).excess_over(strains(leaders_host))
-                    == Some(node::medium::Excess::Gross)
+                strains(host).gross_excess_us(strains(leaders_host)) > 0
                     || has_fault(segment, leaders_segment)
                     || neighbours.get(&leader).is_some_and(|it| it.iter().any(lags))
             };
