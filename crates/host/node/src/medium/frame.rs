@@ -27,6 +27,9 @@ const WRAPPING: usize = MAX_ENVELOPE + 2 + TAG_BYTES;
 /// A slot and a length, as varints.
 const MAX_FRAMING: usize = 5 + 2;
 
+/// In the length of a sample that is [abridged](super::abridged).
+const ABRIDGED: usize = (port::SEAL_BYTES + port::MAX_PAYLOAD + 1).next_power_of_two();
+
 /// Names a handshake or a session among the few that a link has.
 pub type Id = [u8; 4];
 
@@ -116,7 +119,14 @@ pub struct Header {
     pub bulletin: Option<Bulletin>,
 }
 
-/// The cells of a frame, as (slot, bytes).
+#[derive(Clone, Copy, Default)]
+pub struct Sample<'a> {
+    pub slot: usize,
+    pub bytes: &'a [u8],
+    pub is_abridged: bool,
+}
+
+/// The cells of a frame.
 #[derive(Clone)]
 pub struct Samples<'a>(&'a [u8]);
 
@@ -127,13 +137,17 @@ impl Samples<'_> {
 }
 
 impl<'a> Iterator for Samples<'a> {
-    type Item = (usize, &'a [u8]);
+    type Item = Sample<'a>;
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let slot = self.0.number()?;
-        let length = self.0.number()?;
-        Some((slot, self.0.run(length)?))
+        let length: usize = self.0.number()?;
+        Some(Sample {
+            slot,
+            bytes: self.0.run(length & !ABRIDGED)?,
+            is_abridged: length & ABRIDGED > 0,
+        })
     }
 }
 
@@ -155,7 +169,7 @@ impl Contents {
 
     /// Adds a cell, if there is room. There is for a frame's first, which may need a new datagram.
     #[inline]
-    pub fn add(&mut self, slot: u32, sample: &[u8]) -> bool {
+    pub fn add(&mut self, slot: u32, sample: &[u8], is_abridged: bool) -> bool {
         let length = WRAPPING + self.bytes.len() + MAX_FRAMING + sample.len();
         if !self.has_cells && length > self.rooms.0 {
             self.rooms.0 = self.rooms.1;
@@ -163,7 +177,7 @@ impl Contents {
         let fits = length <= self.rooms.0;
         if fits {
             self.bytes.put(slot);
-            self.bytes.put(sample.len());
+            self.bytes.put(sample.len() + ABRIDGED * usize::from(is_abridged));
             self.bytes.extend_from_slice(sample);
             self.has_cells = true;
         }

@@ -1,7 +1,7 @@
 //! What has come from a peer, and its way into the ports.
 
 use super::fabric::{CELLS_AT_ONCE, End, Fabric};
-use super::frame::Samples;
+use super::frame::{Sample, Samples};
 use super::inspection::{Finding, finding};
 use super::window::Receipt;
 use port::cache::warm_at;
@@ -15,6 +15,8 @@ pub struct Inbox {
     cells: Vec<End>,
     /// For each slot, the frame that last wrote it, so a late one undoes nothing.
     written_by: Vec<u64>,
+    arrived: Receipt,
+    /// The same, without the frames of which a sample could not be restored.
     pub receipt: Receipt,
     /// When the receipt's highest frame arrived.
     pub highest_ns: u64,
@@ -25,12 +27,12 @@ pub struct Inbox {
 impl Inbox {
     pub fn new(cells: Vec<End>) -> Self {
         let (written_by, receipt) = (vec![0; cells.len()], Receipt::default());
-        Self { cells, written_by, receipt, highest_ns: 0, by_first_route: 0 }
+        Self { cells, written_by, arrived: receipt, receipt, highest_ns: 0, by_first_route: 0 }
     }
 
     pub fn inspect(&self) -> Finding {
         finding(
-            self.written_by.iter().all(|&it| it <= self.receipt.highest),
+            self.written_by.iter().all(|&it| it <= self.receipt.highest) && self.arrived.highest == self.receipt.highest,
             (&self.cells, self.written_by.len()),
         )
     }
@@ -49,7 +51,7 @@ impl Inbox {
         if !is_by_second_route {
             self.by_first_route = self.by_first_route.max(number);
         }
-        self.receipt.admit(number)
+        self.arrived.admit(number) && self.receipt.admit(number)
     }
 
     /// Delivers a frame's cells, and says whether each had its place.
@@ -68,27 +70,31 @@ impl Inbox {
         mut samples: Samples,
         fabric: &mut Fabric,
     ) -> bool {
-        let mut some = [(0, &[][..]); RUN];
+        let mut some = [Sample::default(); RUN];
         let mut fits = true;
         loop {
             let mut count = 0;
-            for (place, (slot, sample)) in some.iter_mut().zip(samples.by_ref()) {
-                warm_at(&self.cells, slot);
-                warm_at(&self.written_by, slot);
-                (*place, count) = ((slot, sample), count + 1);
+            for (place, sample) in some.iter_mut().zip(samples.by_ref()) {
+                warm_at(&self.cells, sample.slot);
+                warm_at(&self.written_by, sample.slot);
+                (*place, count) = (sample, count + 1);
             }
             if count == 0 {
                 return fits;
             }
-            let slots = some[..count].iter().map(|&(slot, _)| slot);
+            let slots = some[..count].iter().map(|it| it.slot);
             fabric.warm_deliveries(slots.filter_map(|it| self.cells.get(it).copied()));
             let arrival = fabric.arrival();
-            for &(slot, sample) in &some[..count] {
+            for &Sample { slot, bytes, is_abridged } in &some[..count] {
                 match self.written_by.get_mut(slot) {
                     Some(last) if *last > number => {}
+                    Some(last) if is_abridged => match fabric.restore(self.cells[slot], bytes) {
+                        true => *last = number,
+                        false => self.receipt.disown(number),
+                    },
                     Some(last) => {
                         *last = number;
-                        fits &= fabric.deliver(self.cells[slot], sample, arrival);
+                        fits &= fabric.deliver(self.cells[slot], bytes, arrival);
                     }
                     None => fits = false,
                 }

@@ -6,6 +6,7 @@
 //! its load to one frame a heartbeat, and one whose frames meet a queue slows its [`Pace`].
 //! A link that has nothing to carry is silent.
 
+use super::abridged::abridge;
 use super::bulletin::{Exchange, Relation};
 use super::courier::Courier;
 use super::fabric::{End, Fabric, Shared};
@@ -20,6 +21,7 @@ use super::session::{Boot, Identity, Refusal, Sessions};
 use super::strain::LinkMeter;
 use super::{Counts, LinkFault, LinkReport, MILLISECOND_NS, Station, Strain};
 use port::cache::warm_at;
+use rustc_hash::FxHashMap;
 
 /// How long repeating goes on after the last sign of loss.
 const LOSSY_NS: u64 = 10_000 * MILLISECOND_NS;
@@ -51,6 +53,7 @@ const OVERDUE_US: u32 = 50_000;
 pub struct Context {
     pub identity: Identity,
     pub contents: Contents,
+    pub abridged: Vec<u8>,
     pub packers: Vec<Packer>,
     /// How many more handshakes this refresh may begin.
     pub initiations_left: usize,
@@ -80,6 +83,10 @@ pub struct Link {
     sessions: Sessions,
     /// By slot.
     outgoing: Vec<End>,
+    /// By slot, the last sample that it sent of each cell with entries.
+    last_sent: FxHashMap<u32, Vec<u8>>,
+    /// Whether the peer's latest receipt shows no loss, so that it probably has those.
+    is_clean: bool,
     /// The number of the last frame of cells, and when that was made.
     number: u64,
     sent_ns: u64,
@@ -133,6 +140,8 @@ impl Link {
             inbox,
             sessions: Sessions::new(peer),
             outgoing,
+            last_sent: FxHashMap::default(),
+            is_clean: false,
             number: 0,
             sent_ns: 0,
             asked: 0,
@@ -344,17 +353,18 @@ impl Link {
         let may_repeat = self.courier.second.is_none() && context.packers[packer].plan.repeats;
         let is_loss_since = context.lossy_until_ns >= self.crowded_until_ns + LOSSY_NS;
         let repeats = may_repeat && is_loss_since && now_ns < context.lossy_until_ns;
+        let abridges = self.is_clean && !is_stalled;
         loop {
             self.begin(now_ns, asks, context);
             while let Some(slot) = self.outbox.front() {
-                let Some(carried) = self.pack(slot, context) else { break };
+                let Some(carried) = self.pack(slot, abridges, context) else { break };
                 self.outbox.pop(carried.then_some(self.number));
                 let is_lone = self.outgoing.get(slot as usize).is_some_and(|it| !it.is_of_log());
                 self.repeats.extend((carried && repeats && is_lone).then_some(slot));
             }
             let is_drained = self.outbox.front().is_none();
             if is_drained {
-                self.repeats[..earlier].iter().all(|&slot| self.pack(slot, context).is_some());
+                (0..earlier).all(|at| self.pack(self.repeats[at], false, context).is_some());
             }
             self.seal(now_ns, context);
             if is_drained || is_stalled || context.packers[packer].is_full() {
@@ -394,14 +404,22 @@ impl Link {
 
     /// Adds a cell to the frame and says if it had contents. Gives `None` if there is no room.
     #[inline]
-    fn pack(&self, slot: u32, context: &mut Context) -> Option<bool> {
+    fn pack(&mut self, slot: u32, abridges: bool, context: &mut Context) -> Option<bool> {
         let Some(&cell) = self.outgoing.get(slot as usize) else { return Some(true) };
         let sample = context.fabric.read(cell);
         if sample.is_empty() {
-            Some(false)
-        } else {
-            context.contents.add(slot, sample).then_some(true)
+            return Some(false);
         }
+        if !(cell.has_entries() && self.is_remote) {
+            return context.contents.add(slot, sample, false).then_some(true);
+        }
+        let last = self.last_sent.entry(slot).or_default();
+        let is_abridged = abridges && abridge(last, sample, &mut context.abridged);
+        let bytes = if is_abridged { &context.abridged } else { sample };
+        context.contents.add(slot, bytes, is_abridged).then(|| {
+            sample.clone_into(last);
+            true
+        })
     }
 
     fn seal(&self, now_ns: u64, Context { contents, packers, .. }: &mut Context) {
@@ -476,6 +494,7 @@ impl Link {
     fn note_boot(&mut self, now_ns: u64, before: Option<Boot>) {
         if self.sessions.adopted() != before {
             self.inbox.clear();
+            self.last_sent.clear();
             self.outbox.enqueue_all(now_ns);
             (self.receipt_at, self.waiting_since_ns, self.patience_ns) = (0, now_ns, SILENCE_NS);
         }
@@ -489,6 +508,9 @@ impl Link {
         if let Some(round_trip) = self.gauge.heard(now_ns, receipt, held_ms) {
             self.pace.note(now_ns, round_trip);
             self.meter.note_round_trip(round_trip.length_ns);
+        }
+        if receipt.highest >= self.receipted {
+            self.is_clean = !receipt.shows_loss();
         }
         if receipt.shows_loss() {
             context.lossy_until_ns = now_ns + LOSSY_NS;

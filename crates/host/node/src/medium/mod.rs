@@ -11,6 +11,7 @@
 //! [`Medium`] has no socket and takes the time as an argument; [`run`] gives it both. It holds
 //! nothing worth saving: a new one shakes hands with its peers, and both sides send everything.
 
+mod abridged;
 mod bulletin;
 mod config;
 mod courier;

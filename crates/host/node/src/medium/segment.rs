@@ -57,6 +57,7 @@ impl Medium {
             context: Context {
                 identity: Identity { run: config.run, station, private_key: config.key, boot },
                 contents: Contents::default(),
+                abridged: Vec::new(),
                 packers,
                 initiations_left: 0,
                 doubtful_left: 0,

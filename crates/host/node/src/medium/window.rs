@@ -1,4 +1,4 @@
-//! Which of a peer's frames have arrived. One record refuses replays here and, sent back, tells
+//! Which of a peer's frames have arrived. Such a record refuses replays here and, sent back, tells
 //! the peer what was lost.
 //!
 //! ```text
@@ -27,6 +27,11 @@ impl Receipt {
         let is_new = self.missing & bit != 0;
         self.missing &= !bit;
         is_new
+    }
+
+    /// Has `number` count as missing, although it has arrived.
+    pub fn disown(&mut self, number: u64) {
+        self.missing |= self.bit(number);
     }
 
     /// Whether `number` is known to have arrived.

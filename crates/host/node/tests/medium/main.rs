@@ -1,6 +1,7 @@
 //! Real media over real port files, joined by a seeded network in virtual time.
 
 mod crowding;
+mod entries;
 mod healing;
 mod patience;
 mod relays;

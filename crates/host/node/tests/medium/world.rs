@@ -66,6 +66,7 @@ pub struct World {
     pub busy_until_ns: BTreeMap<SocketAddr, u64>,
     pub segments: usize,
     per_segment: usize,
+    id: fn(usize) -> NodeId,
     max_datagram: usize,
     in_flight: BTreeMap<(u64, u64), (SocketAddr, Vec<u8>)>,
     dir: TempDir,
@@ -74,7 +75,19 @@ pub struct World {
 impl World {
     /// No medium runs yet.
     pub fn stopped(segments: usize, per_segment: usize, seed: u64) -> Self {
+        Self::of(id, segments, per_segment, seed)
+    }
+
+    /// Node 0 is a controller, and node 1 its recorder.
+    pub fn of_a_log(seed: u64) -> Self {
+        let mut world = Self::of(|it| [id(0), NodeId::Recorder { zone: 0, seat: 0 }][it], 2, 1, seed);
+        (0..2).for_each(|site| world.restart(site));
+        world
+    }
+
+    fn of(id: fn(usize) -> NodeId, segments: usize, per_segment: usize, seed: u64) -> Self {
         let mut world = Self {
+            id,
             sites: Vec::new(),
             conditions: Conditions { delay_ns: MS / 10, ..Conditions::default() },
             now_ns: 0,
@@ -144,11 +157,11 @@ impl World {
         let members = |segment: usize| segment * self.per_segment..(segment + 1) * self.per_segment;
         let attached = |node| Attached {
             lamps: None,
-            node: id(node),
+            node: (self.id)(node),
             path: self.dir.path().join(format!("{site}-{node}")),
             layout: self.layout(node),
         };
-        let peer = |it| Peer::direct(it as u32, endpoint(it), members(it).map(id).collect());
+        let peer = |it| Peer::direct(it as u32, endpoint(it), members(it).map(self.id).collect());
         let period = Duration::from_millis(2);
         let seed = site as u64 + 1;
         let config = Config {
@@ -177,7 +190,7 @@ impl World {
     fn layout(&self, node: usize) -> Layout {
         let cell = |from: usize, to: usize, other| Cell {
             id: (from * self.nodes() + to) as u32,
-            peer: Some(id(other)),
+            peer: Some((self.id)(other)),
             bytes: 1_128,
         };
         Layout {

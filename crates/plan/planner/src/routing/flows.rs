@@ -171,8 +171,7 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt, C
         let entries: f64 = own.controllers.iter().map(|&it| demands[it as usize].log_bytes).sum();
         let seats = topology.seats[own.zone as usize];
         for seat in seats {
-            let bytes =
-                logs * cost::ENTRY_CELL_BYTES + (shown(number, seat) - 1.0).max(1.0) * entries;
+            let bytes = logs * cost::ENTRY_CELL_BYTES + entries;
             let delay_ms = |it| stages.network_between(number, it, conditions);
             let nearer = seats.into_iter().filter(|&it| delay_ms(it) < delay_ms(seat)).count();
             add(number, seat, bytes, logs * triggers, &|flow, side| {

@@ -5,7 +5,7 @@ mod wiring;
 use super::gatekeeper::Gatekeeper;
 use super::inspection::{Finding, finding};
 use super::patience::Patience;
-use super::{Cut, Cuts};
+use super::{Cut, Cuts, abridged};
 use cells::chime::{Ringer, Slot};
 use cells::{MediumSide, Place};
 use port::NodeId;
@@ -56,6 +56,12 @@ enum Kind {
 }
 
 impl End {
+    /// Whether it is a writer's end of a cell to a recorder.
+    #[inline]
+    pub fn has_entries(&self) -> bool {
+        self.kind == Kind::Log
+    }
+
     /// Whether it is to or from a recorder, for which two others can stand in.
     #[inline]
     pub fn is_of_log(&self) -> bool {
@@ -314,6 +320,14 @@ impl Fabric {
         let Some(copy) = self.sample.get_mut(..sample.len()) else { return false };
         copy.copy_from_slice(sample);
         self.deliver_sample(to, sample.len(), Some(arrival))
+    }
+
+    /// The same for an abridged sample. Returns false if the cell lacks what that leaves out.
+    pub fn restore(&mut self, to: End, abridged: &[u8]) -> bool {
+        let Attachment { side, cut, .. } = &self.ports[to.port as usize];
+        let length = side.read(to.place, &mut self.sample);
+        let length = abridged::restore(abridged, &mut self.sample, length);
+        cut.inbound || length.is_some_and(|it| self.deliver_sample(to, it, None))
     }
 
     /// The same for the first `length` bytes of `self.sample`.
