@@ -32,7 +32,8 @@ impl Inbox {
 
     pub fn inspect(&self) -> Finding {
         finding(
-            self.written_by.iter().all(|&it| it <= self.receipt.highest) && self.arrived.highest == self.receipt.highest,
+            self.written_by.iter().all(|&it| it <= self.receipt.highest)
+                && self.arrived.highest == self.receipt.highest,
             (&self.cells, self.written_by.len()),
         )
     }

@@ -80,7 +80,8 @@ impl World {
 
     /// Node 0 is a controller, and node 1 its recorder.
     pub fn of_a_log(seed: u64) -> Self {
-        let mut world = Self::of(|it| [id(0), NodeId::Recorder { zone: 0, seat: 0 }][it], 2, 1, seed);
+        let mut world =
+            Self::of(|it| [id(0), NodeId::Recorder { zone: 0, seat: 0 }][it], 2, 1, seed);
         (0..2).for_each(|site| world.restart(site));
         world
     }

@@ -5,7 +5,7 @@
 //! and the recorders' words to each other then share the datagrams of a few direct hops
 //! (journal/zones-by-geography.md).
 
-use super::{Allotment, SEATS, SEGMENT_SIZE, Segment};
+use super::{Allotment, HUB_SHARE, SEATS, SEGMENT_SIZE, Segment};
 use crate::Conditions;
 use crate::hosts::Hosts;
 use std::cmp::Reverse;
@@ -201,6 +201,7 @@ impl<'a> Zoning<'a> {
                     self.all.domain_delay_ms(zone.domain, host.domain, self.conditions) >= far_ms,
                     (4.0 * fill) as u64,
                     segment.zone != number,
+                    host.hub_share >= HUB_SHARE,
                     load,
                     segment.zone.abs_diff(number),
                     host.controllers.len() / FEW_CONTROLLERS,
