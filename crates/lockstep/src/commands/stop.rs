@@ -15,6 +15,8 @@ const SWITCH: Duration = Duration::from_secs(2);
 const LONGEST: Duration = api::LINGER.saturating_add(LIMIT.saturating_mul(2));
 /// Of the stream that holds a host, over the order that ends it.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// Of the hosts that fail for one cause, so many get a line each.
+const NAMED: usize = 3;
 const POLL: Duration = Duration::from_millis(20);
 
 /// End a run on all its hosts, and wait until it has ended. Nothing saved is lost.
@@ -80,18 +82,21 @@ fn stop_area(dir: &std::path::Path) -> anyhow::Result<()> {
     failures
         .retain(|it, error| !(retired.contains(it) && matches!(error, Error::Unreachable { .. })));
     // Each may still run, so all are named. A site's hosts share a line.
-    let mut by_cause = BTreeMap::<_, (_, Vec<_>)>::new();
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
     for (number, error) in &failures {
         let cause = if let Error::Unreachable { cause, .. } = error {
             cause.clone()
         } else {
             error.to_string()
         };
-        by_cause.entry(cause).or_insert((error, Vec::new())).1.push(&*hosts[number].name);
+        by_cause.entry(cause).or_default().push((&*hosts[number].name, error));
     }
-    for (error, names) in by_cause.into_values() {
-        eprintln!("host {}: {error}", names[0]);
-        (names.len() > 1).then(|| eprintln!("the same for {}", names[1..].join(", ")));
+    for group in by_cause.into_values() {
+        let (first, rest) = group.split_at(NAMED.min(group.len()));
+        first.iter().for_each(|(name, error)| eprintln!("host {name}: {error}"));
+        if !rest.is_empty() {
+            eprintln!("the same for {}", Vec::from_iter(rest.iter().map(|it| it.0)).join(", "));
+        }
     }
     let (failures, all) = (failures.len(), hosts.len());
     ensure!(failures == 0, "{failures} of {all} hosts did not confirm that they have stopped");

@@ -31,7 +31,6 @@ pub struct Origin {
     /// The planner's options, as text, so that a later version can still read this file.
     options: String,
     /// Release 0.4.0 did not store them.
-    #[serde(deserialize_with = "stored::unless_at_end")]
     parts: Option<Parts>,
 }
 

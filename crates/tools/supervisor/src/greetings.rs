@@ -46,10 +46,8 @@ fn welcome(host: &Arc<Host>, sender: u32, mut hello: Hello) -> anyhow::Result<We
     host.events.copies.doubt(sender);
     let welcome = host.step(Event::Hello(sender, hello.into()));
     let welcome = *welcome.ok_or_else(|| anyhow::anyhow!("its plan has ended"))??;
-    let all = host.instruments().health().into_iter();
-    let busy =
-        all.filter(|it| it.health.as_ref().is_some_and(|it| it.summary.committed.length > 0));
-    let busy = BTreeSet::from_iter(busy.map(|it| it.controller));
+    let all = host.instruments().summaries().into_iter();
+    let busy = BTreeSet::from_iter(all.filter(|it| it.1.committed.length > 0).map(|it| it.0));
     let begun = host.bundle.begun_zones(|it| busy.contains(&it));
     Ok(Welcome { moves: host.bundle.network.directory.replacements(), begun, ..welcome })
 }

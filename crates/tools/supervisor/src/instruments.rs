@@ -6,11 +6,12 @@ use deploy::api::{ControllerHealth, MediumReport};
 use deploy::{Config, Node};
 use node::medium::{Cut, Cuts, LinkReport, Panel};
 use port::NodeId;
-use protocol::health::Health;
+use protocol::health::{Health, Summary};
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-type Sampler = Box<dyn FnMut() -> Option<Health> + Send>;
+/// It reads at most so many cells.
+type Sampler = Box<dyn FnMut(usize) -> Option<Health> + Send>;
 
 #[derive(Default)]
 pub struct Instruments {
@@ -33,7 +34,7 @@ impl Instruments {
                 self.controllers.push((
                     config.job.image.controller,
                     config.job.image.instance().unwrap_or_default(),
-                    Box::new(move || Health::sample(&mut port, cells.clone())),
+                    Box::new(move |most| Health::sample(&mut port, cells.clone().take(most))),
                 ));
                 (Observer::open(&config.port, layout)?, config.clock)
             }
@@ -57,16 +58,24 @@ impl Instruments {
     }
 
     pub fn health(&mut self) -> Vec<ControllerHealth> {
-        let sample = |(controller, instance, sample): &mut (u32, Instance, Sampler)| {
-            ControllerHealth { controller: *controller, instance: *instance, health: sample() }
-        };
+        let sample =
+            |(controller, instance, sample): &mut (u32, Instance, Sampler)| ControllerHealth {
+                controller: *controller,
+                instance: *instance,
+                health: sample(usize::MAX),
+            };
         self.controllers.iter_mut().map(sample).collect()
+    }
+
+    /// By controller. A report's first cell has its summary.
+    pub fn summaries(&mut self) -> Vec<(u32, Summary)> {
+        self.controllers.iter_mut().filter_map(|it| Some((it.0, it.2(1)?.summary))).collect()
     }
 
     pub fn health_of(&mut self, node: NodeId) -> Option<Health> {
         let (_, _, sample) =
             self.controllers.iter_mut().find(|it| node.controller() == Some(it.0))?;
-        sample()
+        sample(usize::MAX)
     }
 
     pub fn panels(&self) -> impl Iterator<Item = &Panel> + Clone {

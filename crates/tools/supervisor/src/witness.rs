@@ -38,8 +38,8 @@ impl WitnessWriter {
 }
 
 fn take_note(host: &Host, witness: &mut Witness) -> Result<(), deploy::Error> {
-    let all = host.instruments().health().into_iter();
-    witness.note(all.filter_map(|it| Some((it.controller, it.health?.summary.committed))));
+    let all = host.instruments().summaries().into_iter();
+    witness.note(all.map(|(controller, summary)| (controller, summary.committed)));
     witness.save()
 }
 

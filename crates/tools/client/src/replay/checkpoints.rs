@@ -95,7 +95,6 @@ pub struct Found {
     pub plan: u64,
     pub envelope: Envelope,
     /// Only in a base: by edition, the state of each earlier model that some region still runs at this tick.
-    #[serde(deserialize_with = "deploy::stored::unless_at_end")]
     earlier: BTreeMap<usize, Vec<u8>>,
 }
 
@@ -116,7 +115,8 @@ impl Found {
     fn of_base(timeline: &Timeline, Base { name, zone }: Base) -> Result<Self, Error> {
         let (_, bytes) =
             timeline.libraries.of(zone).sources().volume(name)?.files().pop_first().unzip();
-        let found = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        // A base has no format's number.
+        let found = bytes.and_then(|bytes| deploy::stored::decode_earlier(&bytes).ok());
         Ok(found.ok_or(volumes::Error::Lost(name))?)
     }
 }

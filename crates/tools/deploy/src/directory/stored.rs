@@ -3,7 +3,7 @@
 //! A binary file is the format's number, a checksum, and a postcard value.
 
 use crate::error::{At, Error};
-use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, path::Path};
 use trace::checked;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -55,22 +55,25 @@ pub fn write(path: &Path, value: &impl Serialize) -> Result<(), Error> {
 
 /// Reads a binary file, such as one that holds [`crate::Config::bytes`].
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
-    read_with(path, |body| postcard::from_bytes(body))
+    read_with(path, |format, body| match format {
+        FORMAT => postcard::from_bytes(body),
+        _ => decode_earlier(body),
+    })
 }
 
 /// The checked bytes of a binary file's value, for a reader that decodes them itself.
 pub fn read_undecoded(path: &Path) -> Result<Vec<u8>, Error> {
-    read_with(path, |body| Ok(body.to_vec()))
+    read_with(path, |_, body| Ok(body.to_vec()))
 }
 
 fn read_with<T>(
     path: &Path,
-    decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
+    decode: impl FnOnce(u32, &[u8]) -> postcard::Result<T>,
 ) -> Result<T, Error> {
     let decode = |found, body: &[u8]| {
         let is_known =
             [EARLIER_FORMAT, FORMAT].contains(&found) || FORMATS_OF_0_5_AND_0_6.contains(&found);
-        is_known.then(|| decode(body)).transpose().map(|it| it.ok_or(found))
+        is_known.then(|| decode(found, body)).transpose().map(|it| it.ok_or(found))
     };
     read_up_to(path, FORMAT, decode)?.map_err(|found| Error::Format {
         path: path.into(),
@@ -109,11 +112,10 @@ pub(crate) fn read_up_to<T>(
     }
 }
 
-/// For a last field, which the files of earlier releases lack.
-pub fn unless_at_end<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
-    from: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
+/// For bytes that an earlier release may have written without the value's last field, which is an `Option`, a list or
+/// a map. It is then empty. A field that is there must be sound.
+pub fn decode_earlier<T: DeserializeOwned>(body: &[u8]) -> postcard::Result<T> {
+    postcard::from_bytes(&[body, &[0]].concat())
 }
 
 pub fn json(value: &impl Serialize) -> Vec<u8> {
@@ -150,6 +152,18 @@ pub(crate) fn damaged(path: &Path, cause: impl ToString) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_earlier_format_may_lack_a_last_field_and_none_may_have_a_bad_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = |bytes: Vec<u8>| {
+            fs::write(dir.path().join("file"), bytes).unwrap();
+            read::<(u8, Option<String>)>(&dir.path().join("file")).ok()
+        };
+        assert_eq!(read(encode_as(EARLIER_FORMAT, &7u8)), Some((7, None)));
+        assert_eq!(read(encode_as(EARLIER_FORMAT, &(7u8, Some("x")))), Some((7, Some("x".into()))));
+        assert_eq!([read(encode(&7u8)), read(encode_as(EARLIER_FORMAT, &[7u8, 2]))], [None, None]);
+    }
 
     #[test]
     fn any_flipped_bit_or_cut_is_refused() {

@@ -65,9 +65,9 @@ pub struct Checking {
 }
 
 impl Checking {
-    /// Whether the other hosts' checkers may stand by.
-    pub fn gets_on(&self) -> bool {
-        self.failure.is_none() && self.idle.as_secs() < 25
+    /// Whether the other hosts' checkers may stand by. With many zones, a round waits long for its seconder.
+    pub fn gets_on(&self, zones: usize) -> bool {
+        self.failure.is_none() && self.idle.as_secs() < 25 + zones.saturating_sub(1).min(20) as u64
     }
 }
 

@@ -126,8 +126,8 @@ fn decode(format: u32, body: &[u8]) -> postcard::Result<(Option<Prunes>, Past)> 
     match format {
         9.. => postcard::from_bytes(body)
             .map(|(prunes, past, safety)| (prunes, Past { safety, ..past })),
-        OUTLINE_OF_0_6 => postcard::from_bytes(body).map(|(prunes, past)| (Some(prunes), past)),
-        _ => postcard::from_bytes(body).map(|past| (None, past)),
+        OUTLINE_OF_0_6 => stored::decode_earlier(body).map(|(prunes, past)| (Some(prunes), past)),
+        _ => stored::decode_earlier(body).map(|past| (None, past)),
     }
 }
 

@@ -31,7 +31,6 @@ pub struct Past {
     /// What stands for the ticks that have been dropped.
     pub base: Option<Base>,
     /// By chapter, each [`Manifest::placement`] that differs from the placement before it.
-    #[serde(deserialize_with = "stored::unless_at_end")]
     pub placements: BTreeMap<usize, Option<String>>,
     /// Likewise by chapter. [`crate::outline`] stores it after the rest, from format 9 on.
     #[serde(skip)]

@@ -28,7 +28,6 @@ pub struct Manifest {
     /// In the order of their controllers.
     pub standbys: Vec<StandbyNode>,
     /// The text of a placement file that puts everything where this plan has it.
-    #[serde(deserialize_with = "crate::stored::unless_at_end")]
     pub placement: Option<String>,
     /// From the past, as [`crate::past::Past::gaps`] gives them.
     #[serde(skip)]

@@ -19,7 +19,6 @@ pub struct PlanInfo {
     /// The one-way delay between hosts that was planned for.
     pub network_ms: f64,
     /// For a deployment: where everything runs, in a form that only the same version's repair reads.
-    #[serde(deserialize_with = "crate::stored::unless_at_end")]
     pub arrangement: Vec<u8>,
 }
 

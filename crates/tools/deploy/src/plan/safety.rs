@@ -130,6 +130,17 @@ impl Safety {
         }
     }
 
+    /// Whether any of these inputs may follow `set`.
+    pub fn takes_sets(&self, Columns { inputs, .. }: &Columns) -> bool {
+        let Self { mode, driven, undriven, safe, valid, others } = self.clone();
+        let field = FieldSettings { inputs: driven, undriven, safe, valid, ..Default::default() };
+        let flags = HashSet::<_>::from_iter(field.valid.values());
+        let is_linked = |name| others.get(LINK).is_some_and(|it| it.contains_key(name));
+        let mut names = inputs.iter().map(|it| &it.name);
+        mode == "set"
+            && names.any(|it| !is_linked(it) && !field.has_driver(it) && !flags.contains(it))
+    }
+
     /// With the patterns worked out for each signal.
     pub fn table(&self, Columns { inputs, outputs }: &Columns) -> Table {
         let Self { mode, driven, undriven, safe, valid, others } = self.clone();

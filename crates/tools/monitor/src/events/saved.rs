@@ -3,7 +3,7 @@
 use super::sets;
 use client::{Archive, CommandLog, Latched};
 use deploy::events::{Gathered, Observation};
-use deploy::{Cluster, InputMode};
+use deploy::{Cluster, periods::Period};
 use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -25,14 +25,14 @@ pub(super) fn is_needed(
     gathered: &Gathered,
     all: &BTreeSet<Observation>,
 ) -> bool {
-    let Cluster { settings, manifest, past, network, .. } = cluster;
-    let takes_sets = settings.inputs == InputMode::Manual
-        && manifest.inputs.iter().any(|it| !settings.field.is_field(&it.column.name));
+    let took_sets = |it: &Period| match (&it.safety, &it.columns) {
+        (Some(safety), Some(columns)) => safety.takes_sets(columns),
+        (_, columns) => columns.is_some(),
+    };
     // If no host answers, neither does a recorder.
-    let is_in_reach = gathered.lacking.len() < network.directory.all().len();
+    let is_in_reach = gathered.lacking.len() < cluster.network.directory.hosts.len();
     let may_lack = || !gathered.lacking.is_empty() || sets::may_be_unnoted(all, &gathered.running);
-    (takes_sets || !past.chapters.is_empty() || !settings.superseded.is_empty())
-        && (cluster.is_stopped() || is_in_reach && may_lack())
+    (cluster.is_stopped() || is_in_reach && may_lack()) && cluster.periods().iter().any(took_sets)
 }
 
 /// From a time on.

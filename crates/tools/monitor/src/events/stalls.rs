@@ -47,7 +47,15 @@ pub(super) fn events<'a>(
     suspects: &Suspects<'a>,
     grouping: Grouping,
 ) -> Vec<Event> {
-    let mut accounts = Vec::from_iter(timeline.lives.iter().flat_map(|it| seen(it, places, leads)));
+    // By plan: when the first host left it. From then on the next plan's witnesses tell.
+    let mut ends = BTreeMap::new();
+    for (plan, seen) in timeline.lives.iter().flat_map(Life::under_plans) {
+        if let (Some(plan), Fact::Replanned) = (plan, seen.fact) {
+            ends.entry(plan).and_modify(|it| *it = seen.at.min(*it)).or_insert(seen.at);
+        }
+    }
+    let mut accounts =
+        Vec::from_iter(timeline.lives.iter().flat_map(|it| seen(it, places, leads, &ends)));
     // A number tells a stream more cheaply than its controller's name does.
     accounts.sort_by_cached_key(|it| (it.key.0, it.key.2.ok_or(it.key.1), it.span.began()));
     let parts = accounts.chunk_by(|a, b| a.key == b.key).flat_map(|it| agree(it, timeline));
@@ -79,7 +87,12 @@ pub(super) fn events<'a>(
     events.collect()
 }
 
-fn seen<'a>(life: &Life<'a>, places: &Places<'a>, leads: &Leads) -> Vec<Part<'a>> {
+fn seen<'a>(
+    life: &Life<'a>,
+    places: &Places<'a>,
+    leads: &Leads,
+    ends: &BTreeMap<u64, u64>,
+) -> Vec<Part<'a>> {
     /// What a later fact ends a part by.
     #[derive(PartialEq, Eq, Hash)]
     enum Handle<'a> {
@@ -111,7 +124,10 @@ fn seen<'a>(life: &Life<'a>, places: &Places<'a>, leads: &Leads) -> Vec<Part<'a>
             Fact::StreamsMoved { ref streams } => {
                 ended.extend(streams.iter().filter_map(|&it| open.remove(&Handle::Stream(it))))
             }
-            Fact::Replanned => ended.extend(open.drain().map(|it| it.1)),
+            Fact::Replanned => open.drain().for_each(|(_, at)| {
+                let Part { key, span, .. } = &mut all[at];
+                span.close(ends.get(&key.0).copied().unwrap_or(seen.at))
+            }),
             Fact::Stopped => open
                 .drain()
                 .for_each(|(_, at)| all[at].span.ended = seen.at.max(all[at].span.began())),

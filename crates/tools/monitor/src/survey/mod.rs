@@ -112,6 +112,8 @@ pub struct Surveyor {
     /// Each controller's process and trigger count, and since when it has surely had them.
     pulses: Vec<Option<(Pulse, Instant)>>,
     history: History,
+    /// The number of each segment's host.
+    segments: HashMap<u32, u32>,
     /// The hosts that ran another plan at the last look.
     ahead: Vec<u32>,
     /// How many times as long as `status` it waits for an answer.
@@ -123,13 +125,18 @@ type HostAnswer = (HostStatus, (Vec<ControllerHealth>, Vec<MediumReport>), Recen
 
 impl Surveyor {
     pub fn new(cluster: &Cluster) -> Result<Self, deploy::Error> {
-        let plan_info = Arc::new(cluster.plan_info()?);
+        let (history, plan_info) = std::thread::scope(|scope| {
+            let (history, plan_info) = (scope.spawn(|| History::new(cluster)), cluster.plan_info());
+            (history.join().expect("a panic ends the process"), plan_info)
+        });
+        let plan_info = Arc::new(plan_info?);
         Ok(Self {
             cluster: cluster.clone(),
             manifest: Arc::new(with_hosts_by_position(cluster)),
             client: cluster.client()?,
             pulses: vec![None; plan_info.controllers.len() + cluster.manifest.standbys.len()],
-            history: History::new(cluster)?,
+            history: history?,
+            segments: cluster.manifest.nodes.iter().map(|it| (it.segment, it.host)).collect(),
             ahead: Vec::new(),
             patience: 1,
             plan_info,
@@ -192,8 +199,10 @@ impl Surveyor {
             let (client, patience) =
                 (&self.client, &Patience::begin(self.client.round_trips()).times(self.patience));
             let hosts = &cluster.network.directory.hosts;
-            let ask =
-                |&host| ask_host(client, patience, host, self.history.question(host, hosts.len()));
+            let segments = &self.segments;
+            let ask = |&host| {
+                ask_host(client, patience, segments, host, self.history.question(host, hosts.len()))
+            };
             let hosts = hosts.keys().map(ask);
             let saved = Saved::survey(client, patience, &cluster.manifest);
             let (answers, (mut saved, sample)) = tokio::join!(join_all(hosts), saved);
@@ -329,12 +338,16 @@ fn hang_limit(settings: &Settings) -> Duration {
 async fn ask_host(
     client: &Client,
     patience: &Patience,
+    segments: &HashMap<u32, u32>,
     host: u32,
     question: String,
 ) -> Result<HostAnswer, net::Error> {
     let path = format!("{}/{question}", api::SURVEY);
-    let answer = patience.wait(|| client.get_packed(api::supervisor(host), &path, AT_MOST));
-    let (status, instruments, recent): (String, _, _) = answer.await?;
+    let answer = patience.wait(host, || client.get_packed(api::supervisor(host), &path, AT_MOST));
+    let (status, instruments, recent): (String, (_, Vec<MediumReport>), _) = answer.await?;
+    let links = instruments.1.iter().flat_map(|it| &it.silent_ms);
+    let silent = links.filter(|it| *it.1 >= Some(deploy::events::STALL_MS));
+    patience.give_little_to(silent.filter_map(|it| segments.get(it.0).copied()));
     let status =
         serde_json::from_str(&status).map_err(|error| net::Error::Broken(error.to_string()))?;
     Ok((status, instruments, recent))

@@ -4,6 +4,7 @@
 //! Once they stop, the rest are asked again: TCP takes 200 ms or more to repeat a lost packet.
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use std::collections::HashSet;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
@@ -33,6 +34,8 @@ pub struct Patience {
     round_trips: net::RoundTrips,
     /// When anyone last answered, or the asker overslept.
     heard: Mutex<Option<Instant>>,
+    /// The hosts that a neighbour has long not heard. They get only a quarter of a lull.
+    silent: Mutex<HashSet<u32>>,
 }
 
 impl Patience {
@@ -43,6 +46,7 @@ impl Patience {
             least: AT_LEAST,
             round_trips: round_trips.clone(),
             heard: Mutex::default(),
+            silent: Mutex::default(),
         }
     }
 
@@ -65,9 +69,14 @@ impl Patience {
         self.heard.lock().expect("nothing panics while it holds the time").unwrap_or(self.began)
     }
 
+    pub fn give_little_to(&self, hosts: impl Iterator<Item = u32>) {
+        self.silent.lock().expect("nothing panics with it").extend(hosts)
+    }
+
     /// `ask` may be called several times, so it must change nothing.
     pub async fn wait<T, F: Future<Output = Result<T, net::Error>>>(
         &self,
+        host: u32,
         mut ask: impl FnMut() -> F,
     ) -> Result<T, net::Error> {
         let heard = || self.heard.lock().expect("nothing panics while it holds the time");
@@ -78,7 +87,13 @@ impl Patience {
             // A new connection takes a round trip for TCP, one for TLS and one for the request.
             let least = (self.least * self.factor).max(3 * self.round_trips.longest() + LULL);
             let latest = last.unwrap_or(self.began);
-            let lull = if latest > self.began + LATE * self.factor { LULL / 2 } else { LULL };
+            let lull = match latest > self.began + LATE * self.factor {
+                _ if self.silent.lock().expect("nothing panics with it").contains(&host) => {
+                    LULL / 4
+                }
+                true => LULL / 2,
+                false => LULL,
+            };
             let end = (self.began + least).max(latest + lull);
             if now >= end {
                 return Err(net::Error::TimedOut);
@@ -116,7 +131,7 @@ mod tests {
                 requests.set(requests.get() + 1);
                 tokio::time::sleep(Duration::from_millis(*delays.next().unwrap())).map(Ok)
             };
-            patience.wait(request).await.is_ok()
+            patience.wait(0, request).await.is_ok()
         };
         (join_all(servers.iter().map(ask)).await, began.elapsed().as_millis(), requests.get())
     }
@@ -133,7 +148,9 @@ mod tests {
     async fn the_waits_for_servers_that_fall_silent_in_turn_do_not_add_up() {
         let (first, began) = (Patience::begin(&Default::default()), Instant::now());
         let silence = std::future::pending::<Result<(), net::Error>>;
-        assert!(first.wait(silence).await.is_err() && first.again().wait(silence).await.is_err());
+        assert!(
+            first.wait(0, silence).await.is_err() && first.again().wait(0, silence).await.is_err()
+        );
         assert_eq!((began.elapsed(), first.rest()), (SURVEY, Duration::ZERO));
     }
 
@@ -156,7 +173,7 @@ mod tests {
             round_trips.note("far", trip);
             tokio::time::sleep(2 * trip).map(Ok).await
         };
-        assert!(Patience::begin(&round_trips).wait(request).await.is_ok());
+        assert!(Patience::begin(&round_trips).wait(0, request).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

@@ -313,8 +313,9 @@ async fn ask_seat(
     (zone, seats): (u32, &[Service]),
     seat: u8,
 ) -> Result<Status, net::Error> {
-    let ask = || client.get_packed(seats[usize::from(seat)].endpoint, api::PACKED_STATUS, AT_MOST);
-    Ok(Status { zone, seat, ..patience.wait(ask).await? })
+    let to = seats[usize::from(seat)].endpoint;
+    let ask = || client.get_packed(to, api::PACKED_STATUS, AT_MOST);
+    Ok(Status { zone, seat, ..patience.wait(to.host, ask).await? })
 }
 
 /// Also gives the names of those that are [mute](Saved::mute).

@@ -122,7 +122,8 @@ impl<'a> Checker<'a> {
             client.get_json::<Checking>(host, api::CHECKING, ANSWER_LIMIT)
         };
         let answers = runtime.block_on(join_all(self.seniors.iter().map(ask)));
-        answers.iter().flatten().filter(|it| it.gets_on()).map(|it| it.idle).min()
+        let zones = self.timeline.cluster.manifest.zones.len();
+        answers.iter().flatten().filter(|it| it.gets_on(zones)).map(|it| it.idle).min()
     }
 
     /// Up to the column that has come least far, with the checkpoints on the way.
@@ -318,7 +319,7 @@ mod tests {
     fn a_checker_that_works_three_quarters_of_the_time_gets_on_with_any_number_of_zones() {
         for zones in [1, 12, 50, 120, 20_000] {
             assert!(
-                Checking { idle: 4 * pause(zones), ..Checking::default() }.gets_on(),
+                Checking { idle: 4 * pause(zones), ..Checking::default() }.gets_on(zones as usize),
                 "{zones}"
             );
         }

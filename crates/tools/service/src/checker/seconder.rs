@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use volumes::Name;
 
-/// How long one host gets before the next is asked too, and before it is given up.
-const HEDGE: Duration = Duration::from_secs(10);
+/// The seconds that one host gets before the next is asked too. It has one more for each further zone, up to the most.
+const HEDGE: [u64; 2] = [10, 30];
+/// Before it is given up.
 const LIMIT: Duration = Duration::from_secs(10 * 60);
 
 /// What a checker means to store. The answer is a `Result<Opinion, String>`.
@@ -67,10 +68,11 @@ impl Seconders {
             (host, reply.and_then(|it| postcard::from_bytes(&it).map_err(|it| it.to_string())?))
         };
         let (mut hosts, mut asked) = (self.others.clone().into_iter(), FuturesUnordered::new());
+        let hedge = Duration::from_secs(HEDGE[1].min(HEDGE[0] + motion.eras.len() as u64 - 1));
         let (mut outcome, mut own) = (Err(String::new()), self.own);
         loop {
             asked.extend(hosts.next().or_else(|| own.take_if(|_| outcome.is_err())).map(ask));
-            match tokio::time::timeout(HEDGE, asked.next()).await {
+            match tokio::time::timeout(hedge, asked.next()).await {
                 Ok(Some((host, Ok(opinion @ Opinion::Agrees(_))))) => {
                     self.others.sort_by_key(|&it| it != host);
                     return Ok(opinion);

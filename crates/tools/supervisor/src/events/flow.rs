@@ -43,8 +43,11 @@ struct Stream {
 }
 
 impl Flow {
-    pub fn after(inherited: Option<u64>) -> Self {
-        Self { inherited, ..Self::default() }
+    /// `origins` has the streams' first ticks under this plan. A witness that comes late finds by those that they have moved.
+    pub fn after(inherited: Option<u64>, origins: impl Iterator<Item = (u32, u64)>) -> Self {
+        let Some(since) = inherited else { return Self::default() };
+        let streams = origins.map(|(number, ticks)| (number, Stream::new(ticks, since))).collect();
+        Self { streams, looked: since, inherited }
     }
 
     pub fn last_movement(&self) -> Option<u64> {
@@ -84,7 +87,8 @@ impl Flow {
                 turn.time = if has_moved { time.max(turn.time) } else { time.min(turn.time) };
                 turn.streams.push(number);
             };
-            it.has_uncounted |= it.seen == last && now >= last + UNSEEN_MS;
+            let is_taken_over = inherited.is_some() && it.steady.is_none();
+            it.has_uncounted |= !is_taken_over && it.seen == last && now >= last + UNSEEN_MS;
             match counts.get(&number).copied().unwrap_or(Some(it.ticks)) {
                 None => {
                     it.is_told.then(|| tell(now, true));
@@ -108,21 +112,24 @@ impl Flow {
         });
         let since = inherited.unwrap_or(now);
         for (&number, ticks) in counts.iter().filter_map(|(number, it)| Some((number, (*it)?))) {
-            let new = Stream {
-                ticks,
-                seen: since,
-                moved: since,
-                steady: None,
-                has_uncounted: false,
-                is_told: false,
-            };
-            self.streams.entry(number).or_insert(new);
+            self.streams.entry(number).or_insert(Stream::new(ticks, since));
         }
         turns.into_values().collect()
     }
 }
 
 impl Stream {
+    fn new(ticks: u64, since: u64) -> Self {
+        Self {
+            ticks,
+            seen: since,
+            moved: since,
+            steady: None,
+            has_uncounted: false,
+            is_told: false,
+        }
+    }
+
     /// The time that its new ticks took dates a standstill more closely than the looks do.
     fn advance(
         &mut self,
@@ -134,11 +141,14 @@ impl Stream {
         let pace = self.steady.filter(|it| self.ticks > it.1);
         let pace = pace
             .map_or(0.0, |it| self.seen.saturating_sub(it.0) as f64 / (self.ticks - it.1) as f64);
-        let ran = (((ticks - self.ticks) as f64 * pace.max(trace::TICK_MS)) as u64).min(now - last);
+        // Until it has been seen to move under a new plan, looks may have had no count of it.
+        let is_taken_over = is_inherited && self.steady.is_none();
+        let uncertain = now.saturating_sub(if is_taken_over { self.seen } else { last });
+        let ran = (((ticks - self.ticks) as f64 * pace.max(trace::TICK_MS)) as u64).min(uncertain);
         let uncounted = if std::mem::take(&mut self.has_uncounted) { PERIOD_MS } else { 0 };
         let (resumed, span) = (now - ran.saturating_sub(uncounted), now.saturating_sub(self.moved));
         // A change of plan, or a supervisor that did not run, has kept it from every look.
-        let was_unseen = now >= last + UNSEEN_MS || is_inherited && self.steady.is_none();
+        let was_unseen = now >= last + UNSEEN_MS || is_taken_over;
         if !self.is_told && was_unseen && span >= ran + (UNSEEN_MS * 3 / 4).max(span / 10) {
             tell(self.moved, false);
             self.is_told = true;
@@ -201,8 +211,16 @@ mod tests {
         let first = |flow, stall| turns(flow, 20, stall, looks(3_000..20_000));
         assert_eq!(first(Flow::default(), 0..7_000), [0; 0]);
         assert_eq!(first(Flow::default(), 0..30_000), [3_000]);
-        assert_eq!(first(Flow::after(Some(2_500)), 2_500..3_000), [0; 0]);
-        assert_eq!(first(Flow::after(Some(1_000)), 1_000..3_000)[0], 1_000);
+        let after = |time| Flow::after(Some(time), [(7, time / 20)].into_iter());
+        assert_eq!(first(after(2_500), 2_500..3_000), [0; 0]);
+        assert_eq!(first(after(1_000), 1_000..3_000)[0], 1_000);
+    }
+
+    #[test]
+    fn a_witness_that_is_slow_to_take_up_a_plan_counts_the_ticks_that_it_has_missed() {
+        let mut flow = Flow::after(Some(1_000), [(7, 50)].into_iter());
+        assert_eq!(flow.look(2_800, &Counts::new()), []);
+        assert_eq!(turns(flow, 20, 1_000..1_200, looks(2_900..9_000)), [0; 0]);
     }
 
     #[test]

@@ -66,7 +66,12 @@ pub async fn keep_witnessing(host: Arc<Host>) -> anyhow::Result<()> {
         let own = peers.remove(usize::from(*seat));
         let logs = image.logs.iter().map(|it| (it.controller, &it.outputs[..], Epoch::default()));
         if zones.iter().all(|it| it.number != *zone) {
-            let (logs, flow) = (logs.collect(), Flow::after(inherited));
+            let origin = |&stream: &u32| {
+                let origin = host.bundle.opening.origins.get(&Column::Output(stream))?;
+                origin.stop.is_none().then_some((stream, origin.tick))
+            };
+            let origins = logs.clone().flat_map(|it| it.1).filter_map(origin);
+            let (flow, logs) = (Flow::after(inherited, origins), logs.collect());
             zones.push(Zone {
                 number: *zone,
                 own,

@@ -280,3 +280,11 @@ fn a_witness_that_is_late_for_a_change_invents_no_stall_of_the_old_plan() {
     let late = [account(0, [10_000, 0], &["west"]), vec![(14_000, Fact::Replanned)]];
     assert_eq!(stalls(&late, &[vec![(10_100, Fact::Replanned)]]), [""; 0]);
 }
+
+#[test]
+fn a_witness_that_a_change_has_left_out_takes_the_old_plans_end_for_no_stall() {
+    let under_plan = |until| {
+        vec![(1, Fact::Placed { plan: 0, instances: Vec::new() }), (until, Fact::Replanned)]
+    };
+    assert_eq!(stalls(&[under_plan(14_000), stood(0, 10_000, 0)], &[under_plan(10_200)]), [""; 0]);
+}
