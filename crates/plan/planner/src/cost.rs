@@ -1,8 +1,11 @@
 //! The cost model: what a stage graph asks of each controller, host, link and disk.
 //!
 //! Work budgets, the prediction and the choice of shadows all take their figures from here. The
-//! prices are measured ones (journal/cost-model.md), for a processor whose caches are cold at every
+//! prices are measured ones (journal/prices-of-a-trigger.md), for a processor whose caches are cold at every
 //! trigger. A controller's prices are for both of its channels together.
+//!
+//! Shadows are chosen by *work*, which counts operations, and which the planner's limits were tuned to. What a
+//! controller can keep up with goes by its *time*, which is two to three times as much.
 
 use crate::Conditions;
 use crate::cycles::{component_of, components};
@@ -14,10 +17,15 @@ use std::cmp::Reverse;
 use trace::TICK_HZ;
 
 const OPERATION_US: f64 = 0.004;
-/// Firing a stage, apart from its operations.
+/// The work of firing a stage, apart from its operations, and the time.
 const STAGE_US: f64 = 0.1;
+const STAGE_TIME_US: f64 = 1.0;
+/// The time of links for their work. A sender encodes each value once, and only copies it for each neighbour.
+const LINK_TIME: f64 = 1.75;
+const SAVED_BY_A_SENDER_US: f64 = 0.02;
+const LOG_BYTE_TIME_US: f64 = 0.014;
 /// Waking a controller, and its log's cells.
-const TRIGGER_US: f64 = 60.0;
+pub(crate) const TRIGGER_US: f64 = 60.0;
 /// What the medium and three recorders spend on those cells.
 const LOG_US: f64 = 18.0;
 /// An input or output, at its controller and its recorders together.
@@ -71,6 +79,15 @@ pub(crate) fn weight(node: &Node) -> u64 {
     }
 }
 
+/// Channel B multiplies bit by bit, and checks each quotient.
+pub(crate) fn time_us(node: &Node) -> f64 {
+    match node.kind {
+        NodeKind::Apply { op: Op::Mul | Op::WordMul(_), .. } => 0.025,
+        NodeKind::Apply { op: Op::Div | Op::Mod | Op::WordDiv(_) | Op::WordRem(_), .. } => 0.014,
+        _ => OPERATION_US * weight(node).max(2) as f64,
+    }
+}
+
 /// What a stage whose nodes have this weight counts for in a work budget.
 pub fn work(weight: u64) -> u64 {
     weight + (STAGE_US / OPERATION_US) as u64
@@ -104,6 +121,8 @@ pub enum Resource {
 pub struct Demand {
     /// Its stages and its links.
     pub work_us: f64,
+    /// What those and its log take of a trigger.
+    pub time_us: f64,
     /// All that it causes on any host.
     pub total_us: f64,
     /// From its trigger until the medium has its cells, queues included.
@@ -171,6 +190,7 @@ pub(crate) struct Link {
     pub is_gated: bool,
     /// What the rows cost at this end.
     rows_us: f64,
+    values: u32,
 }
 
 /// What each controller asks for by itself, wherever it is, and the links between them.
@@ -181,6 +201,8 @@ pub(crate) fn demands(stages: &StageGraph) -> (Vec<Demand>, Vec<Link>) {
         let demand = &mut controllers[stages.stage(id).controller as usize];
         let records = (stages.streams(id).len() + usize::from(stages.is_sensor(id))) as f64;
         demand.work_us += OPERATION_US * work(stages.weight(id)) as f64;
+        demand.time_us += STAGE_TIME_US + RECORD_US * records;
+        demand.time_us += stages.body(id).operation_us * stages.weight(id) as f64;
         demand.total_us += RECORD_US * records;
         demand.log_bytes += RECORD_BYTES * records;
     }
@@ -188,6 +210,8 @@ pub(crate) fn demands(stages: &StageGraph) -> (Vec<Demand>, Vec<Link>) {
     for link in &links {
         let demand = &mut controllers[link.from as usize];
         demand.work_us += LINK_US + link.rows_us;
+        demand.time_us += LINK_TIME * (LINK_US + link.rows_us);
+        demand.time_us -= SAVED_BY_A_SENDER_US * f64::from(link.values);
         demand.total_us += MEDIUM_US;
         demand.link_bytes += link.framing_bytes + link.row_bytes;
         demand.neighbours += 1;
@@ -202,6 +226,7 @@ pub(crate) fn demands(stages: &StageGraph) -> (Vec<Demand>, Vec<Link>) {
         controllers[stage.controller as usize].log_bytes +=
             LOGGED_STAGE_BYTES + LOGGED_ROW_TIMES * f64::from(bytes);
     }
+    controllers.iter_mut().for_each(|it| it.time_us += LOG_BYTE_TIME_US * it.log_bytes);
     (controllers, links)
 }
 
@@ -256,7 +281,7 @@ impl Load {
         }
         for (&host, controller) in hosts.of_controller.iter().zip(0..) {
             let demand = &mut load.controllers[controller as usize];
-            let own = (wake_us + demand.work_us) * TICK_HZ / 1e6;
+            let own = (wake_us + demand.time_us) * TICK_HZ / 1e6;
             demand.busy_ms = demand.work_us / 1e3 + waits_ms[host as usize];
             let log = demand.log_bytes * TICK_HZ / MEDIUM_BYTES_PER_SECOND;
             demand.stretch = own.max(log).max(shares[host as usize]).max(disks).max(1.0);
@@ -309,7 +334,7 @@ fn links(stages: &StageGraph) -> Vec<Link> {
         let framing_bytes =
             RUN_BYTES + if stages.is_sensor(stage) { INSTALMENT_BYTES } else { 0.0 };
         let is_gated = stages.is_sensor(stage) || stages.follows_own_sensors(stage);
-        links.push(Link { from, to, framing_bytes, row_bytes, haste, is_gated, rows_us });
+        links.push(Link { from, to, framing_bytes, row_bytes, haste, is_gated, rows_us, values });
         links.push(Link {
             from: to,
             to: from,
@@ -318,6 +343,7 @@ fn links(stages: &StageGraph) -> Vec<Link> {
             haste: Haste::None,
             is_gated: false,
             rows_us,
+            values: 0,
         });
     }
     links.sort_unstable_by_key(|link| (link.from, link.to));
@@ -327,6 +353,7 @@ fn links(stages: &StageGraph) -> Vec<Link> {
             link.framing_bytes += next.framing_bytes;
             link.row_bytes += next.row_bytes;
             link.rows_us += next.rows_us;
+            link.values += next.values;
             link.is_gated |= next.is_gated;
             link.haste = link.haste.max(next.haste);
         }

@@ -7,7 +7,7 @@
 //! from whichever is first. The channels of a race are neighbours, and share a delay and a window.
 //! All stages of a controller read the same copies of a body.
 
-use crate::cost::weight;
+use crate::cost::{time_us, weight};
 use crate::cycles::{TimedArc, digraph};
 use crate::hosts::Host;
 use crate::netlist::{Netlist, NodeId, NodeKind, value_bytes};
@@ -41,6 +41,8 @@ pub struct Body {
     pub nodes: Vec<NodeId>,
     /// How many operations those nodes count for.
     pub weight: u64,
+    /// The mean time of one of those.
+    pub operation_us: f64,
     /// The output columns that the home saves.
     pub streams: Vec<u32>,
     pub copy: Slice,
@@ -123,6 +125,8 @@ impl StageGraph {
             body.copy.nodes.extend(body.nodes.iter().filter(|&&node| travels[node as usize]));
             [body.weight, body.copy.weight] = [&body.nodes, &body.copy.nodes]
                 .map(|nodes| nodes.iter().map(|&it| weight(&netlist.nodes[it as usize])).sum());
+            let times_us = body.nodes.iter().map(|&it| time_us(&netlist.nodes[it as usize]));
+            body.operation_us = times_us.sum::<f64>() / body.weight as f64;
             body.copy.inputs = match body.copy.nodes.len() == body.nodes.len() {
                 true => inputs.clone(),
                 false => channels(netlist, &body_of_node, &body.copy.nodes),

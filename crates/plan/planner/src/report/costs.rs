@@ -2,7 +2,7 @@
 //! Bytes are the cost model's estimates.
 
 use super::Subject;
-use crate::cost::{Demand, Load};
+use crate::cost::{Demand, Load, TRIGGER_US};
 use crate::stages::StageId;
 use machine::program::{Buffer, Source};
 use machine::{Instruction, Value};
@@ -14,6 +14,8 @@ pub struct Costs<'a> {
     /// Shadows included, sensors not.
     pub stages: u64,
     pub operations_per_tick: u64,
+    /// What the cost model expects of a leader, for both channels.
+    pub cpu_us_per_tick: u64,
     /// The controllers that it exchanges cells with.
     pub neighbours: u64,
     /// Its buffers, registers and code.
@@ -29,6 +31,7 @@ pub(super) fn of_controllers(
     rate_of: impl Fn(StageId) -> f64,
 ) -> Vec<Costs<'_>> {
     let plan = subject.plan;
+    let wake_us = TRIGGER_US * f64::from(subject.options.conditions.triggers_per_tick);
     let costs = |(demand, controller): (Demand, u32)| {
         let program = &plan.programs[controller as usize];
         let hertz =
@@ -41,6 +44,7 @@ pub(super) fn of_controllers(
             name: subject.controller(controller),
             stages: stages.clone().count() as u64,
             operations_per_tick: stages.sum(),
+            cpu_us_per_tick: (wake_us + demand.time_us) as u64,
             neighbours: demand.neighbours,
             memory_bytes: program.buffers.iter().map(memory).sum::<usize>() as u64,
             link_bytes_per_second: (hertz * demand.link_bytes) as u64,

@@ -196,6 +196,7 @@ impl Report<'_> {
         let (plain, bytes) = (|n: u64| n.to_string(), |n| ByteSize(n).to_string());
         row("stages", |it| it.stages, plain)?;
         row("operations a tick", |it| it.operations_per_tick, plain)?;
+        row("CPU a tick", |it| it.cpu_us_per_tick, |us| format!("{us} us"))?;
         row("neighbours", |it| it.neighbours, plain)?;
         row("buffers and code", |it| it.memory_bytes, bytes)?;
         row("to neighbours, a second", |it| it.link_bytes_per_second, bytes)?;

@@ -52,6 +52,25 @@ fn a_controller_is_promised_the_rate_for_100_000_integer_operations_but_not_for_
 }
 
 #[test]
+fn a_controllers_time_counts_products_and_remainders_as_dearer_than_sums() {
+    let cpu_us = |element: &str| {
+        let model = format!(
+            "node main(x: int) returns (y: int); var a: int^20000;
+            let a[i] = if i = 0 then x else {element}; y = a[19999]; tel"
+        );
+        let (graph, placement) = &load(&model, "signal,controller\nx,p\na,p\ny,p");
+        let options = &Options::default();
+        let plan = &plan(graph, placement, options).unwrap();
+        Subject { graph, placement, options, plan }.report(None).per_controller[0].cpu_us_per_tick
+    };
+    // What journal/prices-of-a-trigger.md has measured.
+    for (element, measured) in [("a[i - 1] + x - i", 403), ("(a[i - 1] * 31 + i) mod 1000003", 905)]
+    {
+        assert!(cpu_us(element).abs_diff(measured) < measured / 4, "{element}");
+    }
+}
+
+#[test]
 fn shadows_keep_within_the_work_budget() {
     let (graph, placement) = railway(Kind::Ring, 96, 1);
     let most = [1_000, 5_000].map(|shadow_operations| {
