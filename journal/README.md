@@ -57,6 +57,7 @@ outdated, with the test that keeps its scenario.
 | [placement](placement.md) | How are blocks placed for the best cycle ratio? |
 | [prediction](prediction.md) | How does `plan` predict a rate, and how well? |
 | [cost-model](cost-model.md) | What does the planner charge for, and what does it know of hosts? |
+| [prices-of-a-trigger](prices-of-a-trigger.md) | How long does a controller take, and why are shadows chosen by other prices? |
 | [plan-time](plan-time.md) | Where did the seconds before the first tick go? |
 
 ## Controllers and the medium
@@ -70,6 +71,7 @@ outdated, with the test that keeps its scenario.
 | [one-copy-of-the-cells](one-copy-of-the-cells.md) | What does one inbox for both channels gain, and how is so small a gain measured? |
 | [idle-standbys](idle-standbys.md) | What may a standby leave out of its trigger, if it is to write the same cells? |
 | [rows-encoded-once](rows-encoded-once.md) | What do link cells of fixed fields save, and what keeps a trigger from the prototype's cost? |
+| [direct-calls](direct-calls.md) | Why did most calls go through a table, and what is left of a tick? |
 | [flat-engine](flat-engine.md) | Why did flat tables save a twentieth of a trigger, where a prototype saved most of it? |
 | [calm-triggers](calm-triggers.md) | What does a trigger gain if it works only on what has changed, and if its code lies side by side? |
 | [crowded-machines](crowded-machines.md) | What happens with thousands of controllers on one machine? |
@@ -151,6 +153,7 @@ outdated, with the test that keeps its scenario.
 | [recorder-cpu](recorder-cpu.md) | What can a recorder spare without a longer step, and what holds it up? |
 | [steps-with-news](steps-with-news.md) | What does a recorder gain by touching only the logs with news, and who gets the core first? |
 | [rarer-steps](rarer-steps.md) | What does a commit cost, and which way of writing is cheapest? |
+| [cheaper-commits](cheaper-commits.md) | What do the read-back, compression and rarer steps cost, and do the load cases hold? |
 | [spinning-channels](spinning-channels.md) | Why did one recorder hold its host for a second? |
 | [memory-in-a-burst](memory-in-a-burst.md) | What keeps a recorder small when every value changes, or when no core is free? |
 | [slow-disks](slow-disks.md) | Why did a slow fsync cost rate, and not only reaction? |
