@@ -33,5 +33,5 @@ fn main() {
     let path = env::var("OUT_DIR").expect("cargo sets it") + "/channels.ld";
     fs::write(&path, script).expect("cargo has made that folder");
     println!("cargo::rerun-if-changed=channels.ld\ncargo::rerun-if-changed=hot-code.txt");
-    println!("cargo::rustc-link-arg-bins=-T{path}");
+    println!("cargo::rustc-link-arg-bin=lockstep=-T{path}");
 }
