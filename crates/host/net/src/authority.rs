@@ -68,6 +68,8 @@ impl Authority {
     pub fn trust_anchor(&self) -> Result<String, Error> {
         let mut params = own_params()?;
         params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
+        // Each signature makes another certificate, and RFC 5280 lets no two have one number.
+        params.serial_number = Some(rand::random::<u128>().to_be_bytes().to_vec().into());
         Ok(params.self_signed(&self.key()?).map_err(unusable)?.pem())
     }
 

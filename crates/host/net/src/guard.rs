@@ -204,9 +204,10 @@ pub(crate) fn unnamed_bearer(network: &Network, token: &str) -> Option<Operator>
 
 /// A browser sends the token as a password. It does so for other sites' pages too, so that only lets it read.
 fn token_in(authorization: &str, reads: bool) -> Option<String> {
-    match authorization.split_once(' ')? {
-        ("Bearer", token) => Some(token.into()),
-        ("Basic", both) if reads => {
+    let (scheme, rest) = authorization.split_once(' ')?;
+    match (&*scheme.to_ascii_lowercase(), rest.trim_start_matches(' ')) {
+        ("bearer", token) => Some(token.into()),
+        ("basic", both) if reads => {
             Some(String::from_utf8(STANDARD.decode(both).ok()?).ok()?.split_once(':')?.1.into())
         }
         _ => None,
@@ -216,13 +217,22 @@ fn token_in(authorization: &str, reads: bool) -> Option<String> {
 pub(crate) fn is_loopback_authority(authority: &str) -> bool {
     authority.parse::<Authority>().is_ok_and(|authority| {
         let host = authority.host().trim_matches(['[', ']']);
-        host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_scheme_and_a_host_name_have_no_case() {
+        for shown in ["Bearer t", "bearer t", "BEARER  t", "basic OnQ="] {
+            assert_eq!(token_in(shown, true).as_deref(), Some("t"), "{shown}");
+        }
+        assert!(is_loopback_authority("LocalHost:80"));
+    }
 
     #[test]
     fn reading_from_another_machine_needs_a_token_whatever_host_it_names() {

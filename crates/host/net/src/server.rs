@@ -181,9 +181,12 @@ impl Site {
         let answer = |request: Request<Incoming>| async move {
             let close = |refusal| ([(header::CONNECTION, "close")], refusal).into_response();
             let mut response = self.answer(request, line, caller, seat).await.unwrap_or_else(close);
-            if response.status() == StatusCode::UNAUTHORIZED && !self.trusts_loopback {
-                // A browser then asks its user.
-                let scheme = header::HeaderValue::from_static("Basic realm=\"lockstep\"");
+            if response.status() == StatusCode::UNAUTHORIZED {
+                // RFC 9110 requires a scheme. At `Basic`, a browser asks its user.
+                let scheme = header::HeaderValue::from_static(match self.trusts_loopback {
+                    true => "Bearer realm=\"lockstep\"",
+                    false => "Basic realm=\"lockstep\"",
+                });
                 response.headers_mut().insert(header::WWW_AUTHENTICATE, scheme);
             }
             version::announce(response.headers_mut());
@@ -217,6 +220,10 @@ impl Site {
         let sender = if let Admitted::Host(sender) = admitted { Some(sender) } else { None };
         let kind = match sender {
             Some(_) => Kind::Peer,
+            // A crowd of these waits together for the recorders, and would take all places for reads.
+            None if guard::reads(&request) && request.uri().path().ends_with("/v1/values") => {
+                Kind::Stream
+            }
             None if guard::reads(&request) => Kind::Read,
             None => Kind::Change,
         };

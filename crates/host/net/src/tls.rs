@@ -148,8 +148,9 @@ impl ServerCertVerifier for HostVerifier {
 )]
 fn provider() -> Arc<CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
-    // The default begins with P-384, which is the dearest by far.
-    Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..default_provider() })
+    // A client offers only the first, and the default begins with P-384, which is the dearest by far. RFC 8446 requires P-256.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 }
 
 #[cfg(test)]
@@ -157,6 +158,44 @@ mod tests {
     use super::*;
     use crate::{Authority, Tenure};
     use std::time::Duration;
+
+    #[test]
+    #[allow(deprecated, reason = "as for the provider")]
+    fn a_console_shakes_hands_with_a_client_that_has_only_p_256() {
+        use rustls::crypto::ring::{default_provider, kx_group};
+        let authority = Authority::new().unwrap();
+        let credentials = authority.admit(3, &mut Host::default()).unwrap();
+        let provider =
+            CryptoProvider { kx_groups: vec![kx_group::SECP256R1], ..default_provider() };
+        let mut roots = RootCertStore::empty();
+        let anchor = authority.trust_anchor().unwrap();
+        roots.add(CertificateDer::from_pem_slice(anchor.as_bytes()).unwrap()).unwrap();
+        let client = ClientConfig::builder_with_provider(provider.into());
+        let client = client.with_safe_default_protocol_versions().unwrap();
+        let client = Arc::new(client.with_root_certificates(roots).with_no_client_auth());
+        let server = Arc::new(credentials.server_tls(true).unwrap().unwrap());
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (connected, accepted) = crate::runtime().unwrap().block_on(async {
+            tokio::join!(
+                tokio_rustls::TlsConnector::from(client)
+                    .connect(ANY_HOST.try_into().unwrap(), near),
+                tokio_rustls::TlsAcceptor::from(server).accept(far),
+            )
+        });
+        connected.and(accepted).unwrap();
+    }
+
+    #[test]
+    fn no_two_certificates_of_an_authority_have_one_serial_number() {
+        let authority = Authority::new().unwrap();
+        let anchors = [(); 2].map(|()| authority.trust_anchor().unwrap());
+        let serial = |pem: &String| {
+            let der = CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+            webpki::EndEntityCert::try_from(&der).unwrap().serial().to_vec()
+        };
+        let all = anchors.iter().chain([&authority.certificate]).map(serial);
+        assert_eq!(std::collections::BTreeSet::from_iter(all).len(), 3);
+    }
 
     #[test]
     fn a_certificate_holds_whatever_the_wall_clock_says() {
