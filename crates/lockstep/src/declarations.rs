@@ -4,6 +4,7 @@ use crate::exit::refuse;
 use crate::links::{self, neighbours::Neighbours, timing};
 use anyhow::Result;
 use deploy::FieldSettings;
+use deploy::alarms::Alarms;
 use deploy::links::{Link, LinkRow, Links};
 use flatten::Graph;
 use planner::report::Age;
@@ -42,6 +43,9 @@ pub struct FieldArgs {
     /// Which bit or register of which Modbus device each signal is: a CSV file, as `lockstep modbus --help` shows.
     #[arg(long, help_heading = FIELD, value_name = "CSV")]
     pub modbus: Option<PathBuf>,
+    /// The boolean outputs that are alarms: a CSV file with the header `signal,severity,text`.
+    #[arg(long, help_heading = FIELD, value_name = "CSV")]
+    pub alarms: Option<PathBuf>,
     #[arg(skip)]
     pub surroundings: Surroundings,
 }
@@ -77,6 +81,10 @@ impl FieldArgs {
         self.amend_safe(&mut settings, (&inputs, &outputs), &elsewhere)?;
         settings.max_age_ms = self.max_age_ms.unwrap_or(settings.max_age_ms);
         settings.check(&inputs, &outputs)?;
+        settings.alarms = match &self.alarms {
+            Some(path) => Alarms::read((path, &elsewhere), &outputs)?,
+            None => settings.alarms.kept_for(&outputs)?,
+        };
 
         let homes = HashMap::<_, _>::from_iter(graph.inputs.iter().map(|input| {
             let block = graph.signals[input.signal as usize].block;

@@ -152,6 +152,14 @@ fn the_guide_to_named_operators_works_word_for_word() {
 }
 
 #[test]
+fn the_guide_to_a_control_centre_works_word_for_word() {
+    if ["curl", "jq"].iter().any(|it| Command::new(it).arg("--version").output().is_err()) {
+        return support::skip("the guide needs curl and jq");
+    }
+    walk_on_own_subnet(&Drill(Sandbox::new()), "guides/control-centre");
+}
+
+#[test]
 fn the_runbook_works_word_for_word() {
     if Command::new("jq").arg("--version").output().is_err() {
         return support::skip("the runbook needs jq");

@@ -127,7 +127,7 @@ pub struct Series {
     pub next: Option<u64>,
     pub stop: Option<Stop>,
     /// For the last of an output's values, the most time since their readings were taken. That of
-    /// the others is unknown.
+    /// the others is unknown. In a follow stream with times, an input's count from when they were stored.
     pub ages_ms: Vec<Option<u32>>,
     /// Of an output's ticks before `first`, if it has values. A follow stream has it only with the first.
     pub pedigree: Option<Pedigree>,

@@ -208,6 +208,19 @@ async fn follow(
     Ok(Body::from_stream(futures_util::stream::poll_fn(move |context| queue.poll_recv(context))))
 }
 
+/// Gives an input's last values the time since they were stored as their age, so that a client can tell that one is late.
+fn date_inputs(batch: &mut Batch, reader: &Reader) {
+    const DATED: usize = 64;
+    if batch.series.iter().all(|it| it.ages_ms.is_empty()) {
+        batch.clock = reader.clock();
+    }
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    for series in batch.series.iter_mut().filter(|it| it.column.is_input()) {
+        let last = &series.times_ms[series.times_ms.len().saturating_sub(DATED)..];
+        series.ages_ms = last.iter().map(|&it| now_ms.checked_sub(it)?.try_into().ok()).collect();
+    }
+}
+
 /// Returns when every span is done or the client has gone.
 async fn send_frames(
     shared: &Shared,
@@ -241,6 +254,7 @@ async fn send_frames(
         } else {
             shared.reader.finish(draft)?
         };
+        date_inputs(&mut batch, &shared.reader);
         let firsts = batch.series.iter().zip(&mut lacks_pedigree);
         let firsts = Vec::from_iter(
             firsts.map(|(it, lacks)| !it.values.is_empty() && std::mem::take(lacks)),

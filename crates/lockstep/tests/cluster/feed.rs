@@ -190,3 +190,43 @@ fn a_slow_client_is_dropped_with_the_reason_and_resumes_with_no_tick_missing() {
         }
     });
 }
+
+#[test]
+fn a_zone_that_is_out_keeps_no_other_from_a_new_client_and_an_input_says_how_late_it_is() {
+    let site = Sandbox::new();
+    site.write("model.lus", "node m(x, y: int) returns (a, b: int); let a = x; b = y; tel");
+    site.write("placement.csv", "signal,controller\nx,c0\na,c0\ny,c1\nb,c1\n");
+    let host = |(n, homes)| {
+        format!(
+            "[[host]]\nname = 'h{n}'\naddress = '{}.{n}'\ncontrollers = [{homes}]\n",
+            site.subnet()
+        )
+    };
+    site.write(
+        "hosts.toml",
+        &String::from_iter((1..).zip(["'c0'", "", "", "'c1'", "", ""]).map(host)),
+    );
+    site.ok(&format!("bundle {MODEL} --hosts hosts.toml --out bundles"));
+    let _hosts = [1, 2, 3, 4, 5, 6].map(|n| site.spawn(&format!("host bundles/hosts/h{n}")));
+    site.ok("begin --bundles bundles");
+    site.await_more("bundles/client", 1);
+    let recorders =
+        ["rec-1a", "rec-1b"].map(|it| eventually("it is up", || site.pid("bundles/client", it)));
+    let signal_all = |how| recorders.map(|it| crate::support::signal(it, how));
+    signal_all(rustix::process::Signal::STOP);
+    net::runtime().unwrap().block_on(async {
+        let request = Request { names: vec!["x".into(), "y".into()], ..Request::default() };
+        let mut both = Feed::new(&site.path("bundles/client")).subscribe(request).await.unwrap();
+        let mut seen = [false; 2];
+        let out = loop {
+            match both.next().await.unwrap().unwrap() {
+                News::Value { signal, sample, .. } => seen[signal as usize] |= sample.age().is_some(),
+                News::Stalled { signal, tick: 0 } => break signal,
+                _ => {}
+            }
+        };
+        assert_eq!(seen, [out == 1, out == 0]);
+        signal_all(rustix::process::Signal::CONT);
+        while !matches!(both.next().await.unwrap(), Some(News::Value { signal, .. }) if signal == out) {}
+    });
+}

@@ -1,6 +1,7 @@
 //! The `lockstep` binary on real processes. Time limits here only turn a hang into a failure.
 
 mod ages;
+mod alarms;
 mod commands;
 mod console;
 mod copies;

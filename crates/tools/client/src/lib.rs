@@ -28,6 +28,7 @@ pub use gaps::{Gaps, gaps};
 pub use libraries::{Libraries, at_once};
 pub use set::{CommandLog, Doubt, Latched, Setter};
 pub use signal::Signal;
+pub use watch::legend::find_signal;
 
 /// How long a running recorder gets to learn of a commit that a controller has already acted on.
 pub const COMMIT_SPREAD: std::time::Duration = std::time::Duration::from_millis(50);

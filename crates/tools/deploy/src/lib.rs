@@ -40,7 +40,7 @@ pub use plan::model_text::ModelText;
 pub use plan::opening::Opening;
 pub use plan::settings::{InputMode, Settings};
 pub use plan::ties::Ties;
-pub use plan::{areas, links, plan_info, safety, share, steps};
+pub use plan::{alarms, areas, links, plan_info, safety, share, steps};
 pub use plan_info::PlanInfo;
 pub use quorum::Instance;
 pub use stopped::ZoneDisks;

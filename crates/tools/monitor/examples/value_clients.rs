@@ -37,6 +37,7 @@ async fn follow(
             stream.read_line(&mut line).await? > 0 && !line.starts_with("event: failed"),
             "{names} broke off"
         );
+        assert!(!line.starts_with("HTTP/") || line.contains(" 200 "), "{line}");
         let counts = Instant::now() >= from;
         tally.stalls += u64::from(counts && line.starts_with("data: {\"event\":\"stalled"));
         let Some((name, rest)) =

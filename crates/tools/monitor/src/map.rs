@@ -3,6 +3,7 @@
 use crate::why::Cycle;
 use deploy::{Cluster, Manifest, PlanInfo, Role};
 use serde::Serialize;
+use std::collections::{BTreeMap, HashSet};
 use trace::Kind;
 
 #[derive(Serialize)]
@@ -18,6 +19,8 @@ pub struct Map<'a> {
     aspects: Vec<Aspect<'a>>,
     /// One for each region that has a cycle, the tightest first.
     critical_cycles: Vec<Cycle<'a>>,
+    /// The streams and inputs that only earlier models had, each with the tick at which it ended.
+    former: BTreeMap<&'a str, u64>,
 }
 
 #[derive(Serialize)]
@@ -86,7 +89,14 @@ impl<'a> Map<'a> {
         let aspects = aspects.map(|it| Aspect { stream: &it.column.name, node: it.controller });
         let mut cycles: Vec<_> = plan_info.cycles.iter().flatten().collect();
         cycles.sort_by(|a, b| (a.delays * b.hops).cmp(&(b.delays * a.hops)));
+        let present = nodes.iter().flat_map(|it| it.streams.iter().chain(&it.inputs).copied());
+        let present = std::cell::LazyCell::new(|| HashSet::<_>::from_iter(present));
+        let kept = cluster.past.chapters.iter().flat_map(|it| it.streams.iter().chain(&it.inputs));
+        let former = kept.map(|it| (it.column.name.as_str(), it.ticks.end));
+        let former = former.filter(|it| !present.contains(it.0)).collect();
+        drop(present);
         Self {
+            former,
             run: run_id(manifest),
             bound_hz: manifest.bound_hz,
             max_age_ms: cluster.settings.field.max_age_ms,

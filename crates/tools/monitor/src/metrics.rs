@@ -17,7 +17,8 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 const PREFIX: &str = "lockstep";
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 17] = [
+const ALARMS: [&str; 18] = [
+    crate::diagnosis::DECLARED,
     "redundancy_lost",
     "shadow_differs",
     "values_differ",
@@ -157,7 +158,13 @@ fn of_diagnosis(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {
         tally(&[], causes),
     )?;
     let alarms = tally(&ALARMS, verdict.alarms.iter().map(|alarm| (alarm.kind, 1)));
-    out.add((Gauge, "alarms", "kind"), "Alarms of each kind.", alarms)
+    out.add((Gauge, "alarms", "kind"), "Alarms of each kind.", alarms)?;
+    let help = "The Unix time since which a declared alarm has been on.";
+    let mut starts = out.0.encode_descriptor("alarm_start_timestamp_seconds", help, None, Gauge)?;
+    verdict.alarms.iter().flat_map(|it| &it.declared).try_for_each(|it| {
+        let labels = [("signal", &*it.signal), ("severity", &it.severity)];
+        ConstGauge::new(it.since_ms as f64 / 1e3).encode(starts.encode_family(&labels)?)
+    })
 }
 
 fn of_standbys(out: &mut Families, diagnosis: &Diagnosis) -> fmt::Result {

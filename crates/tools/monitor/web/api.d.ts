@@ -28,6 +28,7 @@ export interface Layout {
   nodes: MapNode[];
   aspects: { stream: string; node: number }[];
   critical_cycles: Cycle[];
+  former: Record<string, number>;
 }
 
 export interface FrameNode {
@@ -72,7 +73,14 @@ export interface Frame extends Timed {
   state: "healthy" | "degraded" | "stalled" | "unknown" | "stopped";
   summary: string;
   causes: (Cause & { streams_waiting: number; streams_held_back: number })[];
-  alarms: { kind: string; text: string; remedy?: string }[];
+  alarms: {
+    kind: string;
+    text: string;
+    remedy?: string;
+    signal?: string;
+    severity?: string;
+    since_ms?: number;
+  }[];
   unlisted: number;
   incidents: Incident[];
   earlier_incidents: number;

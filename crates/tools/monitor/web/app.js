@@ -62,7 +62,7 @@ async function refresh() {
   panel.update(frame);
   rate.add(frame.slowest_hz, frame.median_hz);
   reaction.add(frame.reaction_p99_ms, frame.reaction_p50_ms);
-  listTrouble(frame, (name) => panel.choose(map.numbers.get(name)));
+  showTrouble(frame);
   incidents.update(frame);
 }
 
@@ -91,7 +91,16 @@ function goOffline(why = "no contact with the console") {
   map.showAspects([]);
   panel.update(undefined);
   for (const plot of [rate, reaction]) plot.add(null, null);
-  listTrouble({ causes: [], alarms: [], unlisted: 0 }, () => {});
+  showTrouble(undefined);
+}
+
+/** @param {Frame | undefined} frame */
+function showTrouble(frame) {
+  listTrouble(
+    frame,
+    (node) => panel.choose(map.numbers.get(node)),
+    (signal) => panel.chooseColumn(signal),
+  );
 }
 
 function describeModel() {

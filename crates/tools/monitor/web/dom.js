@@ -72,6 +72,26 @@ export const counted = (count, noun) =>
   `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
 /**
+ * Has a box for a date and a time begin at the present, so that only the time of day needs typing.
+ * @param {HTMLInputElement} box
+ * @param {(unixMs: number) => void} choose Gets the end of the second that was entered.
+ */
+export function connectTime(box, choose) {
+  box.onfocus = () => {
+    const now = new Date();
+    const local = new Date(now.getTime() - now.getTimezoneOffset() * 60_000);
+    box.value ||= local.toISOString().slice(0, 19);
+  };
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let pause;
+  // Each digit that is typed is a change.
+  box.onchange = () => {
+    clearTimeout(pause);
+    pause = setTimeout(() => box.value && choose(new Date(box.value).getTime() + 1_000), 400);
+  };
+}
+
+/**
  * In the browser's time zone, with the date unless that is today's.
  * @param {number} unixMs
  * @param {3} [fractionalSecondDigits]

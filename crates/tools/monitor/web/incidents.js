@@ -2,10 +2,11 @@
 
 /** @import { Frame, Incident, IncidentPage } from "./api.d.ts" */
 import { ask, messageOf } from "./ask.js";
-import { byId, clockTime, counted, find, make, setList, setText } from "./dom.js";
+import { byId, clockTime, connectTime, counted, find, make, setList, setText } from "./dom.js";
 
 export class Incidents {
   #filter = find("#incident-filter", HTMLInputElement);
+  #time = find("#incident-time", HTMLInputElement);
   #earlier = find("#incidents-earlier", HTMLButtonElement);
   /** @type {Promise<IncidentPage> | undefined} The page that was last asked for. None while the list is live. */
   #wanted;
@@ -14,7 +15,9 @@ export class Incidents {
 
   constructor() {
     this.#filter.onchange = () => (this.#filter.value.trim() ? this.#load() : this.#follow());
-    this.#earlier.onclick = () => this.#load(this.#from);
+    this.#earlier.onclick = () =>
+      this.#load(this.#from === undefined ? {} : { to: `${this.#from}` });
+    connectTime(this.#time, (unixMs) => this.#load({ to_ms: `${unixMs}` }));
     byId("incidents-live").onclick = () => this.#follow();
   }
 
@@ -30,15 +33,14 @@ export class Incidents {
 
   #follow() {
     this.#wanted = this.#from = undefined;
-    this.#filter.value = "";
+    this.#filter.value = this.#time.value = "";
     this.#earlier.disabled = false;
     byId("incidents-live").hidden = true;
   }
 
-  /** @param {number} [to] */
-  async #load(to) {
-    const query = new URLSearchParams({ filter: this.#filter.value });
-    if (to !== undefined) query.set("to", `${to}`);
+  /** @param {Record<string, string>} [end] Where the page ends. */
+  async #load(end) {
+    const query = new URLSearchParams({ filter: this.#filter.value, ...end });
     /** @type {Promise<IncidentPage>} */
     const wanted = (this.#wanted = ask(`v1/incidents?${query}`));
     byId("incidents-live").hidden = false;
@@ -47,7 +49,7 @@ export class Incidents {
     if (typeof page === "string") return show([], page, 0);
     this.#from = page.from;
     this.#earlier.disabled = page.from === 0;
-    const range = page.total ? `${page.from + 1} to ${page.to} of ${page.total}` : "None found";
+    const range = page.to ? `${page.from + 1} to ${page.to} of ${page.total}` : "None found";
     const doubt = page.may_lack_commands ? " Commands may be missing." : "";
     show(page.incidents, `${range}. New events are not added.${doubt}`, page.silent_hosts);
   }

@@ -11,6 +11,8 @@ const NAMED_TILE = 34;
 /** Of a line's length. It keeps a line from hiding the ones that run the other way. */
 const BOW = 0.2;
 const MAX_LAMPS = 4;
+/** With more controllers, a lamp would hide its tile. With more services, only those at fault show. */
+const CROWD = { controllers: 2_000, services: 200 };
 /** The lag, in ticks, at which the scale ends. */
 const FULL_LAG = 100;
 /** A rate over two seconds wanders by this share of the plan's, which is not worth a colour. */
@@ -49,12 +51,13 @@ export class ClusterMap {
     });
     document.body.classList.toggle("paired", this.partners.size > 0);
     this.cycle = this.numbered(layout.critical_cycles[0]?.steps.map((it) => it.controller) ?? []);
+    const isCrowd = this.controllers.length > CROWD.controllers;
+    const services = layout.nodes.length - this.controllers.length - this.partners.size / 2;
+    document.body.classList.toggle("crowd", isCrowd);
+    byId("services").classList.toggle("crowd", services > CROWD.services);
     this.buttons = layout.nodes.map(({ name, role }, number) => {
-      const button = make(
-        "button",
-        role === "controller" ? "tile" : "service",
-        make("span", "", name),
-      );
+      const label = role === "controller" && isCrowd ? "" : make("span", "", name);
+      const button = make("button", role === "controller" ? "tile" : "service", label);
       button.ariaLabel = button.title = name;
       button.classList.toggle("critical", this.cycle.includes(number));
       // A thousand tab stops would bury the rest of the page. The search box reaches every node.
@@ -64,7 +67,7 @@ export class ClusterMap {
       if (role !== "standby") byId(role === "controller" ? "tiles" : "services").append(button);
       return button;
     });
-    this.lamps = layout.aspects.map(({ node }) => {
+    this.lamps = (isCrowd ? [] : layout.aspects).map(({ node }) => {
       const tile = this.buttons[node];
       if (tile.children.length <= MAX_LAMPS) return tile.appendChild(make("i", "lamp"));
       const more = Number(tile.dataset.more ?? 0) + 1;

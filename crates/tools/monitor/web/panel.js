@@ -57,11 +57,20 @@ export class Panel {
   restore() {
     const { node, column } = history.state ?? {};
     history.replaceState(null, "");
-    const owner = this.map.layout.nodes.findIndex((it) =>
-      [...it.streams, ...it.inputs].includes(column),
-    );
-    if (owner >= 0) this.choose(owner, column);
+    if (column) this.chooseColumn(column, this.map.numbers.get(node));
     else if (node) this.choose(this.map.numbers.get(node));
+  }
+
+  /**
+   * @param {string} column
+   * @param {number} [otherwise] The node to show, if the model no longer has the column.
+   */
+  chooseColumn(column, otherwise) {
+    const { nodes } = this.map.layout;
+    const owner = nodes.findIndex(
+      (it) => it.streams.includes(column) || it.inputs.includes(column),
+    );
+    this.choose(owner >= 0 ? owner : otherwise, column);
   }
 
   /** @param {Frame | undefined} frame None while there is no contact. */

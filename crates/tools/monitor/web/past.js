@@ -2,7 +2,7 @@
 
 /** @import { PastPage } from "./api.d.ts" */
 import { ask, messageOf } from "./ask.js";
-import { byId, clockTime, find, make, setText } from "./dom.js";
+import { byId, clockTime, connectTime, find, make, setText } from "./dom.js";
 
 export class Past {
   /** @type {string | undefined} */
@@ -10,32 +10,35 @@ export class Past {
   #requests = 0;
   #earlier = find("#past-earlier", HTMLButtonElement);
   #tick = find("#past-tick", HTMLInputElement);
+  #time = find("#past-time", HTMLInputElement);
 
   constructor() {
     byId("past-latest").onclick = () => this.show(this.#name);
     byId("past-close").onclick = () => this.show(undefined);
     this.#tick.onchange = () => {
-      if (this.#tick.value && this.#tick.reportValidity()) this.#load(this.#tick.valueAsNumber + 1);
+      if (this.#tick.value && this.#tick.reportValidity())
+        this.#load(`to=${this.#tick.valueAsNumber + 1}`);
     };
+    connectTime(this.#time, (unixMs) => this.#load(`to_ms=${unixMs}`));
   }
 
   /** @param {string | undefined} name */
   show(name) {
-    [this.#name, this.#tick.value] = [name, ""];
+    [this.#name, this.#tick.value, this.#time.value] = [name, "", ""];
     byId("past").hidden = name === undefined;
     byId("past").scrollIntoView({ block: "nearest" });
     setText(byId("past-name"), `Past of ${name}`);
-    this.#load(undefined);
+    this.#load("");
   }
 
-  /** @param {number | undefined} to */
-  async #load(to) {
+  /** @param {string} query */
+  async #load(query) {
     const request = ++this.#requests;
     if (this.#name === undefined) return;
     this.#earlier.disabled = true;
     byId("past-values").replaceChildren();
     setText(byId("past-range"), "reading");
-    const path = `v1/past/${encodeURIComponent(this.#name)}${to === undefined ? "" : `?to=${to}`}`;
+    const path = `v1/past/${encodeURIComponent(this.#name)}${query && `?${query}`}`;
     /** @type {PastPage | string} */
     const page = await ask(path).catch(messageOf);
     if (request !== this.#requests) return;
@@ -52,6 +55,6 @@ export class Past {
     });
     byId("past-values").replaceChildren(...rows);
     this.#earlier.disabled = page.from <= page.first;
-    this.#earlier.onclick = () => this.#load(page.from);
+    this.#earlier.onclick = () => this.#load(`to=${page.from}`);
   }
 }

@@ -1,4 +1,4 @@
-// Finds nodes, streams and inputs by any part of a name, in any case. Typing alone opens nothing.
+// Finds nodes, and any model's streams and inputs, by any part of a name, in any case. Typing alone opens nothing.
 
 /** @import { Layout } from "./api.d.ts" */
 import { byId, find, make } from "./dom.js";
@@ -7,15 +7,22 @@ const LISTED = 8;
 
 /**
  * @param {Layout} layout
- * @param {(node: number, column?: string) => void} choose
+ * @param {(node: number | undefined, column?: string) => void} choose
  */
 export function connectSearch(layout, choose) {
   const [box, list] = [find("#find", HTMLInputElement), byId("matches")];
-  const entries = layout.nodes.flatMap(({ name, role, streams, inputs }, node) => [
+  const present = layout.nodes.flatMap(({ name, role, streams, inputs }, node) => [
     { name, node, about: role, column: undefined },
     ...streams.map((column) => ({ name: column, node, about: `stream on ${name}`, column })),
     ...inputs.map((column) => ({ name: column, node, about: `input on ${name}`, column })),
   ]);
+  const former = Object.entries(layout.former).map(([name, tick]) => ({
+    name,
+    node: undefined,
+    about: `in no model since tick ${tick}`,
+    column: name,
+  }));
+  const entries = [...present, ...former];
 
   box.oninput = () => {
     const typed = box.value.trim();

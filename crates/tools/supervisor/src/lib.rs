@@ -364,6 +364,7 @@ impl Supervisor {
         tasks.spawn(keep_running(host.clone(), deaths));
         tasks.spawn(events::keep_observing(host.clone()));
         tasks.spawn(events::keep_witnessing(host.clone()));
+        tasks.spawn(events::keep_following_alarms(host.clone()));
         tasks.spawn(events::keep_copying(host.clone()));
         tasks.spawn(addressing::keep_following_names(host.clone()));
         if !host.bundle.is_local() {

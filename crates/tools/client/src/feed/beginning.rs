@@ -1,8 +1,8 @@
 //! Which signals a subscription has, and from which ticks: at its start, and after each change of plan.
 
 use super::cursor::{Cursor, Many, Place, Places, State, fingerprint};
-use super::slot::Ending;
-use super::subscription::{Line, Source, Subscription};
+use super::line::{Line, Placing, Source};
+use super::subscription::{PATIENCE, Subscription};
 use super::{Feed, Model, News, Request};
 use crate::Error;
 use crate::signal::{self, Signal, key};
@@ -11,6 +11,7 @@ use crate::watch::{Bookmark, Legend, Start, goes_on, legend};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
+use tokio::time::timeout_at;
 
 pub async fn subscribe(feed: &Feed, request: Request) -> Result<Subscription, Error> {
     let (model, after, from) = (feed.model().await?, request.after.clone(), request.from);
@@ -32,6 +33,8 @@ pub async fn subscribe(feed: &Feed, request: Request) -> Result<Subscription, Er
     Ok(this)
 }
 
+const UNPLACED: Place = Place { next: 0, state: State::Unplaced };
+
 fn unseen(next: u64) -> Place {
     Place { next, state: State::Unseen }
 }
@@ -42,7 +45,9 @@ impl Subscription {
         let (chosen, former) =
             legend::choose(&model.cluster, (self.request.choice(), start), &[].into())?;
         let legend = Legend { manifest: &model.cluster.manifest, former: &former };
-        chosen.into_iter().for_each(|it| self.add(legend.signal(it), from.map(unseen)));
+        chosen
+            .into_iter()
+            .for_each(|it| self.add(legend.signal(it), from.map_or(UNPLACED, unseen)));
         if let ([name], [line]) = (&self.request.names[..], &self.lines[..])
             && line.signal.key() == (Side::Streams, name)
         {
@@ -51,20 +56,27 @@ impl Subscription {
         Ok(())
     }
 
+    /// Waits until one signal has been placed, and a moment more for the others.
     async fn find_latest(&mut self) -> Result<(), Error> {
-        for line in &mut self.lines {
-            let slot = line.slot.as_ref().expect("it is present");
-            line.next = loop {
-                match &*slot.ring() {
-                    ring if let Some(latest) = ring.latest => break latest,
-                    ring if let Some(Ending::Failed(cause)) = &ring.ending => {
-                        return Err(Error::Relayed(cause.clone()));
-                    }
-                    ring => ring.outage.clone().map_or(Ok(()), |it| Err(Error::Relayed(it)))?,
+        let mut deadline = None;
+        loop {
+            let (mut is_asking, mut outage) = (false, None);
+            for line in self.lines.iter_mut().filter(|it| it.place.state == State::Unplaced) {
+                match line.place_at_latest()? {
+                    Placing::Done => _ = deadline.get_or_insert(Instant::now() + PATIENCE),
+                    Placing::Asking => is_asking = true,
+                    Placing::Outage(cause) => outage = Some(cause),
                 }
-                self.wake.notified().await;
-            };
-            line.place = unseen(line.next);
+            }
+            match (deadline, outage) {
+                (None, Some(cause)) if !is_asking => return Err(Error::Relayed(cause)),
+                _ if !is_asking => break,
+                (None, _) => self.wake.notified().await,
+                (Some(at), _) if timeout_at(at.into(), self.wake.notified()).await.is_err() => {
+                    break;
+                }
+                _ => {}
+            }
         }
         let now = Instant::now();
         self.lines.iter_mut().for_each(|it| it.moved = now);
@@ -77,7 +89,7 @@ impl Subscription {
             |name| legend::ever(&self.model.cluster).find(|&it| key(it) == (Side::Streams, name));
         let one = if let [name] = &self.request.names[..] { named(name) } else { None };
         let why = "this id is that of one stream, so the request needs the name of that stream";
-        self.add(Signal::new(one.ok_or(Error::Cursor(why.into()))?), Some(unseen(bookmark.next())));
+        self.add(Signal::new(one.ok_or(Error::Cursor(why.into()))?), unseen(bookmark.next()));
         (self.bookmark, self.lines[0].uncompared) = (Some(bookmark), bookmark.has_seen());
         Ok(())
     }
@@ -108,7 +120,7 @@ impl Subscription {
             }
         }
         for (signal, place) in all {
-            self.add(Signal::new(signal), Some(place));
+            self.add(Signal::new(signal), place);
         }
         self.owed = many.check;
         self.uncompared = self.lines.iter().filter(|it| it.uncompared).count();
@@ -116,19 +128,19 @@ impl Subscription {
         Ok(())
     }
 
-    /// In the type that the present model gives it. Without a place, it is to begin at the latest tick.
-    fn add(&mut self, signal: Signal, place: Option<Place>) {
+    /// In the type that the present model gives it.
+    fn add(&mut self, signal: Signal, place: Place) {
         let signal = self.model.find(signal.key()).map_or(signal, |it| it.0);
-        let mut line = Line::new(signal, place.unwrap_or(unseen(0)));
+        let mut line = Line::new(signal, place);
         line.typed_from = self.model.cluster.past.first_tick_of(&line.signal.column.name);
         self.lines.push(line);
-        self.attach(self.lines.len() - 1, place.is_some());
+        self.attach(self.lines.len() - 1);
     }
 
     /// Gives a line the slot of the present model, if that has its signal.
-    pub(super) fn attach(&mut self, number: usize, is_placed: bool) {
+    pub(super) fn attach(&mut self, number: usize) {
         let line = &mut self.lines[number];
-        let from = is_placed.then_some(line.next);
+        let from = (line.place.state != State::Unplaced).then_some(line.next);
         line.slot = self.model.find(line.signal.key()).map(|it| self.feed.slot(it.0, it.1, from));
         line.slot.iter().for_each(|it| it.ring().wake(&self.wake));
         (line.source, line.plan, line.moved) = (Source::Waiting, self.model.plan(), Instant::now());
@@ -139,7 +151,7 @@ impl Subscription {
         let line = &self.lines[number];
         let now = self.model.find(line.signal.key()).filter(|_| line.plan != self.model.plan());
         if now.is_some_and(|it| goes_on(&line.signal.column.kind, &it.0.column.kind)) {
-            self.attach(number, true);
+            self.attach(number);
         }
     }
 
@@ -171,7 +183,7 @@ impl Subscription {
         let Some(next) = past.editions.get(chapter.edition + 1) else { return };
         for (signal, _) in self.named().into_iter().filter(|it| it.1.is_none()) {
             let from = next.first_tick_of(&signal.column.name);
-            self.add(signal, Some(unseen(from)));
+            self.add(signal, unseen(from));
         }
     }
 

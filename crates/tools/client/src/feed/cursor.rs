@@ -55,6 +55,8 @@ pub(super) enum State {
     Seen,
     /// It has been told that the signal ends there.
     Stopped,
+    /// It is to begin at the latest tick, once the recorders say which that is.
+    Unplaced,
 }
 
 pub(super) fn fingerprint<'a>(signals: impl Iterator<Item = Key<'a>>) -> u32 {
@@ -80,7 +82,8 @@ impl Many {
         let mut next = 0u64;
         let place = |step: &i64| {
             next = next.checked_add_signed(step >> 2)?;
-            let state = *[State::Unseen, State::Seen, State::Stopped].get((step & 3) as usize)?;
+            let state =
+                [State::Unseen, State::Seen, State::Stopped, State::Unplaced][(step & 3) as usize];
             Some(Place { next, state })
         };
         self.steps.iter().map(place).collect()

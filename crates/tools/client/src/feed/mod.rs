@@ -11,6 +11,7 @@
 mod beginning;
 mod catch_up;
 mod cursor;
+mod line;
 mod news;
 mod readers;
 mod slot;
@@ -154,7 +155,8 @@ impl Feed {
         Ok(model)
     }
 
-    /// Without a first tick or a cursor, it fails if the recorders cannot say where to begin.
+    /// Without a first tick or a cursor, it fails if no recorder can say where to begin. Signals whose
+    /// recorders are out stall at tick 0, and begin at their latest once those answer.
     pub async fn subscribe(&self, request: Request) -> Result<Subscription, Error> {
         beginning::subscribe(self, request).await
     }

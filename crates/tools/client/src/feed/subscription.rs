@@ -2,9 +2,10 @@
 //!
 //! News is *gathered* into a queue, and then *given*. Only what has been given moves the cursor.
 
-use super::catch_up::{CatchUp, Finding, Findings, Lease};
+use super::catch_up::{CatchUp, Finding, Findings};
 use super::cursor::{Place, State};
-use super::slot::{Ending, Ring, Slot};
+use super::line::{Line, Placing, Source};
+use super::slot::{Ending, Ring};
 use super::{Feed, Model, News, Request, Sample};
 use crate::watch::{Bookmark, Event, Options, goes_on};
 use crate::{Error, Signal, signal};
@@ -16,7 +17,6 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Sleep;
 use trace::Kind;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// About the most values that are gathered at once.
 const BATCH: usize = 1 << 15;
@@ -24,7 +24,7 @@ const BATCH: usize = 1 << 15;
 const PACE_PER_SIGNAL: Duration = Duration::from_nanos(500);
 const TICK: Duration = Duration::from_millis(20);
 /// How long it waits for zones that are late: to place its slots, or to confirm its cursor.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Dropping it frees all that only it needs.
 pub struct Subscription {
@@ -50,81 +50,6 @@ pub struct Subscription {
     gathered: Instant,
     /// No line stalls before this.
     timer: Pin<Box<Sleep>>,
-}
-
-pub(super) struct Line {
-    pub signal: Signal,
-    pub slot: Option<Arc<Slot>>,
-    pub source: Source,
-    /// Under which it got its slot.
-    pub plan: u64,
-    /// From this tick on, a type that does not go on from its own ends it.
-    pub typed_from: u64,
-    /// The next tick to gather, and the last stop that was gathered, if no value has followed.
-    pub next: u64,
-    pub stop: Option<u64>,
-    /// Whether the last value that the client has seen is yet to be compared.
-    pub uncompared: bool,
-    pub moved: Instant,
-    is_stalled: bool,
-    pub is_named: bool,
-    /// These three are of what has been given.
-    pub place: Place,
-    pub share: u32,
-    last: Option<(Kind, u64, bool)>,
-    seed: u64,
-}
-
-pub(super) enum Source {
-    Waiting,
-    /// One that has been level with its slot, and falls behind all that the slot has, is too slow.
-    Slot {
-        was_level: bool,
-    },
-    Own(Arc<Lease>),
-    Ended,
-}
-
-impl Line {
-    pub fn new(signal: Signal, place: Place) -> Self {
-        let uncompared = place.state == State::Seen;
-        Self {
-            seed: xxh3_64(signal.column.name.as_bytes()),
-            signal,
-            slot: None,
-            source: Source::Waiting,
-            plan: 0,
-            typed_from: 0,
-            next: place.next - u64::from(uncompared),
-            stop: (place.state == State::Stopped).then_some(place.next),
-            uncompared,
-            moved: Instant::now(),
-            is_stalled: false,
-            is_named: false,
-            place,
-            share: 0,
-            last: None,
-        }
-    }
-
-    /// Returns whether the value differs from the last.
-    fn note(&mut self, sample: &Sample, kind: &Kind, pedigree: Option<Pedigree>) -> bool {
-        let total = pedigree.map_or(0, |it| it.sum.total.into());
-        let words = [sample.tick, sample.bits, sample.is_substitute.into(), total];
-        self.share =
-            xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), self.seed) as u32;
-        self.place = Place { next: sample.tick + 1, state: State::Seen };
-        let now = (Some(sample.bits), sample.is_substitute);
-        match &mut self.last {
-            Some((then, bits, mark)) if then == kind => {
-                (Some(std::mem::replace(bits, sample.bits)), std::mem::replace(mark, now.1)) != now
-            }
-            last => {
-                let then = last.replace((kind.clone(), sample.bits, sample.is_substitute));
-                then.map(|(then, bits, mark)| (then.convert(bits, kind), mark)) != Some(now)
-            }
-        }
-    }
 }
 
 impl Subscription {
@@ -267,6 +192,15 @@ impl Subscription {
         let (mut behind, mut is_placing) = (Vec::new(), false);
         for number in 0..self.lines.len() {
             let line = &mut self.lines[number];
+            if line.place.state == State::Unplaced {
+                match line.place_at_latest() {
+                    Ok(Placing::Done) => {}
+                    waits => {
+                        self.failure = self.failure.take().or(waits.err());
+                        continue;
+                    }
+                }
+            }
             if self.request.to.is_some_and(|to| line.next >= to) {
                 (line.source, line.slot) = (Source::Ended, None);
             }

@@ -47,7 +47,7 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// As [`Ages::of`]. An input has none.
+    /// As [`Ages::of`]. An input's counts from when it was stored.
     pub fn age(&self) -> Option<Duration> {
         self.age?.now()
     }

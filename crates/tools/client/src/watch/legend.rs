@@ -40,6 +40,14 @@ pub(crate) fn ever(cluster: &Cluster) -> impl Iterator<Item = (Side, &Column)> {
     signal::present(&cluster.manifest).chain(past.map(|(side, it)| (side, &it.column)))
 }
 
+/// The signal of exactly this name, in the latest model that had one.
+pub fn find_signal(cluster: &Cluster, name: &str) -> Result<Signal, Error> {
+    ever(cluster).find(|it| it.1.name == name).map(Signal::new).ok_or_else(|| {
+        let names = Vec::from_iter(ever(cluster).map(|it| it.1.name.as_str()));
+        crate::columns::unknown("input or output stream", &names, name)
+    })
+}
+
 /// Whether each stream that these options name goes on from a bookmark, so that no first tick is needed.
 pub fn all_resume(
     cluster: &Cluster,

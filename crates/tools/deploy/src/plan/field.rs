@@ -2,6 +2,7 @@
 //!
 //! Signals are named by patterns, as the user gave them, so the settings hold for any plan.
 
+use crate::alarms::Alarms;
 use crate::error::{At, Error};
 use crate::links::Links;
 use crate::plan::steps::Steps;
@@ -40,12 +41,14 @@ pub struct FieldSettings {
     /// The signals that Modbus gateways read and write.
     #[serde(default, skip_serializing_if = "modbus::Map::is_empty")]
     pub modbus: modbus::Map,
+    #[serde(default, skip_serializing_if = "Alarms::is_empty")]
+    pub alarms: Alarms,
 }
 
 impl Default for FieldSettings {
     fn default() -> Self {
-        let (inputs, safe, valid, undriven, links, apart, modbus) = Default::default();
-        Self { inputs, safe, valid, undriven, max_age_ms: 500, links, apart, modbus }
+        let (inputs, safe, valid, undriven, links, apart, modbus, alarms) = Default::default();
+        Self { inputs, safe, valid, undriven, max_age_ms: 500, links, apart, modbus, alarms }
     }
 }
 
@@ -231,7 +234,7 @@ impl FieldSettings {
     }
 }
 
-fn unmatched<'a>(
+pub(super) fn unmatched<'a>(
     patterns: impl Iterator<Item = &'a String>,
     columns: &[&Column],
 ) -> Option<&'a String> {
@@ -241,7 +244,7 @@ fn unmatched<'a>(
     patterns.find(|&pattern| !known.contains(pattern))
 }
 
-fn unknown(what: &str, pattern: &str, columns: &[&Column]) -> String {
+pub(super) fn unknown(what: &str, pattern: &str, columns: &[&Column]) -> String {
     let pattern = trace::excerpt(pattern);
     let hint = Hint::new(&pattern, columns.iter().map(|column| column.name.as_str()));
     format!("the model has no {what} `{pattern}`{hint}")

@@ -1,5 +1,6 @@
 //! What a plan says, to its clients and to each of its hosts.
 
+pub mod alarms;
 pub mod areas;
 pub mod field;
 pub mod links;

@@ -72,8 +72,17 @@ impl Safety {
             keep_seconds,
             superseded: _,
         } = settings;
-        let FieldSettings { inputs, safe, valid, undriven, max_age_ms, links, apart, modbus } =
-            field;
+        let FieldSettings {
+            inputs,
+            safe,
+            valid,
+            undriven,
+            max_age_ms,
+            links,
+            apart,
+            modbus,
+            alarms: _,
+        } = field;
         let Links { area: _, by_input, limit, network_ms: _, peers: _, railway: _ } = links;
         let LinkLimit { oldest_ms, same_tick_ms } = limit;
 

@@ -144,7 +144,15 @@ impl Cause {
             Self::StandbysLost { ref first, .. } => Some(first.words(survey).1),
             _ => None,
         };
-        let remedy = super::remedies::of(if let Self::Mute(_) = self { "mute" } else { kind });
+        let remedy = super::remedies::of(match self {
+            Self::Mute(_) => "mute",
+            Self::StandbysLost { first, .. }
+                if ["down", "hung", "paused"].contains(&first.kind(survey)) =>
+            {
+                "standby_down"
+            }
+            _ => kind,
+        });
         Described { kind, nodes: names.collect(), text, detail, remedy }
     }
 

@@ -309,9 +309,11 @@ impl<'a> Diagnosis<'a> {
             let declared = Some(Declared { signal, severity, since_tick, since_ms });
             Alarm { kind: DECLARED, text, remedy: None, declared }
         };
-        let mut alarms = Vec::from_iter(survey.alarms.iter().cloned().map(declared));
+        let mut alarms = Vec::new();
+        let hosts_are_sound = survey.hosts.iter().all(|it| it.answer.is_ok());
         let mut raise = |kind, text| {
-            alarms.push(Alarm { kind, text, remedy: remedies::of(kind), declared: None })
+            let key = if kind == "redundancy_lost" && hosts_are_sound { "node_lost" } else { kind };
+            alarms.push(Alarm { kind, text, remedy: remedies::of(key), declared: None })
         };
         for (health, controller) in survey.health.iter().zip(0..) {
             for buffer in health.iter().flat_map(|health| &health.buffers) {
@@ -373,6 +375,13 @@ impl<'a> Diagnosis<'a> {
             }
         }
         redundancy::alarms(survey, &self.chains.faults, &mut raise);
+        // They come last, since any number of them must not hide a wrong value.
+        let mut standing = survey.alarms.clone();
+        let rank = |it: &AlarmTurn| {
+            deploy::alarms::Alarm::SEVERITIES.iter().position(|known| *known == it.severity)
+        };
+        standing.sort_by_key(|it| Reverse((rank(it), it.saved_ms)));
+        alarms.extend(standing.into_iter().map(declared));
         alarms
     }
 }

@@ -24,6 +24,12 @@ pub fn of(kind: &str) -> Option<&'static str> {
         }
         "no_reading" | "substituted" => "Start the driver, and check its device.",
         "standby_lost" => "Mend the standby before its leader fails too.",
+        "standby_down" => {
+            "Restart that standby with lockstep restart, before its leader fails too."
+        }
+        "node_lost" => {
+            "Its host answers, so mend that node itself, as its fault says, before a second fails."
+        }
         "undelivered" | "no_snapshot" | "deadlock" => {
             "If this outlasts all faults, keep the output of lockstep why --json, and restart the nodes."
         }

@@ -18,6 +18,8 @@ pub struct Parameters {
     #[serde(default)]
     filter: String,
     to: Option<usize>,
+    /// Or a time before which they began, in Unix milliseconds.
+    to_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -34,10 +36,12 @@ pub struct Page {
 
 pub async fn page(
     Current(site): Current,
-    Query(Parameters { filter, to }): Query<Parameters>,
+    Query(Parameters { filter, to, to_ms }): Query<Parameters>,
 ) -> Result<Json<Page>, Refusal> {
     let cut = move |(Events(mut all), lacks): (_, crate::Lacks)| {
         all.retain(|event| matches(event, &filter));
+        let earlier = |ms| all.iter().rposition(|it| it.time_ms < ms).map_or(0, |at| at + 1);
+        let to = to.or(to_ms.map(earlier));
         let (total, to) = (all.len(), to.unwrap_or(usize::MAX).min(all.len()));
         let from = to.saturating_sub(PAGE);
         Page {

@@ -153,9 +153,16 @@ fn refusal(error: client::Error) -> Refusal {
     (status, error.to_string())
 }
 
+const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
+
+/// For a large answer, which takes several times as long through [`Json`].
+fn to_json(answer: &impl Serialize) -> net::Bytes {
+    serde_json::to_vec(answer).expect("an answer has only strings as keys").into()
+}
+
 async fn status(Current(site): Current) -> Response {
     let survey = site.new_survey().await;
-    Json(Status::of(&Diagnosis::of(&survey))).into_response()
+    (JSON, to_json(&Status::of(&Diagnosis::of(&survey)))).into_response()
 }
 
 async fn why(Current(site): Current, Path(name): Path<String>) -> Result<Response, Refusal> {
@@ -165,7 +172,8 @@ async fn why(Current(site): Current, Path(name): Path<String>) -> Result<Respons
 }
 
 async fn map(Current(site): Current) -> Response {
-    Json(Map::of(&site.cluster, &site.plan_info)).into_response()
+    let map = site.map.get_or_init(|| to_json(&Map::of(&site.cluster, &site.plan_info)));
+    (JSON, map.clone()).into_response()
 }
 
 async fn scrape(Current(site): Current) -> impl IntoResponse {
@@ -185,7 +193,8 @@ struct Timed<T> {
 
 fn timed(asked: Instant, read: Instant, values: impl Serialize) -> Response {
     let read_after_ms = (read - asked).as_millis() as i64 - (asked - read).as_millis() as i64;
-    ([(header::CACHE_CONTROL, "no-store")], Json(Timed { read_after_ms, values })).into_response()
+    ([(header::CACHE_CONTROL, "no-store")], JSON, to_json(&Timed { read_after_ms, values }))
+        .into_response()
 }
 
 async fn frame(Current(site): Current) -> Response {

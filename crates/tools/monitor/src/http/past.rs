@@ -5,7 +5,8 @@ use super::{Refusal, refusal};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use client::Detail;
-use client::timeline::{Side, Timeline};
+use client::moment::{self, Moment};
+use client::timeline::Timeline;
 use deploy::Cluster;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -15,11 +16,13 @@ use tokio::sync::oneshot;
 const TICKS: u64 = 30_000;
 const CHANGES: usize = 50;
 
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// The tick after the last one wanted.
     to: Option<u64>,
+    /// Or the time, in Unix milliseconds.
+    to_ms: Option<i64>,
 }
 
 #[derive(Serialize)]
@@ -56,27 +59,27 @@ pub async fn changes(
     State(guarded): State<Guarded>,
     Current(site): Current,
     Path(name): Path<String>,
-    Query(Parameters { to }): Query<Parameters>,
+    Query(parameters): Query<Parameters>,
 ) -> Result<Json<Page>, Refusal> {
-    guarded.on_latest_plan(site, |site| page(site, name.clone(), to)).await.map(Json)
+    guarded.on_latest_plan(site, |site| page(site, name.clone(), parameters)).await.map(Json)
 }
 
-async fn page(site: Arc<Site>, name: String, to: Option<u64>) -> Result<Page, Refusal> {
+async fn page(site: Arc<Site>, name: String, parameters: Parameters) -> Result<Page, Refusal> {
     let (sender, page) = oneshot::channel();
-    site.spawn(|it| &it.readers, move |cluster| drop(sender.send(read(cluster, &name, to))))?;
+    site.spawn(
+        |it| &it.readers,
+        move |cluster| drop(sender.send(read(cluster, &name, parameters))),
+    )?;
     page.await.expect("the thread answers").map_err(refusal)
 }
 
-fn read(cluster: &Cluster, name: &str, to: Option<u64>) -> Result<Page, client::Error> {
-    let manifest = &cluster.manifest;
-    let (side, column) = match client::find_input(manifest, name) {
-        Ok(input) => (Side::Inputs, &manifest.inputs[input as usize].column),
-        Err(_) => {
-            (Side::Streams, &manifest.streams[client::find_stream(manifest, name)? as usize].column)
-        }
-    };
+fn read(cluster: &Cluster, name: &str, parameters: Parameters) -> Result<Page, client::Error> {
+    let signal = client::find_signal(cluster, name)?;
+    let to = parameters.to.map(Moment::Tick).or(parameters.to_ms.map(Moment::Time));
+    let [_, to] = moment::ticks(cluster, &[name.into()], [None, to])?;
+    let to = to.map(|it| it.tick);
     let mut timeline = Timeline::new(cluster);
-    let tracks = timeline.tracks(side, std::slice::from_ref(column))?;
+    let tracks = timeline.tracks_of(&[signal])?;
     let (first, end) = (tracks[0].first(), tracks[0].end());
     let to = to.unwrap_or(end).min(end).max(first);
     let mut from = to.saturating_sub(TICKS).max(first);

@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use client::feed::{Feed, Model};
 use deploy::{Cluster, PlanInfo};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Notify, Semaphore};
 
@@ -33,6 +33,8 @@ pub struct Site {
     pub sets: Arc<Semaphore>,
     pub readers: Arc<Semaphore>,
     pub ending: Ending,
+    /// The answer to `/v1/map`, which has megabytes for a country.
+    pub map: OnceLock<net::Bytes>,
     model: Arc<Model>,
     surveyor: Mutex<Surveyor>,
     survey: std::sync::Mutex<Option<Dated<Arc<Survey>>>>,
@@ -49,6 +51,7 @@ impl Site {
             sets: Arc::new(Semaphore::new(MAX_SETS)),
             readers: Arc::new(Semaphore::new(MAX_READERS)),
             ending: Ending::default(),
+            map: OnceLock::new(),
             model,
             surveyor: surveyor.into(),
             survey: Default::default(),

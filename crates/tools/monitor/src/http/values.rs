@@ -2,7 +2,6 @@
 
 use super::site::{Current, Guarded};
 use super::{Refusal, refusal};
-use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
@@ -10,8 +9,7 @@ use axum::response::IntoResponse;
 use client::feed::{News, Request, Subscription};
 use client::watch::{Form, Options};
 use futures_util::stream;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
 use std::fmt::Write;
 use std::num::NonZeroU64;
@@ -135,26 +133,68 @@ impl Relay {
     }
 }
 
-pub async fn signals(Current(site): Current) -> Json<Value> {
-    let (manifest, field) = (&site.cluster.manifest, &site.cluster.settings.field);
-    let describe = |column: &trace::Column, controller: u32, direction| {
-        let mut fields = match &column.kind {
-            Kind::Bool => json!({"type": "bool"}),
-            Kind::Real => json!({"type": "real"}),
-            Kind::Int { min, max } => json!({"type": "int", "min": min, "max": max}),
-            Kind::Enum(names) => json!({"type": "enum", "values": names}),
-        };
-        fields["name"] = json!(column.name);
-        fields["direction"] = json!(direction);
-        fields["controller"] = json!(manifest.nodes[controller as usize].name);
-        if direction == "input" {
-            fields["settable"] =
-                json!(client::Setter::can_set(&site.cluster, &column.name).is_ok());
-        }
-        fields
+#[derive(Serialize)]
+struct Signals<'a> {
+    run: String,
+    max_age_ms: u64,
+    signals: Vec<Signal<'a>>,
+}
+
+#[derive(Serialize)]
+struct Signal<'a> {
+    name: &'a str,
+    controller: &'a str,
+    #[serde(flatten)]
+    direction: Direction<'a>,
+    #[serde(flatten)]
+    kind: Type<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "direction", rename_all = "snake_case")]
+enum Direction<'a> {
+    Input {
+        settable: bool,
+    },
+    Output {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        alarm: Option<&'a deploy::alarms::Alarm>,
+    },
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Type<'a> {
+    Bool,
+    Real,
+    Int { min: i128, max: i128 },
+    Enum { values: &'a [String] },
+}
+
+pub async fn signals(Current(site): Current) -> impl IntoResponse {
+    let list = move || {
+        let (manifest, field) = (&site.cluster.manifest, &site.cluster.settings.field);
+        let outputs = manifest.streams.iter().zip(0..).map(|(it, stream)| {
+            let alarm = field.alarms.of_stream(stream).map(|it| it.1);
+            (&it.column, it.controller, Direction::Output { alarm })
+        });
+        let inputs = manifest.inputs.iter().map(|it| {
+            let settable = client::Setter::can_set(&site.cluster, &it.column.name).is_ok();
+            (&it.column, it.controller, Direction::Input { settable })
+        });
+        let signals = outputs.chain(inputs).map(|(column, controller, direction)| Signal {
+            name: &column.name,
+            controller: &manifest.nodes[controller as usize].name,
+            direction,
+            kind: match column.kind {
+                Kind::Bool => Type::Bool,
+                Kind::Real => Type::Real,
+                Kind::Int { min, max } => Type::Int { min, max },
+                Kind::Enum(ref values) => Type::Enum { values },
+            },
+        });
+        let (run, max_age_ms) = (crate::map::run_id(manifest), field.max_age_ms);
+        super::to_json(&Signals { run, max_age_ms, signals: signals.collect() })
     };
-    let outputs = manifest.streams.iter().map(|it| describe(&it.column, it.controller, "output"));
-    let inputs = manifest.inputs.iter().map(|it| describe(&it.column, it.controller, "input"));
-    let (run, signals) = (crate::map::run_id(manifest), Vec::from_iter(outputs.chain(inputs)));
-    Json(json!({"run": run, "max_age_ms": field.max_age_ms, "signals": signals}))
+    (super::JSON, tokio::task::spawn_blocking(list).await.expect("a list does not panic"))
 }

@@ -3,6 +3,7 @@
 //! The latest observations are in memory too, for surveys.
 
 mod ages;
+mod alarms;
 mod clock;
 mod copies;
 mod delays;
@@ -18,6 +19,7 @@ mod witness;
 
 use super::Host;
 use crate::claims::Refusal;
+pub use alarms::keep_following_alarms;
 use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
@@ -227,7 +229,6 @@ impl EventLog {
     }
 
     /// For each edge of a declared alarm's saved value, and for its value when the host begins to watch it.
-    #[allow(dead_code, reason = "the watcher of declared alarms is yet to come")]
     pub fn alarm(&self, turn: AlarmTurn) {
         self.is_open.wait();
         if lock(&self.alarms).take(&turn, true) {
@@ -236,7 +237,6 @@ impl EventLog {
     }
 
     /// Those that are on, also by the word of an earlier plan or start.
-    #[allow(dead_code, reason = "the watcher of declared alarms is yet to come")]
     pub fn standing_alarms(&self) -> Vec<AlarmTurn> {
         self.is_open.wait();
         lock(&self.alarms).all().map(|it| it.0).filter(|it| it.is_on).collect()
