@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// A reader gets one part in so many of the machine. With this many cores there is no limit, since
@@ -30,16 +30,22 @@ static CORES: LazyLock<u64> =
 /// The process's CPU time for which it has rested, and when its latest rest ends.
 static PAID_NS: AtomicU64 = AtomicU64::new(0);
 static RESTED_NS: AtomicU64 = AtomicU64::new(0);
+static SENDS_FREELY: AtomicBool = AtomicBool::new(false);
 
 pub fn is_small_machine() -> bool {
     *CORES < PARTS
+}
+
+/// For a process whose replies can get in no medium's way.
+pub fn send_freely() {
+    SENDS_FREELY.store(true, Relaxed);
 }
 
 /// Has the kernel spread out this TCP socket's next reply, unless that is known to be short. So no queue
 /// forms in front of the media's datagrams.
 #[allow(unsafe_code)]
 pub fn limit_sending(socket: BorrowedFd, bytes: Option<u64>, to_peer: bool) -> io::Result<()> {
-    if is_small_machine() {
+    if is_small_machine() && !SENDS_FREELY.load(Relaxed) {
         let is_short = bytes.is_some_and(|it| it <= SHORT_BYTES);
         let parts = *CORES as u32 * if to_peer { PEER_PARTS } else { 1 };
         let rate = if is_short { u32::MAX } else { BYTES_PER_CORE_SECOND * parts };

@@ -49,6 +49,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     spawn::end_with(args.parent)?;
     rustix::thread::set_name(c"lockstep")?;
     let _ = process::nice(NICENESS);
+    if args.listen.is_none() || !supervisor::memory::has_any_host() {
+        cells::ration::send_freely();
+    }
     let ports = args.port.map_or_else(|| usual_ports(&args.run.dir), |port| vec![port]);
 
     // A browser keeps the part with the token to itself.

@@ -24,7 +24,8 @@ fn an_alarm_shows_with_its_start_through_a_hosts_absence_and_a_change() {
     );
     site.write("model.lus", MODEL);
     site.write("alarms.csv", ALARMS);
-    site.write("placement.csv", "signal,controller\nstuck,c0\nhot,c0\njam,c0\nfire,c0\n");
+    let placement = "signal,controller\nstuck,c0\nhot,c0\njam,c0\nfire,c0\n";
+    site.write("placement.csv", placement);
     let plan = "model.lus --placement placement.csv --hosts hosts.toml";
     site.ok(&format!("bundle {plan} --alarms alarms.csv --out bundles"));
     let dir = "bundles/client";
@@ -56,15 +57,9 @@ fn an_alarm_shows_with_its_start_through_a_hosts_absence_and_a_change() {
         })
     });
     site.write("other.lus", &MODEL.replace("jam", "jammed"));
-    site.expect(
-        2,
-        "Give --alarms",
-        &format!(
-            "change --bundles bundles {} --yes",
-            plan.replace("model.", "other.")
-                .replace("--placement placement.csv", "--controllers 1")
-        ),
-    );
+    site.write("other.csv", &placement.replace("jam", "jammed"));
+    let other = "other.lus --placement other.csv --hosts hosts.toml";
+    site.expect(2, "Give --alarms", &format!("change --bundles bundles {other} --yes"));
     site.write("alarms.csv", &ALARMS.replace("high", "low"));
     site.ok(&format!("change --bundles bundles {plan} --alarms alarms.csv --yes"));
     eventually("it has its new severity", || (await_jam()["severity"] == "low").then_some(()));

@@ -1,8 +1,11 @@
-//! `lockstep-opcua`, with asyncua as its client.
+//! `lockstep-opcua`, with asyncua as its client. An HTTP client shares its deployment.
+
+mod panel;
 
 use crate::hosts::{CHANGE, Deployment};
 use crate::operators::issue;
 use crate::support::{Background, Sandbox, eventually, signal, skip, timed};
+use panel::Panel;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::io::Write;
@@ -135,6 +138,7 @@ fn clients_see_100_occupations_of_one_tick_through_a_death_and_a_change_and_hear
     assert_eq!(desk.ask("watch track signal limit half"), "Good");
     desk.await_shown("track", false, "Good");
     desk.await_shown("signal", "Green", "Good");
+    let mut panel = Panel::open(&it);
 
     let cluster = deploy::Cluster::open(&it.path("client")).unwrap();
     let setter = client::Setter::new(&cluster).unwrap();
@@ -152,10 +156,15 @@ fn clients_see_100_occupations_of_one_tick_through_a_death_and_a_change_and_hear
         threads.spawn(|| pulse(50));
         it.ok(CHANGE);
     });
-    pulse(10);
+    pulse(5);
+    panel.console = None;
+    pulse(5);
+    panel.resume(&it);
+    let last = setter.set("track", "false", Duration::from_secs(60)).unwrap() + 1;
     for (name, values) in
         [("track", [json!(false), json!(true)]), ("signal", [json!("Green"), json!("Red")])]
     {
+        assert_eq!(occupations(&panel.seen(name, last), values.clone()), 100);
         let count = || occupations(&desk.seen(name), values.clone());
         eventually("it has seen all", || (count() >= 100).then_some(()));
         desk.await_shown(name, values[0].clone(), "Good");
