@@ -147,6 +147,22 @@ fn within_a_second_of_a_long_stall_values_are_nearly_as_young_as_before() {
     assert_right(&site);
 }
 
+/// Each host is 20 ms from the others, and so is each echo that dates a latch.
+#[test]
+fn far_sensors_come_within_two_ticks_of_each_other_and_stop_skipping() {
+    let railway = Railway::new(Kind::Line, 12, 1).unwrap();
+    let hosts = small_machines::one_core_hosts(4, 20.0);
+    let (mut site, mut field) = lit(&railway, &hosts, Options::default(), Hardware::QUIET);
+    let span = field.run(&mut site, 4 * SECOND).unwrap();
+    let figures = Figures::new(&field, &span);
+    let latches = || site.cluster.saved().inputs.iter().map(|it| &it.latched_ns);
+    let tick = latches().map(Vec::len).min().unwrap() - 1;
+    let times_ms = || latches().map(|it| it[tick] / MILLISECOND);
+    let apart_ms = times_ms().max().unwrap() - times_ms().min().unwrap();
+    assert!(apart_ms <= 40 && figures.hertz >= 49.5, "{apart_ms} ms apart; {figures}");
+    assert_right(&site);
+}
+
 #[test]
 fn hubs_beside_every_core_and_their_concentrators_give_right_values_while_sites_are_cut_off() {
     let of_hubs = Recipe::BESIDE_EVERY_CORE;
