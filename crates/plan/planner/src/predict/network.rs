@@ -25,7 +25,7 @@ const P99: f64 = 2.33;
 /// What an echo adds to an age, beyond its way through the media and the network.
 const DATING_MS: f64 = 3.0;
 /// The share of a route's longest wait that its quickest echoes have.
-const ECHO_WAIT_SHARE: f64 = 0.25;
+const ECHO_WAIT_SHARE: f64 = 0.05;
 
 /// A stage's latest firings, in a part of one long array.
 #[derive(Clone, Copy, Default)]
