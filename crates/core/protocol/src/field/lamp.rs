@@ -15,16 +15,16 @@
 //!
 //! So one driver or the other answers for every value on a lamp, until it is replaced.
 //!
-//! Values that are near the limit would make a lamp flicker. So a lamp that has fallen waits for a value with a fifth of the
-//! limit left, or until its values have followed each other in time for a whole limit.
+//! Values that are near the limit would make a lamp flicker. So a lamp that has fallen waits for a value with a tenth of the
+//! limit left, or until its values have followed each other in time for half the limit.
 
 use super::{Role, Saved};
 use core::time::Duration;
 
 /// How long a new driver leaves a lamp as it finds it, while its stream has given no value.
 const FIRST_VALUE: Duration = Duration::from_millis(200);
-/// A value lights a fallen lamp at once if it has this part of the age limit left.
-const MARGIN_PART: u32 = 5;
+/// A value lights a fallen lamp at once if it has this part of the age limit left. More keeps lamps dark for longer (journal/draining.md).
+const MARGIN_PART: u32 = 10;
 
 /// Whose lamp it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -246,7 +246,7 @@ impl Lamp {
         let until = born + self.max_age;
         self.unbroken = (since, until);
         let has_fallen = self.is_safe_due && self.good.is_some();
-        !has_fallen || until >= now + self.max_age / MARGIN_PART || now >= since + self.max_age
+        !has_fallen || until >= now + self.max_age / MARGIN_PART || now >= since + self.max_age / 2
     }
 
     fn is_young(&self, saved: Saved, now: Duration) -> bool {
@@ -407,8 +407,8 @@ mod tests {
 
     #[test]
     fn a_fallen_lamp_waits_for_a_margin_or_for_values_that_would_have_kept_it_lit() {
-        assert_eq!(lit_again_at([490, 470, 401, 400].into_iter()), Some(1_570));
-        assert_eq!(lit_again_at([470].into_iter().cycle()), Some(2_010));
+        assert_eq!(lit_again_at([490, 470, 451, 450].into_iter()), Some(1_570));
+        assert_eq!(lit_again_at([470].into_iter().cycle()), Some(1_770));
         assert_eq!(lit_again_at([470, 470, 490].into_iter().cycle()), None, "it would flicker");
     }
 
