@@ -1,14 +1,17 @@
-//! Reads every tick of the served signals from the feed, and gives each value its quality.
+//! Reads every tick of the served signals from the feed.
 
 use crate::space::Space;
-use client::feed::{Cursor, Feed, Model, News, Request, Sample, Subscription};
-use client::{Error, timeline::Side};
+use client::Error;
+use client::feed::{Cursor, Feed, Model, News, Request, Subscription};
 use opcua::types::StatusCode;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::Instant;
 
 const RETRY: Duration = Duration::from_millis(250);
+/// Between two looks for values that have grown too old.
+const EXPIRY: Duration = Duration::from_millis(50);
 
 pub struct Follower {
     feed: Feed,
@@ -33,7 +36,7 @@ impl Follower {
                 Ok(false) => "the run is over".into(),
                 Err(error) => error.to_string(),
             };
-            self.space.show_all(StatusCode::BadNoCommunication);
+            self.space.withdraw_all(StatusCode::BadNoCommunication);
             if trouble != self.trouble {
                 tracing::warn!("no values: {trouble}");
                 self.trouble = trouble;
@@ -46,8 +49,13 @@ impl Follower {
     async fn subscribe(&mut self) -> Result<bool, Error> {
         self.adopt(self.feed.model().await?);
         let (names, after) = (self.names.clone(), self.cursor.clone());
-        let request =
-            Request { names, inputs: true, after, stall_after: self.limit(), ..Default::default() };
+        let request = Request {
+            names,
+            inputs: true,
+            after,
+            stall_after: self.space.limit,
+            ..Default::default()
+        };
         let outcome = match self.feed.subscribe(request).await {
             Ok(mut subscription) => {
                 let outcome = self.read(&mut subscription).await;
@@ -63,65 +71,68 @@ impl Follower {
         outcome
     }
 
-    fn limit(&self) -> Duration {
-        Duration::from_millis(self.model.cluster.settings.field.max_age_ms)
-    }
-
     /// Returns whether a subscription of the last model would miss something.
     fn adopt(&mut self, model: Arc<Model>) -> bool {
-        let (limit, plan) = (self.limit(), self.model.cluster.manifest.run);
-        self.model = model;
-        self.model.cluster.manifest.run != plan
-            && (self.space.arrange(&self.model, &self.names) || self.limit() != limit)
+        let (limit, last) = (self.space.limit, std::mem::replace(&mut self.model, model));
+        let is_retyped =
+            !Arc::ptr_eq(&last, &self.model) && self.space.arrange(&self.model, &self.names);
+        if last.cluster.manifest.run != self.model.cluster.manifest.run {
+            self.space.announce_change();
+        }
+        is_retyped || self.space.limit != limit
     }
 
     async fn read(&mut self, subscription: &mut Subscription) -> Result<bool, Error> {
         // The variable of each of its signals.
-        let mut numbers = Vec::new();
-        loop {
-            let news = match subscription.try_next() {
-                Some(news) => news,
-                None => {
-                    self.space.flush();
-                    tokio::task::yield_now().await;
-                    let Some(news) = subscription.next().await? else { return Ok(false) };
-                    news
-                }
+        let (mut numbers, mut expiry) = (Vec::new(), Instant::now());
+        while let Some(news) = self.next(subscription, &mut expiry).await? {
+            let mut number = |signal: u32| {
+                let find = |it| self.space.number(&subscription.signal(it as u32).column.name);
+                numbers.extend((numbers.len()..subscription.count()).map(find));
+                numbers[signal as usize]
             };
-            let (signal, status, value) = match news {
-                News::Value { signal, kind, sample } => {
+            match news {
+                News::Value { signal, kind, sample } if let Some(number) = number(signal) => {
                     self.trouble.clear();
-                    let status = self.quality(subscription.signal(signal).side, &sample);
-                    (signal, status, Some((kind, sample)))
+                    self.space.take(number, &kind, sample);
                 }
-                News::Stalled { signal, .. } => (signal, StatusCode::BadNoCommunication, None),
-                News::Stopped { signal, .. } => (signal, StatusCode::BadOutOfService, None),
+                News::Stalled { signal, .. } if let Some(number) = number(signal) => {
+                    self.space.show(number, (StatusCode::BadNoCommunication, None));
+                }
+                News::Stopped { signal, .. } if let Some(number) = number(signal) => {
+                    self.space.show(number, (StatusCode::BadOutOfService, None));
+                }
                 News::Model(model) => {
                     numbers.clear();
                     if self.adopt(model) {
                         return Ok(true);
                     }
-                    continue;
                 }
-                News::Resumed { .. } | News::Uncompared { .. } => continue,
-            };
-            let find = |it| self.space.number(&subscription.signal(it as u32).column.name);
-            numbers.extend((numbers.len()..subscription.count()).map(find));
-            if let Some(number) = numbers[signal as usize] {
-                self.space.show(number, status, value);
+                _ => {}
             }
         }
+        Ok(false)
     }
 
-    fn quality(&self, side: Side, sample: &Sample) -> StatusCode {
-        let age = match side {
-            Side::Streams => sample.age(),
-            Side::Inputs => Some(Duration::ZERO),
-        };
-        match age.is_some_and(|it| it <= self.limit()) {
-            false => StatusCode::UncertainLastUsableValue,
-            true if sample.is_substitute => StatusCode::UncertainSubstituteValue,
-            true => StatusCode::Good,
+    /// Before it waits, it shows clients all that has come.
+    async fn next(
+        &mut self,
+        from: &mut Subscription,
+        expiry: &mut Instant,
+    ) -> Result<Option<News>, Error> {
+        if let Some(news) = from.try_next() {
+            return Ok(Some(news));
+        }
+        loop {
+            if *expiry <= Instant::now() {
+                *expiry = Instant::now() + EXPIRY;
+                self.space.expire();
+            }
+            self.space.flush();
+            tokio::task::yield_now().await;
+            if let Ok(outcome) = tokio::time::timeout_at(*expiry, from.next()).await {
+                return outcome;
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 use crate::{manager::Manager, values};
 use client::feed::{Model, Sample};
 use client::{Setter, Signal, timeline::Side};
+use deploy::alarms::Alarm;
 use opcua::nodes::{BaseEventType, Event};
 use opcua::server::address_space::{AddressSpace, NodeType, VariableBuilder};
 use opcua::server::node_manager::memory::InMemoryNodeManager;
@@ -14,6 +15,7 @@ use opcua::types::{
 };
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 use trace::{Column, Kind};
 
 /// After the standard's and the server's own.
@@ -30,16 +32,38 @@ pub struct Space {
     variables: Vec<Variable>,
     numbers: HashMap<String, usize>,
     unsent: Vec<(usize, DataValue)>,
+    /// Of a live value's age.
+    pub limit: Duration,
 }
 
 struct Variable {
     id: NodeId,
     kind: Kind,
-    /// With the bits, unless the quality is bad.
-    shown: (StatusCode, Option<u64>),
+    shown: Shown,
+    latest: Option<Sample>,
+    /// With its severity.
+    alarm: Option<(String, u16)>,
+    is_raised: bool,
     /// When its latest value was saved. The library drops a change whose time goes back.
     saved_ms: u64,
     value: DataValue,
+}
+
+/// With the bits, unless the quality is bad.
+type Shown = (StatusCode, Option<u64>);
+
+fn quality(sample: &Sample, limit: Duration) -> StatusCode {
+    match sample.age().is_some_and(|it| it <= limit) {
+        false => StatusCode::UncertainLastUsableValue,
+        true if sample.is_substitute => StatusCode::UncertainSubstituteValue,
+        true => StatusCode::Good,
+    }
+}
+
+/// OPC UA's go from 1 to 1,000.
+fn severity(alarm: &Alarm) -> u16 {
+    let rank = Alarm::SEVERITIES.iter().position(|it| *it == alarm.severity);
+    rank.map_or(1_000, |it| 300 + 200 * it as u16)
 }
 
 fn node(name: impl Into<String>) -> NodeId {
@@ -71,8 +95,15 @@ impl Space {
     pub fn new(server: &ServerHandle) -> Self {
         let manager = server.node_managers().get_of_type::<InMemoryNodeManager<Manager>>();
         let nodes = manager.expect("it has been added").address_space().clone();
-        let (variables, numbers, unsent) = Default::default();
-        Self { nodes, subscriptions: server.subscriptions().clone(), variables, numbers, unsent }
+        let (variables, numbers, unsent, limit) = Default::default();
+        Self {
+            nodes,
+            subscriptions: server.subscriptions().clone(),
+            variables,
+            numbers,
+            unsent,
+            limit,
+        }
     }
 
     /// Replaces all nodes. A signal that stays keeps its value and its monitored items. Returns whether any has another type.
@@ -85,12 +116,14 @@ impl Space {
             id
         };
         let railway = folder("Railway", &ObjectId::ObjectsFolder.into());
-        let [inputs, outputs, pulses] =
-            ["Inputs", "Outputs", "Pulses"].map(|it| folder(it, &railway));
+        let [inputs, outputs, pulses, alarms] =
+            ["Inputs", "Outputs", "Pulses", "Alarms"].map(|it| folder(it, &railway));
         let is_served = |it: &Signal| {
             names.is_empty() || names.iter().any(|name| trace::matches(name, &it.column.name))
         };
-        let mut is_retyped = false;
+        let (field, mut is_retyped) = (&model.cluster.settings.field, false);
+        let declared: HashMap<_, _> = field.alarms.all().collect();
+        self.limit = Duration::from_millis(field.max_age_ms);
         for Signal { column, side } in model.signals().filter(is_served) {
             let (name, number) = (&column.name, self.enter(&column));
             let variable = &mut self.variables[number];
@@ -98,7 +131,7 @@ impl Space {
                 let before = std::mem::replace(&mut variable.kind, column.kind.clone());
                 match variable.shown.1.and_then(|bits| before.convert(bits, &column.kind)) {
                     Some(bits) => variable.shown.1 = Some(bits),
-                    None => self.show(number, WAITING, None),
+                    None => self.show(number, (WAITING, None)),
                 }
                 is_retyped = true;
             }
@@ -112,6 +145,12 @@ impl Space {
                 own = own.writable();
                 typed(&pulse).writable().organized_by(&pulses).insert(&mut nodes);
             }
+            let alarm = declared.get(&**name).map(|it| (it.text.clone(), severity(it)));
+            if let Some((text, severity)) = &alarm {
+                own = own.description(&**text).organized_by(&alarms);
+                add_property(&mut nodes, name, "Severity", (*severity).into());
+            }
+            self.variables[number].alarm = alarm;
             own.organized_by(if side == Side::Inputs { &inputs } else { &outputs })
                 .insert(&mut nodes);
             self.variables[number].store(&mut nodes);
@@ -120,17 +159,30 @@ impl Space {
             }
         }
         *self.nodes.write() = nodes;
-        let change = event(ObjectTypeId::BaseModelChangeEventType, "The model has been changed.");
-        self.raise(&change.set_source_node(railway).set_severity(1));
         self.flush();
         is_retyped
+    }
+
+    pub fn announce_change(&self) {
+        let change = event(ObjectTypeId::BaseModelChangeEventType, "The model has been changed.");
+        self.raise(&change.set_source_node(ObjectId::Server.into()).set_severity(1));
     }
 
     fn enter(&mut self, Column { name, kind }: &Column) -> usize {
         *self.numbers.entry(name.clone()).or_insert_with(|| {
             let (id, kind, shown) = (node(name), kind.clone(), (WAITING, None));
             let value = DataValue::new_now_status(Variant::Empty, WAITING);
-            self.variables.push(Variable { id, kind, shown, saved_ms: 0, value });
+            let (latest, alarm, is_raised, saved_ms) = Default::default();
+            self.variables.push(Variable {
+                id,
+                kind,
+                shown,
+                latest,
+                alarm,
+                is_raised,
+                saved_ms,
+                value,
+            });
             self.variables.len() - 1
         })
     }
@@ -139,22 +191,36 @@ impl Space {
         self.numbers.get(name).copied()
     }
 
-    pub fn show_all(&mut self, status: StatusCode) {
-        (0..self.variables.len()).for_each(|number| self.show(number, status, None));
+    pub fn withdraw_all(&mut self, status: StatusCode) {
+        (0..self.variables.len()).for_each(|number| self.show(number, (status, None)));
         self.flush();
     }
 
-    /// Clients see it after the next [`Self::flush`].
-    pub fn show(&mut self, number: usize, status: StatusCode, value: Option<(Kind, Sample)>) {
-        let variable = &mut self.variables[number];
-        let mut shown = (status, None);
-        if let Some((kind, Sample { bits, saved_ms, .. })) = value {
-            let bits =
-                if kind == variable.kind { Some(bits) } else { kind.convert(bits, &variable.kind) };
-            // An earlier model's value may have no place in the present type.
-            shown = (if bits.is_some() { status } else { WAITING }, bits);
-            variable.saved_ms = variable.saved_ms.max(saved_ms.unwrap_or(0));
+    pub fn take(&mut self, number: usize, kind: &Kind, sample: Sample) {
+        let (variable, bits) = (&mut self.variables[number], sample.bits);
+        let bits =
+            if *kind == variable.kind { Some(bits) } else { kind.convert(bits, &variable.kind) };
+        variable.saved_ms = variable.saved_ms.max(sample.saved_ms.unwrap_or(0));
+        variable.latest = Some(sample);
+        // An earlier model's value may have no place in the present type.
+        let status = bits.map_or(WAITING, |_| quality(&sample, self.limit));
+        self.show(number, (status, bits));
+    }
+
+    /// Marks the values that have grown too old since they came.
+    pub fn expire(&mut self) {
+        for number in 0..self.variables.len() {
+            if let Variable { shown: (_, Some(bits)), latest: Some(sample), .. } =
+                self.variables[number]
+            {
+                self.show(number, (quality(&sample, self.limit), Some(bits)));
+            }
         }
+    }
+
+    /// Clients see it after the next [`Self::flush`].
+    pub fn show(&mut self, number: usize, shown: Shown) {
+        let variable = &mut self.variables[number];
         if std::mem::replace(&mut variable.shown, shown) == shown {
             return;
         }
@@ -177,6 +243,17 @@ impl Space {
         }
         variable.value = value.clone();
         self.unsent.push((number, value));
+        let is_raised = shown.1.map_or(variable.is_raised, |bits| bits != 0);
+        if std::mem::replace(&mut variable.is_raised, is_raised) != is_raised
+            && let Some((text, severity)) = &variable.alarm
+        {
+            let text = if is_raised { text } else { &format!("Cleared: {text}") };
+            let news = BaseEventType { time: saved, ..event(ObjectTypeId::BaseEventType, text) };
+            let name = written(&variable.id).unwrap_or_default().0;
+            let news = news.set_source_node(variable.id.clone()).set_source_name(name.into());
+            let news = news.set_severity(if is_raised { *severity } else { 1 });
+            self.raise(&news);
+        }
     }
 
     pub fn flush(&mut self) {

@@ -331,3 +331,25 @@ fn a_substitute_is_uncertain_also_if_it_equals_the_last_reading() {
     });
     desk.await_shown("track", true, "UncertainSubstituteValue");
 }
+
+#[test]
+fn a_declared_alarm_is_listed_and_sends_events_also_after_the_run_has_started_again() {
+    let Some(site) = site() else { return };
+    site.write("alarms.csv", "signal,severity,text\noccupied,high,A train has come");
+    let arguments = "new.lus --placement new.csv --alarms alarms.csv";
+    let run = site.start(arguments);
+    let server = serve(&site, "--dir run --port 0");
+    let desk = Desk::new(&site, &server, &[]);
+    assert_eq!(desk.ask("browse Alarms"), json!(["occupied"]));
+    assert_eq!(desk.ask("describe occupied")["Severity"], 700);
+    assert_eq!(desk.ask("watch occupied"), "Good");
+    desk.await_shown("occupied", false, "Good");
+    site.ok("stop --dir run");
+    run.expect(0, "");
+    desk.await_shown("occupied", Value::Null, "BadNoCommunication");
+
+    let _run = site.start(arguments);
+    site.ok("set --dir run track true --pulse");
+    let events = eventually("it is over", || Some(desk.seen("events")).filter(|it| it.len() > 1));
+    assert_eq!(events, [json!(["A train has come", 700]), json!(["Cleared: A train has come", 1])]);
+}
