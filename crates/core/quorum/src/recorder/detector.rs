@@ -60,6 +60,8 @@ pub(super) enum Expecting {
     Indispensable,
     /// A round trip.
     Answer,
+    /// Its next trigger, in which it takes back a note. Its beats are on time.
+    Note,
     /// A round trip and its replay, or else there is reason to wait as long as for those.
     Start,
     /// A large controller's replay, which is one long trigger.
@@ -215,6 +217,7 @@ impl Detector {
             Expecting::Rest => (self.gap + self.cap(), self.cap() / 2),
             Expecting::Indispensable => (self.gap + FOR_STRAIN, FOR_STRAIN / 2),
             Expecting::Answer => (self.gap + self.cap().max(2 * step), early.max(self.cap() / 2)),
+            Expecting::Note => (self.gap, Duration::ZERO),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
             Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),
         };

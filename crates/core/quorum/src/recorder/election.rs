@@ -307,8 +307,8 @@ impl Election {
             Beat::Late(..) if usual != Expecting::Indispensable => Expecting::Answer,
             Beat::Count(_) | Beat::Late(..) => usual,
         };
-        // On a strained host, a driver or a neighbour that seems to be missing is mostly just late.
-        let doubt = if usual == Expecting::Beat { usual } else { Expecting::Indispensable };
+        // A leader that lacks a driver has already waited for its lease, and now holds its readers up.
+        let doubt = if others.is_strained { Expecting::Rest } else { Expecting::Note };
         let by_notes = self.detector.judge(hosts, self.outdone, doubt);
         let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;

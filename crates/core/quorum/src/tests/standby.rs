@@ -315,30 +315,31 @@ fn say(zone: &mut Zone, strained: &[usize], home_lacks: u16) {
 }
 
 #[test]
-fn a_strained_leader_may_rest_and_a_lack_on_either_side_of_a_strain_must_last() {
-    for strained in [HOME, STANDBY] {
+fn a_strained_leader_may_rest_and_its_lack_must_last_only_if_its_standby_is_strained() {
+    let steps = [&[HOME][..], &[STANDBY], &[HOME, STANDBY]].map(|strained| {
         let mut zone = running();
         for lacks in [1, 0] {
-            say(&mut zone, &[strained], lacks);
-            zone.run(8);
+            say(&mut zone, strained, lacks);
+            zone.run(2);
         }
         pause(&mut zone, HOME, 4);
         zone.run(5);
         assert_eq!(events(&zone, STANDBY), []);
-        say(&mut zone, &[strained], 1);
-        zone.run_until(13, |zone| leads(zone, STANDBY));
-    }
+        say(&mut zone, strained, 1);
+        zone.run_until(100, |zone| leads(zone, STANDBY))
+    });
+    assert!(steps[0] <= 5 && steps[1..].iter().all(|it| (7..=9).contains(it)), "{steps:?}");
 }
 
 #[test]
 fn a_note_does_not_count_while_its_leader_stalls() {
     let mut zone = running();
-    say(&mut zone, &[HOME], 1);
-    for _ in 0..3 {
+    say(&mut zone, &[STANDBY], 1);
+    for _ in 0..2 {
         zone.run(1);
         pause(&mut zone, HOME, 4);
     }
-    say(&mut zone, &[HOME], 0);
+    say(&mut zone, &[STANDBY], 0);
     zone.run(20);
     assert_eq!(events(&zone, STANDBY), []);
 }

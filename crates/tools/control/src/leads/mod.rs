@@ -202,8 +202,9 @@ impl Standing {
             small if small <= 0 || is_shared() => small,
             _ => excess(own, other, 8),
         };
-        let ms =
-            (now - core::mem::replace(&mut self.observed_at, now)).min(TURN).as_millis() as i64;
+        // After a stall of its own, it first waits to hear whether its leaders still lead.
+        let ms = (now - core::mem::replace(&mut self.observed_at, now)).min(2 * PERIOD).as_millis()
+            as i64;
         let sides = [(own_excess, other), (excess(other, own, 8), own)];
         for (debt, (excess, to)) in self.debts.iter_mut().zip(sides) {
             *debt = if to.is_full { 0 } else { (*debt + excess * ms).clamp(0, PRICE) };

@@ -104,9 +104,10 @@ fn relief([own, later]: [Strain; 2], partners: Strain) -> (Vec<(u64, usize)>, bo
     let (mut standing, instances) = (Standing::default(), Vec::from_iter((0..10).map(paired)));
     let (mut view, mut gone, mut moves) = (View::default(), Vec::new(), Vec::new());
     view.peers.entry(1).or_default().strain = Some(partners);
-    for second in 0..300 {
+    for now in (0..6_000).map(|it| PERIOD * it) {
+        let second = now.as_secs();
         view.own = if second < 20 { own } else { later };
-        let look = Look { now: Duration::from_secs(second), view: &view, host: 0, partner: 1 };
+        let look = Look { now, view: &view, host: 0, partner: 1 };
         standing.observe(&look, false, || true);
         let mut health = |node| {
             let summary = Summary { running: !gone.contains(&node), ..Summary::default() };
@@ -131,7 +132,7 @@ fn no_more_leads_move_than_the_partner_has_room_for_unless_a_host_is_grossly_lat
     assert_eq!(moves(FULL, 50), [(2, 10)]);
     assert_eq!(moves(FULL, 24), [(2, 4), (4, 4), (6, 2)]);
     assert_eq!(moves(late, 30), [(8, 6), (10, 4)]);
-    assert_eq!(moves(gross, 0), [(1, 10)]);
+    assert_eq!(moves(gross, 0), [(0, 10)]);
     for own in [FULL, late, Strain { is_full: true, ..gross }] {
         assert_eq!(moves(own, 10), []);
     }
@@ -143,4 +144,28 @@ fn no_more_leads_move_than_the_partner_has_room_for_unless_a_host_is_grossly_lat
 fn homes_return_to_a_relieved_host_only_once_it_is_calm_and_has_room() {
     let later = [CALM, Strain { spare: 5, ..CALM }, Strain { usual_us: 1_500, ..CALM }];
     assert_eq!(later.map(|it| relief([FULL, it], CALM).1), [false, true, true]);
+}
+
+/// The milliseconds for which a host must have a strain of `own_us` before it is worse than a partner with 10 ms.
+fn worse_after_ms(own_us: u32, is_shared: bool, period: Duration) -> Option<u128> {
+    let (mut standing, mut view) = (Standing::default(), View::default());
+    view.own = Strain { recent_us: own_us, ..CALM };
+    view.peers.entry(1).or_default().strain = Some(Strain { recent_us: 10_000, ..CALM });
+    let is_worse = |&now: &Duration| {
+        standing.observe(&Look { now, view: &view, host: 0, partner: 1 }, false, || is_shared);
+        standing.debts[0] == PRICE
+    };
+    (0..1_000).map(|it| period * it).find(is_worse).map(|it| it.as_millis())
+}
+
+#[test]
+fn leads_gather_on_the_better_of_two_late_hosts_and_stay_unless_that_becomes_twice_as_late() {
+    let cases = [(14_000, true), (18_500, true), (18_500, false), (30_000, false)];
+    let times = cases.map(|(own_us, is_shared)| worse_after_ms(own_us, is_shared, PERIOD));
+    assert_eq!(times, [None, Some(4_000), None, Some(2_000)]);
+}
+
+#[test]
+fn the_first_look_after_a_stall_moves_nothing() {
+    assert!(worse_after_ms(80_000, true, TURN) > Some(1_000));
 }
