@@ -8,6 +8,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
+use cells::priority::{self, Rank};
 use control::RequestId;
 use control::host::{Chore, Event, Job, JobFailure, PlanStatus, Stores};
 use deploy::change::{self, Arrival, Files, LEASE, MAX_STEP_BYTES, Refusal, Step, Succession};
@@ -22,6 +23,8 @@ use volumes::{Shelf, Volume};
 
 /// For a recorder to say whether its proposal has been decided.
 const DECISION_LIMIT: Duration = Duration::from_secs(60);
+/// For which the new nodes have the processors to themselves, before the plan's supervisor starts.
+const HEAD_START: Duration = Duration::from_millis(80);
 const POLL: Duration = Duration::from_millis(10);
 
 /// What the host has of the plan whose files are in `next/`.
@@ -283,39 +286,51 @@ impl Host {
     ///
     /// | Nodes | Wait for |
     /// |---|---|
-    /// | controllers and standbys | the drivers, which they would otherwise take for failed |
-    /// | media and feeders | the end of the old nodes, which have their sockets |
-    /// | recorders | that too, and the durable step, without which a crash would leave the old plan with the new stores |
+    /// | controllers | nothing. They ask for their logs, and nobody hears that yet. |
+    /// | recorders | the old nodes' end, and the durable step, without which a crash would leave the old plan with the new stores |
+    /// | all others | the drivers too. A controller that had its log before them would take them for failed. |
     fn replace_nodes(&self, bundle: &HostBundle) -> Result<()> {
         let ports = self.memory().take();
         let mut processes = self.processes();
-        let controllers = processes.retire();
         let prestart = &mut processes.prestart;
-        prestart.retire(controllers, ports);
         // A run on one machine may have to move to other sockets, and then starts its nodes afresh.
         let stays = !bundle.is_local() || bundle.share.ports <= self.bundle.share.ports;
-        let catalogue = prestart.catalogue().ok().flatten().map(Vec::from).filter(|_| stays);
         let is_marked = prestart.ports().is_some_and(|it| self.faults.mark(&it).is_ok());
-        let gates = catalogue.as_ref().filter(|_| is_marked).and_then(|_| prestart.take_gates());
-        drop(processes);
-        let Some((gates, catalogue)) = gates.zip(catalogue) else {
+        let catalogue = prestart.catalogue().ok().flatten().map(Vec::from);
+        let ready = catalogue.filter(|_| stays && is_marked);
+        let Some((catalogue, gates)) = ready.and_then(|it| Some((it, prestart.take_gates()?)))
+        else {
+            processes.retire(ports);
+            drop(processes);
             return Ok(handover::switch(&bundle.data)?);
         };
         std::thread::scope(|scope| {
-            scope.spawn(|| {
+            let drivers = scope.spawn(|| promptly(|| bundle.open_field(&catalogue)));
+            let committed = scope.spawn(|| promptly(|| handover::commit(&bundle.data)));
+            promptly(|| {
+                processes.retire(ports);
+                gates.open(|role| role == Role::Controller);
+                processes.end_all();
+                drop(processes);
+                committed.join().expect("a panic ends the process")?;
+                gates.open(|role| role == Role::Recorder);
                 // If the drivers cannot be told now, the plan's start tries again.
-                let has_drivers = bundle.open_field(&catalogue).is_ok();
-                gates.open(Role::fires);
+                let has_drivers = drivers.join().expect("a panic ends the process").is_ok();
+                gates.open(|role| matches!(role, Role::Medium | Role::Feeder | Role::Standby));
                 has_drivers.then(|| self.processes().prestart.note_drivers());
-            });
-            let sockets = scope.spawn(|| {
-                self.processes().end_all();
-                gates.open(|role| matches!(role, Role::Medium | Role::Feeder));
-            });
-            handover::commit(&bundle.data)?;
-            sockets.join().expect("a panic ends the process");
-            gates.open(|role| role == Role::Recorder);
-            Ok(handover::complete(&bundle.data)?)
-        })
+                anyhow::Ok(())
+            })
+        })?;
+        handover::complete(&bundle.data)?;
+        std::thread::sleep(HEAD_START);
+        Ok(())
     }
+}
+
+/// For work that every stream waits for, on a machine whose idle controllers would otherwise go first.
+fn promptly<T>(work: impl FnOnce() -> T) -> T {
+    priority::raise(Rank::Service);
+    let outcome = work();
+    priority::raise(Rank::Ordinary);
+    outcome
 }

@@ -3,6 +3,7 @@
 //! A process id is used only between our start of the child and our reaping of it, so no signal
 //! ever reaches a stranger. A node costs no file descriptor.
 
+use super::memory::Memory;
 use super::prestart::Prestart;
 use crate::crowding;
 use crate::spawn;
@@ -148,13 +149,13 @@ impl Processes {
         self.signal_controllers(node::hold::LOOK);
     }
 
-    /// Ends all but the controllers, which it takes out of the table, and starts nothing from now on.
-    pub fn retire(&mut self) -> Vec<Pid> {
+    /// Ends all but the controllers, which it suspends and takes out of the table. It starts nothing from now on.
+    pub fn retire(&mut self, ports: Option<Memory>) {
         let controllers = self.all.iter_mut().filter(|it| it.status.role.fires());
         let pids = Vec::from_iter(controllers.filter_map(|it| it.pid.take()));
         self.by_pid.retain(|_, &mut index| self.all[index].pid.is_some());
         self.kill_all();
-        pids
+        self.prestart.retire(pids, ports);
     }
 
     pub fn find(&self, name: &str) -> Option<usize> {

@@ -239,7 +239,7 @@ impl Replay {
 
     /// Runs every tick before `to`.
     pub fn advance(&mut self, timeline: &mut Timeline, to: u64) -> Result<(), Error> {
-        let inputs = self.inputs(timeline)?;
+        let inputs = self.inputs_from(timeline, self.tick)?;
         rows::for_each(timeline, &inputs, self.tick..to, false, |row| {
             self.step(row.values);
             Ok(())
@@ -247,7 +247,11 @@ impl Replay {
     }
 
     pub fn inputs(&self, timeline: &mut Timeline) -> Result<Vec<Track>, Error> {
-        let mut inputs = timeline.tracks(Side::Inputs, &self.model.inputs())?;
+        self.inputs_from(timeline, 0)
+    }
+
+    fn inputs_from(&self, timeline: &mut Timeline, from: u64) -> Result<Vec<Track>, Error> {
+        let mut inputs = timeline.tracks_from(Side::Inputs, &self.model.inputs(), from)?;
         self.edition.inspect(|&it| timeline.confine(&mut inputs, it));
         self.require(&inputs).map(|()| inputs)
     }
@@ -302,7 +306,7 @@ fn held(
         }
     }
     let columns = Vec::from_iter(unsure.iter().map(|&input| inputs[input].clone()));
-    let mut tracks = timeline.tracks(Side::Inputs, &columns)?;
+    let mut tracks = timeline.tracks_from(Side::Inputs, &columns, *from)?;
     edition.inspect(|&it| timeline.confine(&mut tracks, it));
     let mut unsure = Vec::from_iter(unsure.into_iter().zip(tracks));
     let mut step = 1;

@@ -30,8 +30,6 @@ pub struct Timeline<'a> {
     pub cluster: &'a Cluster,
     pub archive: Archive<'a>,
     pub libraries: Arc<Libraries>,
-    /// No earlier tick is wanted, so tracks may leave out the chapters that end below it.
-    pub wanted_from: u64,
     /// What [`Self::base`] has given.
     pinned: Option<Option<Base>>,
     /// Once a change has ended the plan: the heads of its chapter, and where they are now.
@@ -44,14 +42,7 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn with(archive: Archive<'a>, libraries: Arc<Libraries>) -> Self {
-        Self {
-            cluster: archive.cluster,
-            archive,
-            libraries,
-            wanted_from: 0,
-            pinned: None,
-            ended: None,
-        }
+        Self { cluster: archive.cluster, archive, libraries, pinned: None, ended: None }
     }
 
     /// A timeline whose tracks always have the floor and the ends of this moment, also after a change.
@@ -104,6 +95,10 @@ impl<'a> Timeline<'a> {
 
     /// What earlier plans saved of each column, whatever the floor and the present plan's prunes.
     pub fn past(&self, side: Side, columns: &[trace::Column]) -> Vec<Track> {
+        self.past_from(side, columns, 0)
+    }
+
+    fn past_from(&self, side: Side, columns: &[trace::Column], from: u64) -> Vec<Track> {
         let past = &self.cluster.past;
         let track = |column: &trace::Column| Track {
             column: column.clone(),
@@ -112,7 +107,7 @@ impl<'a> Timeline<'a> {
         };
         let mut tracks = Vec::from_iter(columns.iter().map(track));
         let chapters = past.chapters.iter().enumerate();
-        for (number, chapter) in chapters.skip_while(|it| it.1.is_below(self.wanted_from)) {
+        for (number, chapter) in chapters.skip_while(|it| it.1.is_below(from)) {
             let kept = side.of(&chapter.inputs, &chapter.streams);
             let named: HashMap<_, _> =
                 kept.iter().zip(0..).map(|it| (&it.0.column.name, it)).collect();
@@ -187,7 +182,17 @@ impl<'a> Timeline<'a> {
 
     /// All that is committed of each column.
     pub fn tracks(&mut self, side: Side, columns: &[trace::Column]) -> Result<Vec<Track>, Error> {
-        self.with_logs([(side, self.past(side, columns))]).map(|[tracks]| tracks)
+        self.tracks_from(side, columns, 0)
+    }
+
+    /// The same for one who wants no tick before `from`. Its cost does not grow with the plans that had ended by then.
+    pub(crate) fn tracks_from(
+        &mut self,
+        side: Side,
+        columns: &[trace::Column],
+        from: u64,
+    ) -> Result<Vec<Track>, Error> {
+        self.with_logs([(side, self.past_from(side, columns, from))]).map(|[tracks]| tracks)
     }
 
     /// The same for inputs and streams together.

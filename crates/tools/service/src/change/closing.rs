@@ -162,7 +162,6 @@ impl Change<'_> {
         beside.base()?;
         self.old.partial_checkpoint(&mut beside)?;
         self.judge.iter_mut().try_for_each(|it| it.follow(&mut beside, self.old.tick()))?;
-        beside.wanted_from = self.old.tick();
         self.drain(ticks, &mut beside)?;
 
         let Course::Even(carry) = &self.course else { unreachable!("the caller has looked") };

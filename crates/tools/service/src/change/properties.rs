@@ -63,7 +63,6 @@ impl Judge {
             None if self.start.needs_old_model() => {}
             outcome => return outcome.unwrap_or(Ok(())),
         }
-        timeline.wanted_from = 0;
         self.old = Some(Replay::with_properties_before(timeline, tick)?);
         Ok(())
     }
