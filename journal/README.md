@@ -191,6 +191,7 @@ outdated, with the test that keeps its scenario.
 | [change-side-by-side](change-side-by-side.md) | Why did preparing a change take so long, and how could a host hold two plans? |
 | [changing-a-running-plan](changing-a-running-plan.md) | How is a model changed while it runs? |
 | [gap-at-a-change](gap-at-a-change.md) | Where does the pause at a change go? |
+| [switch-without-supervisor](switch-without-supervisor.md) | What do the new nodes really wait for, and what would two live plans gain and cost? |
 | [own-ticks](own-ticks.md) | How do unlinked regions change at different ticks? |
 | [what-shares-a-tick](what-shares-a-tick.md) | Which columns must be at one tick, and what is the present where they are not? |
 | [old-releases-in-one-crate](old-releases-in-one-crate.md) | Where does the code for old releases belong? |

@@ -30,7 +30,7 @@ So time the disk beside any further trial. That trial had no drivers, no `set` a
 
 ## A design for two live plans on a host
 
-This is argued from the code, and nothing of it is built.
+This is argued from the code, and nothing of it is built. [A later trace](switch-without-supervisor.md) found a hazard in it, and made points 6 and 7 needless.
 
 1. **Ports.** Give plans of odd and even turns the two halves of a host's 32 ports. `Blueprint` adds the offset, and port 0 stays the supervisor's. Stage can then bind, and need not probe.
 2. **Stores.** A staged recorder opens its store under `next/` and runs its first era at Stage, with empty logs that have no origins. It gives no receipt until it is given its origins with the succession. That is rule 7's trap: until then its store must count as absent, so `stamp.json` is written only at the switch.
