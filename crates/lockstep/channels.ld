@@ -28,10 +28,13 @@ SECTIONS {
     channels_shared_start = .;
     *(.text.*postcard..de..flavors..Slice*8finalize* .text.*postcard..ser..flavors..Slice*8finalize*)
     *(.text.*sqrt_approx* .text.__udivti3)
-    *(.plt)
-    channels_shared_end = .;
   }
+  /* GNU ld needs these in sections of their own. */
+  .plt : { *(.plt) }
+  .plt.got : { *(.plt.got) }
+  .plt.sec : { *(.plt.sec) }
   .channel_b : {
+    channels_shared_end = .;
     HOT_OF_B
     REST_OF_B
     channels_end = .;

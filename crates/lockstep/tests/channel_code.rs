@@ -53,7 +53,7 @@ impl Program {
             }
         }
         // A library's function is called through a stub, which jumps to where its slot points.
-        let stubs = file.section_by_name(".channels_shared").unwrap();
+        let stubs = file.section_by_name(".plt").unwrap();
         let stubs = Decoder::with_ip(64, stubs.data().unwrap(), stubs.address(), NONE).into_iter();
         let stubs = stubs.filter(|it| it.is_jmp_near_indirect() && it.is_ip_rel_memory_operand());
         pointers.extend(stubs.map(|it| (it.ip(), it.ip_rel_memory_address())));
