@@ -122,6 +122,7 @@ outdated, with the test that keeps its scenario.
 | [standby-election](standby-election.md) | Who decides that a controller is dead? |
 | [stale-invitations](stale-invitations.md) | Why did lamps fall every ten seconds, after some calm minutes? |
 | [time-outs](time-outs.md) | How long may a leader be silent, on machines that stall? |
+| [bounded-stalls](bounded-stalls.md) | How long may one host hold the railway up, and what does a move of a lead cost? |
 | [hosts-time-out-together](hosts-time-out-together.md) | Which silences mean a death, by the recorded stalls of real machines? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
 | [deadlines-for-cells](deadlines-for-cells.md) | Which cells can wait for another frame, and what does that save? |

@@ -2,7 +2,8 @@
 //!
 //! A leader beats. A beat travels with the entries and its echo with the receipt, so a busy log
 //! writes no further cell. It beats only while two recorders whose receipts count together echo it. So a leader that
-//! is deaf, or that hears only recorders with which it cannot commit, falls silent too.
+//! is deaf, or that hears only recorders with which it cannot commit, falls silent too. Long before that, its beats
+//! say by how much those echoes, and so its commits, are *late*.
 //!
 //! The other instance shows nothing until a recorder alerts it, and then echoes the alert.
 
@@ -10,9 +11,10 @@ use crate::SEATS;
 use crate::epoch::Pairs;
 use serde::{Deserialize, Serialize};
 
-/// How many beats a writer may be ahead of an echo. With the time-out, it covers the 300 ms for which a crowded
-/// machine has been seen to get no datagram.
+/// How many beats a writer may be ahead of an echo.
 const UNECHOED: u8 = 12;
+/// A round trip that has grown for good counts as usual, by one beat in so many triggers.
+const GETTING_USED: u8 = 50;
 /// For how many triggers a writer asks to be replaced. That outlasts an election on the slowest disks.
 const RESIGNING: u8 = 150;
 /// A new leader replays once its neighbours' rows have come, which is within so many triggers.
@@ -24,8 +26,8 @@ pub(crate) enum Beat {
     #[default]
     None,
     Count(u8),
-    /// No further beat comes until this one has been echoed, so a silence may be the recorders' fault.
-    Waiting(u8),
+    /// The same, and by how many beats the echoes that a commit needs are later than usual.
+    Late(u8, u8),
     /// In place of either, while the writer asks to be replaced.
     Resign(u8),
     /// In place of either, while the writer's next trigger may be a long replay.
@@ -36,6 +38,11 @@ pub(crate) enum Beat {
 pub(crate) struct Beats {
     /// By seat. The count for a recorder that has stopped stands still, and so its cells do.
     counts: [u8; SEATS],
+    /// By seat: the last echo, and the fewest beats by which it has lately been ahead of a new one.
+    echoes: [u8; SEATS],
+    usual: [u8; SEATS],
+    /// Since those last grew.
+    triggers: u8,
     /// Triggers for which it still asks to be replaced.
     resigning: u8,
     pub replays_slowly: bool,
@@ -48,7 +55,8 @@ pub(crate) struct Beats {
 impl Beats {
     /// For a new epoch, given each recorder's last echo.
     pub fn begin(&mut self, echoes: [u8; SEATS]) {
-        (self.counts, self.resigning) = (echoes, 0);
+        (self.counts, self.echoes, self.usual, self.resigning) =
+            (echoes, echoes, [UNECHOED; SEATS], 0);
         self.replaying = if self.replays_slowly { REPLAYING } else { 0 };
     }
 
@@ -74,16 +82,27 @@ impl Beats {
         let (resigns, replays) = (self.resigning > 0, self.replaying > 0);
         self.replaying -= u8::from(replays);
         self.resigning -= u8::from(resigns);
-        let is_echoed = [0, 1, 2].map(|it| self.counts[it].wrapping_sub(echoes[it]) < UNECHOED);
-        let is_heard = voters.each().any(|(a, b)| is_echoed[a] && is_echoed[b]);
+        self.triggers = (self.triggers + 1) % GETTING_USED;
+        let lateness = [0, 1, 2].map(|seat| {
+            let (ahead, usual) =
+                (self.counts[seat].wrapping_sub(echoes[seat]), &mut self.usual[seat]);
+            if core::mem::replace(&mut self.echoes[seat], echoes[seat]) != echoes[seat] {
+                *usual = ahead.min(*usual + u8::from(self.triggers == 0)).min(UNECHOED);
+            }
+            if ahead < UNECHOED { ahead.saturating_sub(*usual) } else { UNECHOED }
+        });
+        let late =
+            voters.each().map(|(a, b)| lateness[a].max(lateness[b])).min().unwrap_or(UNECHOED);
         core::array::from_fn(|seat| {
-            let (count, beats) = (&mut self.counts[seat], is_heard && is_echoed[seat]);
-            *count = count.wrapping_add(beats.into());
-            match (resigns, beats) {
-                (true, _) => Beat::Resign(*count),
+            let (count, late) =
+                (&mut self.counts[seat], if lateness[seat] < UNECHOED { late } else { UNECHOED });
+            *count = count.wrapping_add((late < UNECHOED).into());
+            match late {
+                _ if resigns => Beat::Resign(*count),
                 _ if replays => Beat::Replaying(*count),
-                (false, true) => Beat::Count(*count),
-                (false, false) => Beat::Waiting(*count),
+                // The phases of two timers make one beat's difference.
+                0 | 1 => Beat::Count(*count),
+                _ => Beat::Late(*count, late),
             }
         })
     }

@@ -238,7 +238,7 @@ pub(crate) enum Rest {
 /// A run of up to so many entries is decoded without allocating.
 const USUAL_RUN: usize = 4;
 /// The longest [`Run`].
-pub(crate) const RUN_HEAD: usize = 58;
+pub(crate) const RUN_HEAD: usize = 59;
 /// What a cell has left for entries.
 pub(crate) const RUN_ROOM: usize = RUN_BYTES - RUN_HEAD;
 const _: () = assert!(RUN_HEAD + MAX_FRAMED <= RUN_BYTES);
@@ -346,7 +346,7 @@ impl Run {
         match self.beat {
             Beat::None => out.put_byte(0),
             Beat::Count(count) => out.put_array([1, count]),
-            Beat::Waiting(count) => out.put_array([2, count]),
+            Beat::Late(count, late) => out.put_array([2, count, late]),
             Beat::Resign(count) => out.put_array([3, count]),
             Beat::Replaying(count) => out.put_array([4, count]),
         }

@@ -125,7 +125,6 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             }
         }
         let load = node::medium::Load(port.cells().load());
-        core.set_load(load.is_strained(), load.is_outage());
         core.set_awaited(began < alert_until || core.is_proposing() || reader.is_followed());
         port.cells().beat();
         port.cells().begin_batch();

@@ -182,11 +182,9 @@ impl Cluster {
     }
 
     /// As a medium does.
-    pub fn tell_load(&mut self, node: NodeId, is_strained: bool, is_outage: bool) {
-        match self.boot(node).map(|it| &mut it.machine) {
-            Some(Machine::Controller(controller)) => controller.mark_strained(is_strained),
-            Some(Machine::Recorder(boot)) => boot.recorder.set_load(is_strained, is_outage),
-            _ => {}
+    pub fn mark_strained(&mut self, node: NodeId, is_strained: bool) {
+        if let Some(Machine::Controller(controller)) = self.boot(node).map(|it| &mut it.machine) {
+            controller.mark_strained(is_strained);
         }
     }
 

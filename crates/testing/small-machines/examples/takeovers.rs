@@ -46,7 +46,8 @@ enum Fault {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let (railway, folder) = (Railway::new(args.kind, 10 * args.hosts, args.seed)?, tempfile::tempdir()?);
+    let (railway, folder) =
+        (Railway::new(args.kind, 10 * args.hosts, args.seed)?, tempfile::tempdir()?);
     railway.write(folder.path(), 1_500)?;
     let trial = Trial {
         model: &railway.model(),
@@ -66,7 +67,8 @@ fn main() -> Result<()> {
     for (turn, &fault) in (args.seed as usize..).zip(&args.faults) {
         let (host, name) = (turn * 5 % args.hosts, format!("{fault:?}"));
         field.run(&mut site, turn as u64 * 14 % 20 * MILLISECOND)?;
-        let mut hold_up = |queues: &[Queue]| site.hold_up(host, queues, args.stall_ms * MILLISECOND);
+        let mut hold_up =
+            |queues: &[Queue]| site.hold_up(host, queues, args.stall_ms * MILLISECOND);
         match fault {
             Fault::Calm => {
                 measure(&name, (&mut site, &mut field), 20)?;
@@ -93,8 +95,11 @@ fn main() -> Result<()> {
 }
 
 fn three_sites(hosts: usize, network_ms: f64) -> String {
-    let within = (0..3).map(|it| format!("[[delay]]\nbetween = ['s{it}', 's{it}']\nms = {}\n", network_ms.min(1.0)));
-    let host = |it| format!("[[host]]\nname = 'h{it}'\ncores = 1\ndomain = 's{}'\n", 3 * it / hosts);
+    let within = (0..3).map(|it| {
+        format!("[[delay]]\nbetween = ['s{it}', 's{it}']\nms = {}\n", network_ms.min(1.0))
+    });
+    let host =
+        |it| format!("[[host]]\nname = 'h{it}'\ncores = 1\ndomain = 's{}'\n", 3 * it / hosts);
     let tables = String::from_iter(within.chain((0..hosts).map(host)));
     format!("standby = true\nnetwork_ms = {network_ms:?}\n{tables}")
 }

@@ -266,10 +266,6 @@ impl Site {
         self.machines.borrow().processors.iter().map(|it| it.datagrams).collect()
     }
 
-    pub fn longest_stall_ns(&self, host: usize) -> u64 {
-        self.machines.borrow().processors[host].longest_stall_ns
-    }
-
     /// Parts one domain from all others, or with `None` heals the network.
     pub fn cut_off(&mut self, domain: Option<u32>) {
         let network = &mut self.machines.borrow_mut().network;

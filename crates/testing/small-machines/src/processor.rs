@@ -75,7 +75,6 @@ pub struct Processor {
     stall_random: SmallRng,
     /// Sent and received.
     pub datagrams: u64,
-    pub longest_stall_ns: u64,
 }
 
 impl Processor {
@@ -92,7 +91,6 @@ impl Processor {
             random: SmallRng::seed_from_u64(seed),
             stall_random: SmallRng::seed_from_u64(!seed),
             datagrams: 0,
-            longest_stall_ns: 0,
         }
     }
 
@@ -129,7 +127,6 @@ impl Processor {
             if load >= 1.0 && self.random.random::<f64>() < chance {
                 let stall_ns = self.random.random_range(OVERLOAD_STALL_NS);
                 self.overloaded_until_ns = now_ns + stall_ns;
-                self.longest_stall_ns = self.longest_stall_ns.max(stall_ns);
             }
             (self.span_end_ns, self.in_span) = (now_ns + SPAN_NS, 0);
         }
@@ -151,9 +148,7 @@ impl Processor {
                 false => start_ns..start_ns + (length_ms * 1e6) as u64,
             });
         }
-        while let Some(past) = self.coming.pop_front_if(|stall| stall.end <= now_ns) {
-            self.longest_stall_ns = self.longest_stall_ns.max(past.end - past.start);
-        }
+        while self.coming.pop_front_if(|stall| stall.end <= now_ns).is_some() {}
         self.coming.iter().find(|it| it.contains(&from_ns)).map_or(from_ns, |stall| stall.end)
     }
 }

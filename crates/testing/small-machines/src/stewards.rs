@@ -33,10 +33,7 @@ impl Site {
             }
             let media = steward.read(panels.iter());
             let is_strained = media.iter().any(|it| it.load.is_strained());
-            let is_outage = media.iter().any(|it| it.load.is_outage());
-            self.nodes[host]
-                .iter()
-                .for_each(|&it| self.cluster.tell_load(it, is_strained, is_outage));
+            self.nodes[host].iter().for_each(|&it| self.cluster.mark_strained(it, is_strained));
             for &node in self.nodes[host].iter().filter(|it| it.controller().is_some()) {
                 let Some(writer) = self.cluster.writer(node) else { continue };
                 if writer.phase() == WriterPhase::Running {

@@ -8,25 +8,24 @@
 //! Patience begins at the longest gap between two beats that the clocks and the route can cause. A
 //! longer silence that ends shows a machine that stalls, or a route that loses beats. The next such
 //! silence may well be longer, so patience grows by an *allowance*. A plan has cells wait only where machines
-//! are small or busy, so such a route has the allowance of a late leader from the start. journal/hosts-time-out-together.md has the figures.
+//! are small or busy, so such a route has the whole allowance from the start. The allowance is capped by what a lamp can
+//! outlast, whatever the host's past. journal/bounded-stalls.md has the figures.
 //!
 //! The time-out also doubles with each leader that does not last, until one does. A leader that keeps restarting is
 //! gone whatever the time-out, which its pauses might never reach.
 
-use super::hosts::{BLUR, Hosts, Lateness, QUICK_STEP};
+use super::hosts::{BLUR, Hosts, QUICK_STEP};
 use core::time::Duration;
 
 /// A writer may miss one trigger.
 const GRACE: Duration = Duration::from_millis(20);
 /// Stalls have a long tail: of those over some length, about one in 30 is four times as long.
 const TIMES_THE_EXCESS: u32 = 4;
-/// The most that a late leader adds. A route's wait takes up to half of it, since the longest wait seldom meets a long stall.
+/// The most that a late leader adds. A lamp must outlast the time-out and the takeover, which is as long again.
+/// A route's wait takes up to half of it, since the longest wait seldom meets a long stall.
 pub(super) const MOST_LEARNT: Duration = Duration::from_millis(80);
-/// The same two for a host that has been late as a whole.
-const TIMES_THE_STALL: u32 = 2;
-const MOST_FOR_STALLS: Duration = Duration::from_millis(160);
-/// What a strained host gets in place of those. It covers three dropped triggers, and most of such a host's stalls.
-const FOR_STRAIN: Duration = Duration::from_millis(420);
+/// What a leader gets in its place if both hosts are strained, since a takeover would then add work and gain little.
+const FOR_STRAIN: Duration = Duration::from_millis(160);
 /// A leader has lasted once it has beaten for this long.
 const TRIAL: Duration = Duration::from_secs(1);
 /// Two snapshot intervals of ticks that each take a whole trigger.
@@ -37,7 +36,7 @@ const CRASH_LOOP: u8 = 2;
 
 /// The longest that a writer which was running can be silent and not count as gone, if its beats
 /// come at most `gap` apart. Only a leader that has just taken over, or whose standby lacks some of
-/// its inputs, gets longer. So does one whose whole host has just stalled.
+/// its inputs, gets longer. So does one of two strained hosts.
 pub fn longest_time_out(gap: Duration) -> Duration {
     gap + MOST_LEARNT + GRACE
 }
@@ -55,9 +54,9 @@ pub(super) enum Verdict {
 pub(super) enum Expecting {
     /// Its next trigger.
     Beat,
-    /// The same from a host that may rest or stall, or on its way to one.
+    /// The same from a host that may rest or stall.
     Rest,
-    /// Its next trigger, but its successor's host is strained or has been left.
+    /// The same, but its successor's host is no better.
     Indispensable,
     /// A round trip.
     Answer,
@@ -113,17 +112,6 @@ impl Detector {
         hosts.hear_other(self.hosts[0]);
     }
 
-    /// The first beat of a leader that has replaced the other instance.
-    pub fn hear_guest(&self, hosts: &mut Hosts) {
-        hosts.note_guest(self.hosts[0]);
-    }
-
-    /// Whether the leader's host is small, and has just taken leads. Its past beats then say little.
-    #[inline]
-    pub fn is_settling(&self, hosts: &Hosts) -> bool {
-        self.route_wait > BLUR && hosts.is_settling(self.hosts[0])
-    }
-
     /// The other instance, which was deposed for its silence, has not died.
     pub fn hear_deposed(&self, hosts: &mut Hosts) {
         hosts.hear_deposed(self.hosts[1], self.gap);
@@ -177,6 +165,27 @@ impl Detector {
         self.judge(hosts, silence, expecting).max(least)
     }
 
+    /// Whether the leader's next beat is not yet due.
+    #[inline]
+    pub fn is_beating(&self, hosts: &Hosts) -> bool {
+        hosts.now() <= self.heard_at + self.gap
+    }
+
+    /// For a leader whose last beat said that its commits are late by so many beats. They hold its readers up as a silence
+    /// would, unless the observer's own slow steps explain them.
+    #[inline]
+    pub fn judge_commits(&self, hosts: &Hosts, beats: u8, expecting: Expecting) -> Verdict {
+        let own = 2 * hosts.step().saturating_sub(QUICK_STEP);
+        let late = (GRACE * beats.into() + (hosts.now() - self.heard_at)).saturating_sub(own);
+        self.judge(hosts, late, expecting)
+    }
+
+    /// The longest time between two beats that nothing has delayed.
+    #[inline]
+    pub fn interval(&self) -> Duration {
+        self.gap
+    }
+
     /// What a silence of this length would mean.
     #[inline]
     pub fn judge(&self, hosts: &Hosts, silence: Duration, expecting: Expecting) -> Verdict {
@@ -188,9 +197,9 @@ impl Detector {
         let early = (allowance / 2).max(step.saturating_sub(QUICK_STEP));
         let (patience, head_start) = match expecting {
             Expecting::Beat => (self.gap + allowance, early),
-            Expecting::Rest => (self.gap + FOR_STRAIN, FOR_STRAIN / 3),
-            Expecting::Indispensable => (self.gap + MOST_FOR_STALLS.min(2 * allowance), early),
-            Expecting::Answer => (self.gap + allowance.max(self.cap()).max(2 * step), early),
+            Expecting::Rest => (self.gap + self.cap(), self.cap() / 2),
+            Expecting::Indispensable => (self.gap + FOR_STRAIN, FOR_STRAIN / 2),
+            Expecting::Answer => (self.gap + self.cap().max(2 * step), early.max(self.cap() / 2)),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
             Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),
         };
@@ -202,10 +211,9 @@ impl Detector {
     }
 
     fn allowance(&self, hosts: &Hosts) -> Duration {
-        let Lateness { of_a_leader, of_all } = hosts.lateness(self.hosts[0]);
-        let excess = if self.route_wait > BLUR { MOST_LEARNT } else { of_a_leader };
-        let for_stalls = (TIMES_THE_STALL * of_all).min(MOST_FOR_STALLS);
-        (TIMES_THE_EXCESS * excess).min(self.cap()).max(for_stalls)
+        let excess =
+            if self.route_wait > BLUR { MOST_LEARNT } else { hosts.lateness(self.hosts[0]) };
+        (TIMES_THE_EXCESS * excess).min(self.cap())
     }
 
     fn cap(&self) -> Duration {
@@ -307,13 +315,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_stall_of_the_whole_host_that_lamps_could_outlast_raises_the_cap() {
+    fn no_stall_of_the_whole_host_raises_the_cap() {
         let time_outs = [50, 90, 200, 400].map(|stall_ms| {
             let mut watched = Watched::new(0);
             watched.beat(&[0, 1], 1, stall_ms);
             watched.limits_ms(&[0, 1])[1]
         });
-        assert_eq!(time_outs, [108, 152, 188, 108]);
+        assert_eq!(time_outs, [108; 4]);
     }
 
     #[test]

@@ -22,6 +22,9 @@
 //! A recorder that still hears the leader tells its peers of a suspicion only once it has the echo itself. So a leader that
 //! runs gives way only to an instance that reaches two recorders, and so can start.
 //!
+//! A leader whose commits are late counts as silent for that long. Late recorders would make any leader late, so the
+//! other instance must first win a *race*: it has echoed, and a whole interval later the leader is still late.
+//!
 //! All of this only chooses which samples go unread, and the log is safe under any such loss. A
 //! wrong suspicion costs a gap, and never a value.
 
@@ -30,7 +33,7 @@ use super::hosts::Hosts;
 use crate::beat::Beat;
 use crate::epoch::{Epoch, Instance, Starts};
 use crate::frames::{Control, Holding, Run, decode};
-use crate::note::{Note, Timing};
+use crate::note::Note;
 use crate::wiring::Link;
 use core::time::Duration;
 use port::Port;
@@ -66,12 +69,12 @@ pub(super) struct Election {
     is_silent: bool,
     /// Whether any alert has been answered since the suspicion began.
     has_had_echo: bool,
+    /// Whether it is suspected only for its late commits, and the other instance has yet to prove quicker.
+    is_racing: bool,
     /// The highest epoch that is known to have won.
     winner: Epoch,
     /// The epoch of a leader that was deposed for its silence, and has not been heard since.
     deposed: Option<Epoch>,
-    /// Whether the leader has replaced the other instance, and has yet to beat.
-    is_new: bool,
 }
 
 /// Asks the other instance for a sign of life.
@@ -118,9 +121,9 @@ impl Election {
             suspects: false,
             is_silent: false,
             has_had_echo: false,
+            is_racing: false,
             winner: Epoch::default(),
             deposed: None,
-            is_new: false,
         }
     }
 
@@ -131,7 +134,7 @@ impl Election {
 
     /// What its peers are told.
     pub fn suspects(&self) -> bool {
-        self.suspects && (self.is_silent || self.has_had_echo)
+        self.suspects && !self.is_racing && (self.is_silent || self.has_had_echo)
     }
 
     /// Makes `link` that of the instance whose epoch is promised. Returns whether it is a new epoch.
@@ -148,7 +151,6 @@ impl Election {
             let is_for_era = is_for_era && !without!(EraDeposesNobody);
             let was_silent = !matches!(self.beat, Beat::Resign(_)) && !is_for_era;
             self.detector.change_leader(was_silent);
-            self.is_new = !is_for_era;
             self.deposed = (was_silent && self.outdone.is_zero()).then_some(self.promised);
         } else if promised.nonce != self.promised.nonce && !is_for_era {
             self.detector.reboot();
@@ -190,16 +192,13 @@ impl Election {
         if epoch != self.promised {
             return false;
         }
-        if core::mem::take(&mut self.is_new) {
-            self.detector.hear_guest(hosts);
-        }
         match (core::mem::replace(&mut self.beat, beat), beat) {
             (last, _) if last == beat => return false,
             (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(hosts),
             _ => self.detector.hear_other(hosts),
         }
         if let Beat::Count(count)
-        | Beat::Waiting(count)
+        | Beat::Late(count, _)
         | Beat::Resign(count)
         | Beat::Replaying(count) = beat
         {
@@ -267,36 +266,41 @@ impl Election {
     #[inline]
     fn judge(&mut self, hosts: &Hosts, is_supported: bool) -> Verdict {
         let (own, others) = (self.notes[self.leader as usize], self.others_note());
-        let is_outdone = others.outdoes(&own);
-        self.outdone = if is_outdone { self.outdone + hosts.step() } else { Duration::ZERO };
-        self.is_silent = !matches!(self.beat, Beat::Resign(_));
-        let may_stall = own.is_strained || self.detector.is_settling(hosts);
-        let is_unwelcome = others.is_strained || others.timing == Timing::Away;
+        // A host that stalls may be unable to take back a note that the stall has caused.
+        self.outdone = match others.outdoes(&own) {
+            true if self.detector.is_beating(hosts) => self.outdone + hosts.step(),
+            true => self.outdone,
+            false => Duration::ZERO,
+        };
+        (self.is_silent, self.is_racing) = (!matches!(self.beat, Beat::Resign(_)), false);
+        let usual = match (own.is_strained, others.is_strained) {
+            (true, true) => Expecting::Indispensable,
+            (false, false) => Expecting::Beat,
+            _ => Expecting::Rest,
+        };
         let expecting = match self.beat {
             Beat::Resign(_) if !self.alert.is_raised || self.alert.answered < PREPARATION => {
                 return Verdict::Overdue;
             }
             Beat::Resign(_) => return Verdict::Gone,
             Beat::Replaying(_) if !self.detector.is_crash_looping() => Expecting::Replay,
-            _ if may_stall && !hosts.is_outage && !self.detector.is_crash_looping() => {
-                Expecting::Rest
-            }
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
             Beat::None | Beat::Replaying(_) => Expecting::Start,
-            Beat::Count(_) | Beat::Waiting(_) if hosts.is_strained && !hosts.is_outage => {
-                Expecting::Rest
-            }
-            Beat::Count(_) if is_unwelcome && !hosts.is_outage => Expecting::Indispensable,
-            Beat::Count(_) => Expecting::Beat,
-            Beat::Waiting(_) => Expecting::Answer,
+            Beat::Late(..) if usual != Expecting::Indispensable => Expecting::Answer,
+            Beat::Count(_) | Beat::Late(..) => usual,
         };
         // On a strained host, a driver or a neighbour that seems to be missing is mostly just late.
-        let doubt = if may_stall || others.is_strained { Expecting::Rest } else { Expecting::Beat };
+        let doubt = if usual == Expecting::Beat { usual } else { Expecting::Indispensable };
         let by_notes = self.detector.judge(hosts, self.outdone, doubt);
         let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;
-        by_silence.max(by_notes)
+        let verdict = by_silence.max(by_notes);
+        let Beat::Late(_, beats) = self.beat else { return verdict };
+        let by_commits = self.detector.judge_commits(hosts, beats, expecting);
+        let has_lost = self.alert.is_raised && self.alert.answered >= self.detector.interval();
+        self.is_racing = verdict == Verdict::Alive && !has_lost;
+        verdict.max(if has_lost { by_commits } else { by_commits.min(Verdict::Overdue) })
     }
 
     /// An echo grows old. A recorder that is alone in its suspicion then asks for no other.

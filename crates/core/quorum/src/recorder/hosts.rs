@@ -17,40 +17,24 @@ const SLOWEST_STEP: Duration = Duration::from_millis(100);
 const MEMORY: Duration = Duration::from_secs(10);
 /// The first seconds of a plan, in which every machine starts and ends all its processes.
 const CHANGE: Duration = Duration::from_secs(4);
-/// For so long after it has taken a lead, a host replays and finds out what its guests cost.
-const SETTLING: Duration = Duration::from_secs(5);
 /// A lamp does not outlast a longer stall, so a takeover is then worth its cost.
 const LONGEST_STALL: Duration = Duration::from_millis(300);
-
-/// The longest excesses over the interval between two beats.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Lateness {
-    pub of_a_leader: Duration,
-    /// Of those that two leaders in a row have shared, or its only leader has had. Late beats may trickle in.
-    pub of_all: Duration,
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Host {
     heard_at: Duration,
     /// Whether its last two beats were of two leaders.
     leads_several: bool,
-    /// The silence that its last beat ended.
-    silence: Duration,
-    /// In the present span of [`MEMORY`], which is `span` long so far, and in the one before.
-    recent: Lateness,
-    earlier: Lateness,
+    /// The longest excess over the interval between two beats: in the present span of [`MEMORY`], which is `span` long so far,
+    /// and in the one before.
+    recent: Duration,
+    earlier: Duration,
     span: Duration,
-    settles_until: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Hosts {
     hosts: Vec<Host>,
-    /// Whether many hosts have just fallen silent together, which no host's strain explains.
-    pub is_outage: bool,
-    /// Whether the observer's own host is strained, so that beats may reach it late.
-    pub is_strained: bool,
     /// The time of the last look, and how long after the one before it came.
     looked_at: Duration,
     elapsed: Duration,
@@ -62,31 +46,14 @@ pub(super) struct Hosts {
 impl Hosts {
     pub fn new(count: usize) -> Self {
         let (looked_at, elapsed, before, now) = Default::default();
-        Self {
-            hosts: vec![Host::default(); count],
-            is_outage: false,
-            is_strained: false,
-            looked_at,
-            elapsed,
-            before,
-            now,
-        }
+        Self { hosts: vec![Host::default(); count], looked_at, elapsed, before, now }
     }
 
     /// Takes every host to have had so late a leader, for the first seconds of a plan.
     pub fn expect_a_change(&mut self, excess: Duration) {
         for host in &mut self.hosts {
-            (host.earlier.of_a_leader, host.span) = (excess, MEMORY - CHANGE);
+            (host.earlier, host.span) = (excess, MEMORY - CHANGE);
         }
-    }
-
-    pub fn note_guest(&mut self, host: usize) {
-        self.hosts[host].settles_until = self.now + SETTLING;
-    }
-
-    #[inline]
-    pub fn is_settling(&self, host: usize) -> bool {
-        self.now < self.hosts[host].settles_until
     }
 
     /// The observer looks again.
@@ -121,12 +88,8 @@ impl Hosts {
         leads_several.then(|| self.now - heard_at)
     }
 
-    pub fn lateness(&self, host: usize) -> Lateness {
-        let Host { recent, earlier, .. } = self.hosts[host];
-        Lateness {
-            of_a_leader: recent.of_a_leader.max(earlier.of_a_leader),
-            of_all: recent.of_all.max(earlier.of_all),
-        }
+    pub fn lateness(&self, host: usize) -> Duration {
+        self.hosts[host].recent.max(self.hosts[host].earlier)
     }
 
     /// A leader that was due within `interval` is heard after this `silence`.
@@ -134,12 +97,8 @@ impl Hosts {
     pub fn hear_beat(&mut self, host: usize, silence: Duration, interval: Duration) {
         let still = self.ended(self.hosts[host].heard_at);
         let host = &mut self.hosts[host];
-        let shared = still.max(silence.min(core::mem::replace(&mut host.silence, silence)));
         if silence > interval + BLUR {
-            host.recent.of_a_leader = host.recent.of_a_leader.max(silence - interval);
-            if shared > interval + BLUR && shared <= LONGEST_STALL {
-                host.recent.of_all = host.recent.of_all.max(shared - interval);
-            }
+            host.recent = host.recent.max(silence - interval);
         }
         host.leads_several = silence > still;
         host.span += self.now - core::mem::replace(&mut host.heard_at, self.now);

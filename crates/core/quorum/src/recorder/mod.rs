@@ -201,12 +201,6 @@ impl Recorder {
         self.is_awaited = is_awaited;
     }
 
-    /// What its medium finds. On a strained host it leaves the first suspicion of a leader to its peers. While many hosts
-    /// have just fallen silent, no leader gets longer for any host's strain.
-    pub fn set_load(&mut self, is_strained: bool, is_outage: bool) {
-        (self.cells.hosts.is_strained, self.cells.hosts.is_outage) = (is_strained, is_outage);
-    }
-
     pub fn phase(&self) -> RecorderPhase {
         match &self.start {
             _ if self.stopped => RecorderPhase::Stopped,

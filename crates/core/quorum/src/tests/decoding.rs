@@ -66,7 +66,7 @@ fn the_largest_of_everything_fits() {
             settled: most,
             seal: u32::MAX,
             rest: Rest::Ring(u32::MAX),
-            beat: crate::beat::Beat::Count(u8::MAX)
+            beat: crate::beat::Beat::Late(u8::MAX, u8::MAX)
         }) <= RUN_HEAD
     );
     let mut holding = Vec::new();
@@ -101,8 +101,8 @@ fn what_a_writer_encodes_and_decodes_by_hand_has_postcards_bytes() {
         let (epoch, digest) = (Epoch { counter: number, nonce: !number }, Digest(number ^ 0x55));
         let before = Prefix { length: number + 1, digest };
         for rest in [Rest::NotShown, Rest::Ring(number as u32), Rest::WithPeers] {
-            let counted =
-                [Beat::Count, Beat::Waiting, Beat::Resign, Beat::Replaying].map(|it| it(200));
+            let counted = [Beat::Count, |it| Beat::Late(it, 7), Beat::Resign, Beat::Replaying]
+                .map(|it| it(200));
             for beat in counted.into_iter().chain([Beat::None]) {
                 let run = Run { epoch, before, settled: number + 2, seal: 0x0102_0384, rest, beat };
                 let mut out = port::bytes::Pen { bytes: &mut [0; RUN_HEAD], at: 0 };

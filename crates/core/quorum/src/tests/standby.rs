@@ -168,15 +168,14 @@ fn a_standby_that_starts_long_after_the_leader_has_died_takes_over_at_once() {
 
 #[test]
 fn a_leader_that_has_stalled_before_may_stall_for_longer_but_not_for_ever() {
-    // A log that has its host to itself stalls with the whole host.
-    for (mut zone, standby, time_out) in [(two_logs(), 2, 7), (running(), STANDBY, 11)] {
+    for (mut zone, standby) in [(two_logs(), 2), (running(), STANDBY)] {
         for triggers in [1, 3, 5] {
             pause(&mut zone, HOME, triggers);
             zone.run(100);
         }
         assert_eq!(events(&zone, HOME), [Event::Started]);
         zone.controllers[HOME] = None;
-        assert_eq!(zone.run_until(100, |zone| leads(zone, standby)), time_out);
+        assert_eq!(zone.run_until(100, |zone| leads(zone, standby)), 7);
     }
 }
 
@@ -217,10 +216,32 @@ fn a_recorder_that_is_often_late_itself_slows_no_takeover() {
 }
 
 #[test]
-fn a_leader_that_gets_no_datagram_for_300_ms_stays() {
-    let mut zone = running();
-    hold_up(&mut zone, &[0, 1, 2].map(|seat| (End::Recorder(seat), End::Writer(HOME))), 15);
+fn a_leader_that_gets_no_datagram_stays_for_100_ms_and_is_replaced_within_180() {
+    let (mut zone, deaf) =
+        (running(), [0, 1, 2].map(|seat| (End::Recorder(seat), End::Writer(HOME))));
+    hold_up(&mut zone, &deaf, 5);
     assert_eq!(events(&zone, STANDBY), []);
+    zone.cuts = deaf.to_vec();
+    zone.run_until(9, |zone| leads(zone, STANDBY));
+}
+
+#[test]
+fn no_stall_of_the_standby_or_of_recorders_moves_the_lead() {
+    for (stalled, triggers) in
+        (1..3).flat_map(|it| [5, 8, 11, 14, 30].map(|triggers| (it, triggers)))
+    {
+        let mut zone = running();
+        pause(&mut zone, STANDBY, triggers);
+        let paused = Vec::from_iter(zone.processes[..stalled].iter_mut().map(Option::take));
+        zone.run(triggers);
+        zone.processes.iter_mut().zip(paused).for_each(|(process, paused)| *process = paused);
+        zone.run(20);
+        let ends =
+            [HOME, STANDBY].map(End::Writer).into_iter().chain((0..SEATS).map(End::Recorder));
+        let mute = ends.flat_map(|to| (0..stalled).map(move |seat| (End::Recorder(seat), to)));
+        hold_up(&mut zone, &Vec::from_iter(mute), triggers);
+        assert_eq!(events(&zone, STANDBY), [], "{stalled} recorders, for {triggers} triggers");
+    }
 }
 
 #[test]
@@ -269,63 +290,53 @@ fn each_instance_gets_the_others_note_also_from_an_idle_log_with_two_recorders()
     }
 }
 
-#[test]
-fn a_strained_leader_may_rest_and_a_lack_on_either_side_of_a_strain_must_last() {
-    for strained in [HOME, STANDBY] {
-        let mut zone = running();
-        let say = |zone: &mut Zone, home_lacks| {
-            for (writer, inputs) in [(HOME, home_lacks), (STANDBY, 0)] {
-                let (lacks, is_strained) = (crate::Lacks { inputs, lamps: 0 }, writer == strained);
-                let note = Note { lacks, is_strained, ..Note::default() };
-                zone.controllers[writer].as_mut().unwrap().writer.set_note(note);
-            }
-        };
-        for lacks in [1, 0] {
-            say(&mut zone, lacks);
-            zone.run(15);
-        }
-        if strained == HOME {
-            let resting = zone.controllers[HOME].take();
-            zone.run(15);
-            zone.controllers[HOME] = resting;
-            zone.run(5);
-        }
-        assert_eq!(events(&zone, STANDBY), []);
-        say(&mut zone, 1);
-        assert!(zone.run_until(100, |zone| leads(zone, STANDBY)) <= 30);
+fn say(zone: &mut Zone, strained: &[usize], home_lacks: u16) {
+    for (writer, inputs) in [(HOME, home_lacks), (STANDBY, 0)] {
+        let (lacks, is_strained) = (crate::Lacks { inputs, lamps: 0 }, strained.contains(&writer));
+        let note = Note { lacks, is_strained, ..Note::default() };
+        zone.controllers[writer].as_mut().unwrap().writer.set_note(note);
     }
 }
 
 #[test]
-fn a_strained_leader_that_dies_is_replaced_as_soon_as_any_other_only_in_an_outage() {
-    let steps = [(false, false), (true, true), (true, false)].map(|(is_strained, is_outage)| {
+fn a_strained_leader_may_rest_and_a_lack_on_either_side_of_a_strain_must_last() {
+    for strained in [HOME, STANDBY] {
         let mut zone = running();
-        zone.controllers[HOME]
-            .as_mut()
-            .unwrap()
-            .writer
-            .set_note(Note { is_strained, ..Note::default() });
+        for lacks in [1, 0] {
+            say(&mut zone, &[strained], lacks);
+            zone.run(8);
+        }
+        pause(&mut zone, HOME, 4);
         zone.run(5);
-        zone.processes.iter_mut().flatten().for_each(|it| it.recorder.set_load(false, is_outage));
-        zone.controllers[HOME] = None;
-        zone.run_until(100, |zone| leads(zone, STANDBY))
-    });
-    assert!(steps[0] == steps[1] && (20..30).contains(&steps[2]), "{steps:?}");
+        assert_eq!(events(&zone, STANDBY), []);
+        say(&mut zone, &[strained], 1);
+        zone.run_until(13, |zone| leads(zone, STANDBY));
+    }
 }
 
 #[test]
-fn strained_recorders_are_slow_to_suspect_and_quick_to_join_one_that_is_not() {
-    let steps = [0, 2, 3].map(|strained| {
+fn a_note_does_not_count_while_its_leader_stalls() {
+    let mut zone = running();
+    say(&mut zone, &[HOME], 1);
+    for _ in 0..3 {
+        zone.run(1);
+        pause(&mut zone, HOME, 4);
+    }
+    say(&mut zone, &[HOME], 0);
+    zone.run(20);
+    assert_eq!(events(&zone, STANDBY), []);
+}
+
+#[test]
+fn only_a_strain_on_both_hosts_lengthens_the_time_out_beyond_the_cap() {
+    let steps = [&[HOME][..], &[STANDBY], &[HOME, STANDBY]].map(|strained| {
         let mut zone = running();
-        zone.processes
-            .iter_mut()
-            .flatten()
-            .take(strained)
-            .for_each(|it| it.recorder.set_load(true, false));
+        say(&mut zone, strained, 0);
+        zone.run(5);
         zone.controllers[HOME] = None;
         zone.run_until(100, |zone| leads(zone, STANDBY))
     });
-    assert!(steps[1] <= steps[0] + 2 && (20..30).contains(&steps[2]), "{steps:?}");
+    assert_eq!(steps, [7, 7, 11]);
 }
 
 #[test]
@@ -530,11 +541,11 @@ fn takeovers_in_ten_pauses(zone: &mut Zone, triggers: usize) -> usize {
 #[test]
 fn stalls_that_end_just_after_each_takeover_stop_moving_the_lead_and_a_death_still_moves_it() {
     let mut zone = running();
-    let takeovers = takeovers_in_ten_pauses(&mut zone, 8);
-    assert!(takeovers <= 6, "{takeovers}");
+    let takeovers = takeovers_in_ten_pauses(&mut zone, 5);
+    assert!(takeovers <= 2, "{takeovers}");
     let (leader, other) = if leads(&zone, HOME) { (HOME, STANDBY) } else { (STANDBY, HOME) };
     zone.controllers[leader] = None;
-    zone.run_until(20, |zone| leads(zone, other));
+    zone.run_until(7, |zone| leads(zone, other));
 }
 
 #[test]

@@ -39,27 +39,21 @@ pub struct Load(pub u64);
 impl Load {
     const STRAINED: u64 = 1;
     const STANDBYS_REST: u64 = 2;
-    /// Those are levels, in the lowest byte. These are bits above it.
+    /// Those are levels, in the lowest byte. This is a bit above it.
     const FAULT: u64 = 1 << 8;
-    const OUTAGE: u64 = 1 << 9;
 
     #[inline]
     fn level(self) -> u64 {
         self.0 % Self::FAULT
     }
 
-    pub(super) fn with_links(self, has_fault: bool, is_outage: bool) -> Self {
-        Self(self.0 + Self::FAULT * u64::from(has_fault) + Self::OUTAGE * u64::from(is_outage))
+    pub(super) fn with_fault(self, has_fault: bool) -> Self {
+        Self(self.0 + Self::FAULT * u64::from(has_fault))
     }
 
     /// Whether the host is not strained, and no link has a fault.
     pub fn is_calm(self) -> bool {
         self.0 == 0
-    }
-
-    /// Whether many links have just fallen silent together, as at the loss of a site.
-    pub fn is_outage(self) -> bool {
-        self.0 & Self::OUTAGE != 0
     }
 
     /// The host's one [judgement](super::Strain::is_strained).

@@ -10,9 +10,6 @@ use rustc_hash::FxHashMap;
 /// An idle host probes so many links in a span, since its strain decides whether its leads come back.
 const PROBED_LINKS: usize = 3;
 
-/// A medium that has had no receipt for so long may itself be the one that is held up.
-const HEARING_NS: u64 = 50 * MILLISECOND_NS;
-
 pub fn relation(config: &Config, peer: &Peer) -> Relation {
     let mut own = config.ports.iter().filter_map(|it| it.node.controller());
     let is_partner = own.any(|it| {
@@ -64,10 +61,7 @@ pub fn confer(
         link.is_watched = fault.is_some();
         faults.extend(fault.map(|it| (it.late_ms, link.peer().segment, link.relation)));
     }
-    let remote = links.iter().filter(|it| it.is_remote);
-    let hears =
-        remote.clone().any(|it| it.answer(now_ns, now_ns.saturating_sub(HEARING_NS)).is_some());
-    meter.note_links(!faults.is_empty(), hears, remote.map(|it| it.overdue_us(now_ns) / 1_000));
+    meter.has_fault = !faults.is_empty();
     // The longest silences are those of the dead.
     faults.sort_unstable_by_key(|it| it.0);
     for at in 0..links.len() {

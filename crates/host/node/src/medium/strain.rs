@@ -24,9 +24,6 @@ const COVERED_NS: u64 = trace::TICK_MS as u64 * MILLISECOND_NS;
 const RELAY_NS: u64 = COVERED_NS;
 /// A controller whose trigger is overdue by this much is down, and not late.
 const DOWN_NS: u64 = 1_000 * MILLISECOND_NS;
-/// An outage is this long a silence on so many links, and on a sixteenth of all. It is over before its survivors fill up.
-const OUTAGE_MS: std::ops::Range<u32> = 25..400;
-const OUTAGE_LINKS: usize = 2;
 /// With fewer links in a span, one late peer would pass for the host's own strain.
 pub const FEWEST_LINKS: usize = 2;
 
@@ -183,8 +180,8 @@ pub struct HostMeter {
     /// A simulated host has none.
     canary: Option<Canary>,
     governor: Governor,
-    has_fault: bool,
-    is_outage: bool,
+    /// Whether any link to another host has a fault.
+    pub has_fault: bool,
     period_ns: u64,
     /// The latest that the next refresh is expected.
     expected_ns: u64,
@@ -202,7 +199,6 @@ impl HostMeter {
             canary: None,
             governor: Governor::default(),
             has_fault: false,
-            is_outage: false,
             period_ns: period.as_nanos() as u64,
             expected_ns: u64::MAX,
             span_began_ns: 0,
@@ -220,19 +216,7 @@ impl HostMeter {
     }
 
     pub fn load(&self) -> Load {
-        self.governor.load(self.strain.is_strained()).with_links(self.has_fault, self.is_outage)
-    }
-
-    /// Takes by how much the receipt is overdue on each link to another host, and whether it still `hears` any.
-    pub fn note_links(
-        &mut self,
-        has_fault: bool,
-        hears: bool,
-        overdue_ms: impl Iterator<Item = u32> + Clone,
-    ) {
-        let just_silent = overdue_ms.clone().filter(|it| OUTAGE_MS.contains(it)).count();
-        self.has_fault = has_fault;
-        self.is_outage = hears && just_silent >= OUTAGE_LINKS.max(overdue_ms.count() / 16);
+        self.governor.load(self.strain.is_strained()).with_fault(self.has_fault)
     }
 
     /// At each refresh. Gives the time at which its cells count as written: in the middle of any delay.
@@ -335,20 +319,6 @@ mod tests {
             (meter.strain().is_strained(), meter.strain().excess_over(after(&[])))
         };
         assert_eq!([10, 20].map(excess), [(false, None), (true, Some(Excess::Late))]);
-    }
-
-    #[test]
-    fn only_many_links_that_have_just_fallen_silent_are_an_outage() {
-        let mut meter = HostMeter::new(Default::default());
-        let cases = [(&[60; 2][..], 20), (&[60], 6), (&[60; 3], 400), (&[60, 10, 900, 900], 20)];
-        let outages = cases.map(|(overdue_ms, links)| {
-            meter.note_links(true, true, overdue_ms.iter().copied().chain([0; 400]).take(links));
-            assert!(!meter.load().is_calm() && !meter.load().is_strained());
-            meter.load().is_outage()
-        });
-        assert_eq!(outages, [true, false, false, false]);
-        meter.note_links(true, false, [60; 20].into_iter());
-        assert!(!meter.load().is_outage());
     }
 
     #[test]
