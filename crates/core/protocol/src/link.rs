@@ -16,7 +16,7 @@ mod format;
 mod receivers;
 mod senders;
 
-pub(crate) use format::Ending;
+pub(crate) use format::{Ending, clock_in};
 pub use receivers::Receivers;
 pub use senders::Senders;
 

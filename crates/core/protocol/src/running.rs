@@ -54,8 +54,8 @@ impl Running {
         let dial = inviter.dial().unwrap_or(Dial::new(nonce));
         let mut ages = LinkAges::new(&image.links, &image.program, dial);
         let receivers = Receivers::new(&image.links.incoming, &engine);
-        for guest in image.routes.neighbours.iter().zip(inviter.guests()) {
-            receivers.keep_guest(guest, &mut ages, &mut log.ages);
+        for (neighbour, guest) in image.routes.neighbours.iter().zip(inviter.guests()) {
+            guest.inspect(|it| receivers.keep_guest((neighbour, it), &mut ages, &mut log.ages));
         }
         Self {
             rows: image.instance().map(|_| RowLog::new(&image.program, &engine)),

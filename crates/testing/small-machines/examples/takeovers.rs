@@ -40,6 +40,8 @@ enum Fault {
     Deaf,
     /// What it sends waits.
     Mute,
+    /// A host gives up its leads.
+    Switch,
     /// A whole site is cut off.
     Site,
 }
@@ -77,6 +79,7 @@ fn main() -> Result<()> {
             Fault::Freeze => hold_up(&[Queue::Process, Queue::Incoming, Queue::Disk]),
             Fault::Deaf => hold_up(&[Queue::Incoming]),
             Fault::Mute => hold_up(&[Queue::Outgoing]),
+            Fault::Switch => site.nodes[host].iter().for_each(|&it| site.cluster.resign(it)),
             Fault::Death => site.power_off(host),
             Fault::Site => site.cut_off(Some(turn as u32 % 3)),
         }

@@ -150,7 +150,7 @@ impl Controller {
             is_idle: false,
             idled_at: None,
             running: None,
-            inviter: Inviter::new(&image.routes, nonce),
+            inviter: Inviter::new(image, nonce),
             reported_in: None,
             forks,
             has_dispute: false,

@@ -60,6 +60,11 @@ pub fn code_of([a, b, c, d, e, f]: [u8; CODE_BYTES]) -> Code {
     Code::from_le_bytes([a, b, c, d, e, f, 0, 0])
 }
 
+/// The writer's clock, for a cell that has acknowledgements.
+pub fn clock_in(cell: &[u8]) -> Option<Code> {
+    cell.first_chunk().copied().map(code_of)
+}
+
 /// What a run begins with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Head {

@@ -193,7 +193,8 @@ impl Cells {
                 let is_present = starts[seat] >= ledger.disk.starts[seat];
                 Holding { suspects: holding.suspects && is_present, ..holding }
             });
-            cells.revisit |= election.count(peers, hosts);
+            let meta = ledger.replicas[log].meta();
+            cells.revisit |= election.count(peers, meta.settled == meta.length, hosts);
             if election.suspects() && !suspected {
                 catch_up.hurry(log);
             }

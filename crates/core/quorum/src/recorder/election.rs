@@ -41,6 +41,10 @@ use port::Port;
 /// A leader that resigns runs on for this long after the other instance's echo. That one's neighbours then have their rows ready, with ages.
 const PREPARATION: Duration = Duration::from_millis(60);
 
+/// A successor must commit a log that is not settled before it starts. So a leader that still writes is replaced between one
+/// entry's settling and the next entry's arrival, if there is such a moment within this time.
+const SETTLING: Duration = Duration::from_millis(40);
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Election {
     detector: Detector,
@@ -71,6 +75,8 @@ pub(super) struct Election {
     has_had_echo: bool,
     /// Whether it is suspected only for its late commits, and the other instance has yet to prove quicker.
     is_racing: bool,
+    /// For how long it has been free to elect.
+    due_for: Duration,
     /// The highest epoch that is known to have won.
     winner: Epoch,
     /// The epoch of a leader that was deposed for its silence, and has not been heard since.
@@ -122,6 +128,7 @@ impl Election {
             is_silent: false,
             has_had_echo: false,
             is_racing: false,
+            due_for: Duration::ZERO,
             winner: Epoch::default(),
             deposed: None,
         }
@@ -247,7 +254,7 @@ impl Election {
 
     /// Counts the time since the last step, and the peers' last words. Returns whether there is anything new to show.
     #[inline]
-    pub fn count(&mut self, peers: [Holding; 2], hosts: &Hosts) -> bool {
+    pub fn count(&mut self, peers: [Holding; 2], is_settled: bool, hosts: &Hosts) -> bool {
         let shown = |it: &Self| (it.alert(), it.suspects());
         let before = shown(self);
         let is_supported = peers.iter().any(|it| it.suspects);
@@ -255,9 +262,10 @@ impl Election {
         self.suspect(verdict >= Verdict::Overdue, is_supported, hosts);
         // A promise is never below the epoch of the log, so this word cannot be an old one.
         let has_elected = |it: &Holding| it.rank.epoch == self.promised && it.leader != self.leader;
-        if verdict == Verdict::Gone && is_supported && self.alert.is_answered()
-            || peers.iter().any(has_elected)
-        {
+        let is_due = verdict == Verdict::Gone && is_supported && self.alert.is_answered();
+        self.due_for = if is_due { self.due_for + hosts.step() } else { Duration::ZERO };
+        let is_timely = is_settled || self.due_for >= SETTLING || !self.detector.is_beating(hosts);
+        if is_due && is_timely || peers.iter().any(has_elected) {
             self.winner = self.winner.max(self.asked.unwrap_or_default());
         }
         before != shown(self)
