@@ -31,6 +31,8 @@ const STEPS_PER_TRIAL: usize = 8_000_000;
 const FEW_CHANNELS: usize = 200_000;
 /// One that is this many times too large for that is not tried.
 const MOST_CHANNELS: usize = 3;
+/// So many of the most hopeful go first, and may rule the others out too.
+const FAVOURITES: usize = 3;
 /// The deeper halos that each round tries.
 const REACHES: [&[u32]; 3] = [&[], &[1, 2], &[4]];
 /// Percents of a budget for the cores of long paths.
@@ -48,9 +50,12 @@ struct Outcome {
 }
 
 impl Outcome {
+    fn penalty(&self) -> f64 {
+        self.slowness + self.lateness + self.staleness + self.cpu
+    }
+
     fn beats(&self, other: &Self) -> bool {
-        let penalty = |it: &Self| it.slowness + it.lateness + it.staleness + it.cpu;
-        self.choice != other.choice && penalty(self) < penalty(other)
+        self.choice != other.choice && self.penalty() < other.penalty()
     }
 }
 
@@ -150,14 +155,17 @@ impl Trials<'_> {
         let mut layouts: Vec<_> =
             choices.par_iter().map(Vec::as_slice).filter_map(lay_out).collect();
         layouts.retain(|it| seen.insert(it.0));
-        let candidates: Vec<_> = layouts
+        let mut candidates: Vec<_> = layouts
             .into_par_iter()
             .map(|(_, choices, stages)| self.candidate(choices, stages))
             .collect();
         let few = self.few_channels();
-        let (small, large): (Vec<_>, Vec<_>) =
+        let least = |it: &Candidate| it.outcomes.iter().map(Outcome::penalty).sum::<f64>();
+        candidates.sort_by(|a, b| least(a).total_cmp(&least(b)));
+        let (mut small, large): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|it| it.channels <= few);
-        for wave in [small, large] {
+        let others = small.split_off(FAVOURITES.min(small.len()));
+        for wave in [small, others, large] {
             let trial = |candidate| self.run(candidate, Some(best));
             for outcomes in wave.into_par_iter().filter_map(trial).collect::<Vec<_>>() {
                 for (best, outcome) in best.iter_mut().zip(outcomes) {
@@ -173,22 +181,31 @@ impl Trials<'_> {
         FEW_CHANNELS.max(2 * self.layout.homes.channels().count())
     }
 
+    /// Its least penalties are those of direct hops, whose datagrams cost nothing.
     fn candidate(&self, choices: &[Choice], mut stages: StageGraph) -> Candidate {
-        let channels = stages.channels().count();
-        stages.route(&self.options.conditions);
-        let cpu = cpu_us(&stages, self.layout, self.options).into_iter().zip(&self.plain_us);
+        stages.routing = Default::default();
+        let staleness = LEAST_AGE_MS / AGE_MS_PER_CPU;
+        let outcome =
+            |&choice| Outcome { choice, slowness: 0.0, lateness: 0.0, staleness, cpu: 0.0 };
+        let mut outcomes = Vec::from_iter(choices.iter().map(outcome));
+        self.estimate(&stages, &mut outcomes);
+        Candidate { channels: stages.channels().count(), stages, outcomes }
+    }
+
+    /// Sets the penalties that take no simulation.
+    fn estimate(&self, stages: &StageGraph, outcomes: &mut [Outcome]) {
         let hosts = stages.routing.traffic.iter().zip(&stages.hosts.hosts);
         let excess =
             hosts.map(|(it, host)| it.datagrams() / host.datagram_budget()).fold(0.0, f64::max);
-        let outcome = |(&choice, (us, plain_us))| Outcome {
-            choice,
-            slowness: 0.0,
-            lateness: 0.0,
-            staleness: LEAST_AGE_MS / AGE_MS_PER_CPU,
-            cpu: us / plain_us + overload(excess),
-        };
-        let outcomes = choices.iter().zip(cpu).map(outcome).collect();
-        Candidate { channels, stages, outcomes }
+        let cpu = cpu_us(stages, self.layout, self.options).into_iter().zip(&self.plain_us);
+        for (outcome, (us, plain_us)) in outcomes.iter_mut().zip(cpu) {
+            outcome.cpu = us / plain_us + overload(excess);
+        }
+        // No region outruns its worst cycle at the mean hop, whatever a short simulation shows.
+        let tempos = windows::tempos(stages, &self.options.conditions);
+        for (&region, tempo) in self.layout.regions.of_stage.iter().zip(tempos) {
+            outcomes[region].slowness = slowness(1e6 / tempo.quick_period as f64);
+        }
     }
 
     /// None if it cannot beat `best` in any region, whatever a simulation would show.
@@ -200,17 +217,17 @@ impl Trials<'_> {
                 .then_some(())
         };
         has_hope(&outcomes)?;
-        // No region outruns its worst cycle at the mean hop, whatever a short simulation shows.
-        let tempos = windows::size(&mut stages, options);
-        for (&region, tempo) in layout.regions.of_stage.iter().zip(tempos) {
-            outcomes[region].slowness = slowness(1e6 / tempo.quick_period as f64);
+        let is_networked = stages.hosts.hosts.len() > 1;
+        if is_networked {
+            stages.route(&options.conditions);
+            self.estimate(&stages, &mut outcomes);
+            has_hope(&outcomes)?;
         }
-        has_hope(&outcomes)?;
+        windows::size(&mut stages, options);
         let prediction = predict::trial(&stages, options, STEPS_PER_TRIAL, |_| trace::TICK_MS);
         for (outcome, hertz) in outcomes.iter_mut().zip(prediction.regions) {
             outcome.slowness = outcome.slowness.max(slowness(hertz));
         }
-        let is_networked = stages.hosts.hosts.len() > 1;
         let times = prediction.reactions_ms.into_iter().zip(prediction.ages_ms);
         for (&region, (reaction_ms, age_ms)) in layout.regions.of_stage.iter().zip(times) {
             let outcome = &mut outcomes[region];
