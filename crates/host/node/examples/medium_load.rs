@@ -114,6 +114,7 @@ fn configs(args: &Args, ports: &[Attached], dir: &Path) -> Result<Vec<Config>> {
         panel: dir.join(format!("panel-{segment}")),
         ports: members(segment).cloned().collect(),
         peers: (0..args.segments).filter(|&other| other != segment).map(peer).collect(),
+        copies: Default::default(),
     };
     Ok((0..args.segments).map(config).collect())
 }

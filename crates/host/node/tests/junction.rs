@@ -52,6 +52,7 @@ fn open(site: u32, keys: &[Key], dir: &Path) -> (Medium, NodeSide) {
         panel: path.with_extension("panel"),
         ports: vec![Attached { node: NodeId::Controller(site), path, layout, lamps: None }],
         peers: others.map(peer).collect(),
+        copies: Default::default(),
     };
     (Medium::open(&config, Boot { started_ns: 0, nonce: site.into() }).unwrap(), node)
 }

@@ -55,6 +55,7 @@ impl Station {
             panel: memory.join(&node.name),
             ports: served.filter_map(attach).collect(),
             peers: peers.clone(),
+            copies: share.copies_of(node.segment),
         };
         Some(Self {
             host: share.host as usize,

@@ -503,6 +503,7 @@ impl HostBundle {
                     panel: port_of(node),
                     ports: served.filter_map(attach).collect(),
                     peers: peers.clone(),
+                    copies: self.share.copies_of(node.segment),
                 })
             }
         }

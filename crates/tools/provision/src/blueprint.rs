@@ -151,7 +151,7 @@ impl Blueprint {
         });
         let feeders = feeders.collect();
         let zones = roll.add_recorders(recorders);
-        roll.add_media(table);
+        let mut copies = roll.add_media(table);
 
         let manifest = Manifest {
             run: rand::random(),
@@ -196,6 +196,9 @@ impl Blueprint {
             triggers_per_tick,
             members: Vec::new(),
             informants: BTreeSet::new(),
+            copies: copies
+                .extract_if(.., |&it, _| topology.segments[it as usize].host == host)
+                .collect(),
         };
         let mut shares: Vec<Share> = roll.ports.iter().map(share).collect();
         // A standby that started before its home would be elected.
@@ -265,8 +268,8 @@ impl Roll<'_> {
         zones.collect()
     }
 
-    /// After all other nodes.
-    fn add_media(&mut self, table: &Table) {
+    /// After all other nodes. Returns the copies of receipts, by segment and peer.
+    fn add_media(&mut self, table: &Table) -> BTreeMap<u32, BTreeMap<u32, Copies>> {
         let segments = 0..self.topology.segments.len() as u32;
         let media: Vec<Endpoint> = segments.clone().map(|segment| self.endpoint(segment)).collect();
         let ports = self
@@ -331,7 +334,6 @@ impl Roll<'_> {
                     next_hop,
                     routes,
                     prompt,
-                    copies: copies.remove(&[segment, other]).unwrap_or_default(),
                 }
             };
             let job = Job::Medium {
@@ -340,5 +342,10 @@ impl Roll<'_> {
             };
             self.add(format!("med-{segment}"), Role::Medium, segment, None, job);
         }
+        let mut by_segment = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for ([own, peer], copies) in copies {
+            by_segment.entry(own).or_default().insert(peer, copies);
+        }
+        by_segment
     }
 }

@@ -6,6 +6,7 @@ use net::{Directory, Endpoint, Host, Key, Tenure};
 use port::{Layout, NodeId};
 use protocol::field::Shape;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -29,6 +30,8 @@ pub struct Config {
     pub ports: Vec<Attached>,
     /// The segments that share cells with this one, and its next hops.
     pub peers: Vec<Peer>,
+    /// By the segments of some of those.
+    pub copies: BTreeMap<u32, Copies>,
 }
 
 /// A port on this segment.
@@ -55,7 +58,6 @@ pub struct Peer {
     pub routes: Option<[Vec<u32>; 2]>,
     /// Writers here and readers there, in order, whose cells wait for no period.
     pub prompt: Vec<(NodeId, NodeId)>,
-    pub copies: Copies,
 }
 
 /// Receipts that go straight from a recorder's medium to that of a far writer's readers, which then makes the proofs.
@@ -79,7 +81,6 @@ impl Peer {
             next_hop: Some(next_hop),
             routes: None,
             prompt: Vec::new(),
-            copies: Copies::default(),
         }
     }
 }

@@ -176,6 +176,7 @@ impl World {
             panel: self.dir.path().join(format!("{site}-panel")),
             ports: members(segment).map(attached).collect(),
             peers: (0..self.segments).filter(|&it| it != segment).map(peer).collect(),
+            copies: Default::default(),
         };
         let open = |port: &Attached| NodeSide::open(&port.path, &port.layout).unwrap();
         let nodes = config.ports.iter().map(open).collect();

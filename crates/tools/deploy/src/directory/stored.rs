@@ -112,10 +112,10 @@ pub(crate) fn read_up_to<T>(
     }
 }
 
-/// For bytes that an earlier release may have written without the value's last field, which is an `Option`, a list or
-/// a map. It is then empty. A field that is there must be sound.
+/// For bytes that an earlier release may have written without the value's last field or two, each an `Option`, a list or
+/// a map. They are then empty. A field that is there must be sound.
 pub fn decode_earlier<T: DeserializeOwned>(body: &[u8]) -> postcard::Result<T> {
-    postcard::from_bytes(&[body, &[0]].concat())
+    postcard::from_bytes(&[body, &[0; 2]].concat())
 }
 
 pub fn json(value: &impl Serialize) -> Vec<u8> {

@@ -4,7 +4,7 @@
 use crate::Error;
 use crate::{Node, names, stored};
 use net::Endpoint;
-use node::medium::Peer;
+use node::medium::{Copies, Peer};
 use port::{Layout, NodeId};
 use protocol::{ControllerImage, FeederImage, RecorderImage};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub struct Share {
     pub members: Vec<Member>,
     /// The hosts that it greets besides its neighbours, in case it has missed a change.
     pub informants: BTreeSet<u32>,
+    /// By one of its segments, and then by a peer's.
+    pub copies: BTreeMap<u32, BTreeMap<u32, Copies>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -76,8 +78,8 @@ impl Job {
 impl Share {
     /// With no node.
     pub fn idle(run: u64, host: u32) -> Self {
-        let (members, informants) = Default::default();
-        Self { run, host, ports: 1, triggers_per_tick: 1, members, informants }
+        let (members, informants, copies) = Default::default();
+        Self { run, host, ports: 1, triggers_per_tick: 1, members, informants, copies }
     }
 
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
@@ -143,6 +145,10 @@ impl Share {
             }
         }
         self
+    }
+
+    pub fn copies_of(&self, segment: u32) -> BTreeMap<u32, Copies> {
+        self.copies.get(&segment).cloned().unwrap_or_default()
     }
 
     /// Those of all its media.

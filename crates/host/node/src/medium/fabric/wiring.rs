@@ -85,8 +85,10 @@ impl Fabric {
                     let announcement = End { kind: Kind::Announcement { keeper: port }, ..from };
                     let slot = announcements.entry((link, port));
                     let slot = *slot.or_insert_with(|| push(slots, announcement));
-                    let unannounced = config.peers[link].copies.unannounced.binary_search(&writer);
-                    keeper.add(if unannounced.is_ok() { Route::Nowhere } else { remote(slot) });
+                    let copies = config.copies.get(&config.peers[link].segment);
+                    let is_copied =
+                        copies.is_some_and(|it| it.unannounced.binary_search(&writer).is_ok());
+                    keeper.add(if is_copied { Route::Nowhere } else { remote(slot) });
                 }
                 remote(slot)
             };
@@ -161,14 +163,15 @@ fn copy_receipts(
     };
     let mut heard = BTreeMap::new();
     for ((link, peer), slots) in (0..).zip(&config.peers).zip(shared) {
+        let Some(copies) = config.copies.get(&peer.segment) else { continue };
         let patience = if peer.routes.is_none() { Patience::Prompt } else { Patience::Usual };
-        for &writer in &peer.copies.outgoing {
+        for &writer in &copies.outgoing {
             let mut route = |from| {
                 Route::Remote(Remote { link, slot: push(&mut slots.outgoing, from), patience })
             };
             add(writer, &mut route).ok_or(Error::NoSegment(writer))?;
         }
-        for writer in &peer.copies.incoming {
+        for writer in &copies.incoming {
             let gate = gate_of(writer).ok_or(Error::NoSegment(*writer))?;
             slots.incoming.push(*heard.entry(*writer).or_insert(gate));
         }
