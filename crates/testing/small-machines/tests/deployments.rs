@@ -6,7 +6,7 @@ use port::NodeId;
 use railway::{Kind, Railway};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{MILLISECOND, SECOND, check};
-use small_machines::{Field, Figures, Hardware, Site, Stalls, Trial};
+use small_machines::{Field, Figures, Hardware, Queue, Site, Stalls, Trial};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -144,6 +144,12 @@ fn within_a_second_of_a_long_stall_values_are_nearly_as_young_as_before() {
     }
     let later = measure(&mut site, 500);
     assert!(later.age_ms(99) <= calm.age_ms(99) + 110, "{calm}; and later {later}");
+
+    // No sensor is late then, so none can tell the others.
+    (0..6).for_each(|host| site.hold_up(host, &[Queue::Disk], 300 * MILLISECOND));
+    measure(&mut site, 1_300);
+    let later = measure(&mut site, 500);
+    assert!(later.age_ms(99) <= calm.age_ms(99) + 150, "{calm}; and after slow disks {later}");
     assert_right(&site);
 }
 
