@@ -8,6 +8,10 @@ use std::collections::{BTreeMap, BinaryHeap};
 const PERIODS_MS: [f64; 5] = [4.0, 6.0, 10.0, 14.0, 20.0];
 /// How many times a delay counts on a hop with an urgent flow.
 const URGENT_WEIGHT: f64 = 4.0;
+/// The longest period of such a hop, for trials in the simulator.
+static URGENT_MS: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+    std::env::var("URGENT_MS").ok().and_then(|it| it.parse().ok()).unwrap_or(20.0)
+});
 
 /// The busiest hosts choose first, since their longer periods may spare their neighbours any. A host
 /// takes each longer period that is worth its delay, and any other while its load is over `tolerated` targets.
@@ -48,7 +52,7 @@ fn next_step(hops: &Hops, ends: [u32; 2]) -> Option<(u64, [u32; 2], usize)> {
         let saved = hops.on(hop, hop.period_ms) - hops.on(hop, period_ms);
         let worth = saved / (weight * (period_ms - hop.period_ms));
         // A period that saves next to nothing would only delay.
-        (saved > 0.1).then_some(((1e6 * worth) as u64, ends, step))
+        (saved > 0.1 && (hop.urgent_flows == 0 || period_ms <= *URGENT_MS)).then_some(((1e6 * worth) as u64, ends, step))
     });
     steps.max()
 }
