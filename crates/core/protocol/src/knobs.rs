@@ -24,4 +24,14 @@ pub static CADENCE: Knob = Knob(AtomicI64::new(1));
 /// For how many triggers one counts at which a queue has four rows, and for how many latches a lead of 80 ms.
 pub static DEEP_QUEUE: Knob = Knob(AtomicI64::new(1));
 pub static LONG_LEAD: Knob = Knob(AtomicI64::new(1));
+pub static KEPT: Knob = Knob(AtomicI64::new(100));
+pub static LONG_MS: Knob = Knob(AtomicI64::new(80));
+pub static PRE: Knob = Knob(AtomicI64::new(19));
+pub static JIT: Knob = Knob(AtomicI64::new(0));
+pub static X: Knob = Knob(AtomicI64::new(0));
+pub static Y: Knob = Knob(AtomicI64::new(0));
+pub fn named(name: &str) -> &'static Knob {
+    match name { "kept" => &KEPT, "long_ms" => &LONG_MS, "pre" => &PRE, "jit" => &JIT, "x" => &X, "y" => &Y,
+    "lead" => &LEAD_MS, "patience" => &PATIENCE, "qp" => &QUEUE_PATIENCE, "hop" => &HOP_MS, "cadence" => &CADENCE, "deep" => &DEEP_QUEUE, "long" => &LONG_LEAD, "gated" => &MOST_GATED_CELLS, _ => panic!() }
+}
 pub static MOST_GATED_CELLS: Knob = Knob(AtomicI64::new(32));

@@ -76,22 +76,8 @@ struct Args {
     ride: u32,
     #[arg(long, default_value_t = 4)]
     bank: u32,
-    #[arg(long, default_value_t = 22)]
-    lead_ms: i64,
-    #[arg(long, default_value_t = 16)]
-    patience: i64,
-    #[arg(long, default_value_t = 100)]
-    queue_patience: i64,
-    #[arg(long, default_value_t = 0)]
-    hop_ms: i64,
-    #[arg(long, default_value_t = 1)]
-    cadence: i64,
-    #[arg(long, default_value_t = 1)]
-    deep_queue: i64,
-    #[arg(long, default_value_t = 1)]
-    long_lead: i64,
-    #[arg(long, default_value_t = 32)]
-    gated_cells: i64,
+    #[arg(short)]
+    k: Vec<String>,
     /// Then one host receives nothing for so many milliseconds, and four more seconds are measured.
     #[arg(long)]
     jam_ms: Option<f64>,
@@ -99,14 +85,10 @@ struct Args {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    protocol::knobs::LEAD_MS.set(args.lead_ms);
-    protocol::knobs::PATIENCE.set(args.patience);
-    protocol::knobs::QUEUE_PATIENCE.set(args.queue_patience);
-    protocol::knobs::HOP_MS.set(args.hop_ms);
-    protocol::knobs::CADENCE.set(args.cadence);
-    protocol::knobs::DEEP_QUEUE.set(args.deep_queue);
-    protocol::knobs::LONG_LEAD.set(args.long_lead);
-    protocol::knobs::MOST_GATED_CELLS.set(args.gated_cells);
+    for it in &args.k {
+        let (name, value) = it.split_once('=').unwrap();
+        protocol::knobs::named(name).set(value.parse()?);
+    }
     let generated = tempfile::tempdir()?;
     let mut folder = PathBuf::from(&args.railway);
     if !folder.is_dir() {

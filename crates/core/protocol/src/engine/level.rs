@@ -63,7 +63,7 @@ impl Follower {
         let (mut ticks, enough_ms) = (least, knobs::LEAD_MS.get());
         if let Some(lead_ms) = lead_ms {
             self.least_ms = if self.early == 0 { lead_ms } else { self.least_ms.min(lead_ms) };
-            self.early += if self.least_ms >= 80 { knobs::LONG_LEAD.get() as u32 } else { 1 };
+            self.early += if self.least_ms >= knobs::LONG_MS.get() { knobs::LONG_LEAD.get() as u32 } else { 1 };
             if self.early >= knobs::PATIENCE.get() as u32 && self.least_ms >= enough_ms {
                 ticks = MOST_SKIPS.min(1 + (self.least_ms - enough_ms) / TICK_MS);
             }
@@ -92,7 +92,7 @@ impl Engine {
         for Level { sensors, stages, queued } in &mut levels {
             let stages = || stages.iter().map(|&it| it as usize);
             let all = stages().chain(sensors.iter().map(|it| it.buffer));
-            let latest = all.map(|it| self.phase(it)).fold(Stamp::UNKNOWN, Stamp::max);
+            let latest = all.map(|it| self.phase(it).later_by((self.queue(it) - knobs::KEPT.get()).max(0) * TICK_MS)).fold(Stamp::UNKNOWN, Stamp::max);
             let is_queued = stages().any(|it| self.has_queue(it, 1));
             let is_deep = is_queued && stages().any(|it| self.has_queue(it, 3));
             let weight = if is_deep { knobs::DEEP_QUEUE.get() as u32 } else { 1 };
@@ -115,6 +115,14 @@ impl Engine {
     fn phase(&self, buffer: usize) -> Stamp {
         let last = self.rings[buffer].head() - 1;
         self.rings.rows(buffer).any_label(last).youngest.earlier_by(last * TICK_MS)
+    }
+
+    fn queue(&self, buffer: usize) -> i64 {
+        let head = self.rings[buffer].head();
+        match &self.sources[buffer] {
+            Source::Stage(it) if !self.flows[buffer].may_fire(head, &self.pacing) => it.supply(&self.stages, &self.rings).0 - head - 1,
+            _ => 0,
+        }
     }
 
     /// Whether a stage has the rows for two ticks, and will have the tokens for only one.

@@ -191,7 +191,7 @@ impl Group {
         for (count, least) in self.counts.iter_mut().zip(1..) {
             *count = if spare.rows() >= least { *count + 1 } else { 0 };
         }
-        let patience = if self.is_level { LEVEL_PATIENCE } else { PATIENCE };
+        let patience = if self.is_level && crate::knobs::JIT.get() > 0 { [u32::MAX, 2 * crate::knobs::JIT.get() as u32, crate::knobs::JIT.get() as u32] } else if self.is_level { LEVEL_PATIENCE } else { PATIENCE };
         let has_lasted =
             self.counts.iter().zip(patience).any(|(&count, patience)| count >= patience);
         if has_lasted {

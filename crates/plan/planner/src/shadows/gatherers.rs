@@ -110,6 +110,7 @@ impl Gatherers {
     }
 
     pub fn scatter_answers(&self, stages: &mut StageGraph, layout: &Layout) {
+        if std::env::var("NO_SCATTER").is_ok() { return; }
         let feeds_a_hop = stages.feeds_a_hop();
         let reads = self.reads(stages, |from, to| {
             let is_plain = !stages.stage(from).is_repeater && !stages.is_sensor(from);
