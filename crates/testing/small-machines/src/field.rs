@@ -5,10 +5,11 @@ use anyhow::Result;
 use deploy::FieldSettings;
 use flatten::Graph;
 use port::NodeId;
-use protocol::field::Declared;
+use protocol::field::{self, Declared, Role, Saved};
 use sim::{Driver, MILLISECOND};
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 /// A driver samples its output cells at each step, and scans at one step in a tick.
 const STEP_NS: u64 = 2 * MILLISECOND;
@@ -37,6 +38,23 @@ impl Lamp {
         let values = &self.values[first..self.values.partition_point(|it| it.at_ns < span.end)];
         let ends = values.iter().skip(1).map(|it| it.at_ns).chain([span.end]);
         values.iter().copied().zip(ends)
+    }
+
+    /// Each time before `end_ns` from a fall until a driver would have lit it again.
+    pub fn dark(&self, end_ns: u64, max_age_ns: u64) -> Vec<Range<u64>> {
+        let time = Duration::from_nanos;
+        let mut lamp = field::Lamp::new(time(max_age_ns), Duration::ZERO);
+        let (mut dark, mut lit_until) = (Vec::new(), u64::MAX);
+        for &Shown { tick, at_ns, born_ns } in self.values.iter().filter(|it| it.at_ns < end_ns) {
+            lamp.follow(Role::SOLE, 0, time(at_ns));
+            lamp.begin_write(None, time(at_ns));
+            if lamp.accept(Saved { tick, bits: 0, born: Some(time(born_ns)), lag_ms: 0 }, time(at_ns)) {
+                dark.extend((lit_until <= at_ns).then_some(lit_until..at_ns));
+                lit_until = born_ns + max_age_ns;
+            }
+        }
+        dark.extend((lit_until < end_ns).then_some(lit_until..end_ns));
+        dark
     }
 }
 

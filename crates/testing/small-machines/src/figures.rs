@@ -28,6 +28,8 @@ pub struct Figures {
     /// How often a lamp passed the age limit, and how many lamps did.
     pub falls: usize,
     pub fallen: usize,
+    /// For how long lamps were dark, all together.
+    pub dark_ms: u64,
     /// The youngest first.
     peaks: Vec<Peak>,
 }
@@ -50,7 +52,7 @@ pub struct Breakdown {
 impl Figures {
     pub fn new(field: &Field, span: &Range<u64>) -> Self {
         let mut figures =
-            Self { hertz: f64::INFINITY, gap_ms: 0, falls: 0, fallen: 0, peaks: Vec::new() };
+            Self { hertz: f64::INFINITY, gap_ms: 0, falls: 0, fallen: 0, dark_ms: 0, peaks: Vec::new() };
         field.lamps.iter().for_each(|lamp| figures.add(lamp, span, field.max_age_ns));
         figures.peaks.sort_by_key(Peak::age_ms);
         figures
@@ -58,9 +60,11 @@ impl Figures {
 
     fn add(&mut self, lamp: &Lamp, span: &Range<u64>, max_age_ns: u64) {
         let (mut falls, mut ticks) = (0, None);
+        for dark in lamp.dark(span.end, max_age_ns) {
+            falls += usize::from(span.contains(&dark.start));
+            self.dark_ms += dark.end.saturating_sub(dark.start.max(span.start)) / MILLISECOND;
+        }
         for (value, until_ns) in lamp.held(span.clone()) {
-            let lit = value.at_ns.max(span.start)..until_ns;
-            falls += usize::from(lit.contains(&(value.born_ns + max_age_ns)));
             self.gap_ms = self.gap_ms.max((until_ns - value.at_ns) / MILLISECOND);
             ticks.get_or_insert(value.tick..0).end = value.tick;
         }
@@ -111,10 +115,10 @@ impl Figures {
 
 impl fmt::Display for Figures {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Self { hertz, gap_ms, falls, fallen, .. } = self;
+        let Self { hertz, gap_ms, falls, fallen, dark_ms, .. } = self;
         let [median, p99, most] = [50, 99, 100].map(|percent| self.age_ms(percent));
         write!(out, "{hertz:.1} Hz; age median {median}, p99 {p99}, most {most} ms; ")?;
-        write!(out, "lamp gap {gap_ms} ms; {falls} falls of {fallen} lamps")
+        write!(out, "lamp gap {gap_ms} ms; {falls} falls of {fallen} lamps, dark for {dark_ms} ms")
     }
 }
 

@@ -14,12 +14,17 @@
 //! | reports that the other host's drivers have written this very lamp | writes nothing. |
 //!
 //! So one driver or the other answers for every value on a lamp, until it is replaced.
+//!
+//! Values that are near the limit would make a lamp flicker. So a lamp that has fallen waits for a value with a fifth of the
+//! limit left, or until its values have followed each other in time for a whole limit.
 
 use super::{Role, Saved};
 use core::time::Duration;
 
 /// How long a new driver leaves a lamp as it finds it, while its stream has given no value.
 const FIRST_VALUE: Duration = Duration::from_millis(200);
+/// A value lights a fallen lamp at once if it has this part of the age limit left.
+const MARGIN_PART: u32 = 5;
 
 /// Whose lamp it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +57,8 @@ pub struct Lamp {
     saved_by: Option<Duration>,
     /// The last value that was young enough when it came.
     good: Option<Saved>,
+    /// Since when each young value has come before the last was too old, and until when the latest is young.
+    unbroken: (Duration, Duration),
     turn: Turn,
     /// The last epoch in which its instance was seen to lead, and until when that is known.
     epoch: u64,
@@ -75,6 +82,7 @@ impl Lamp {
             held_below: 0,
             saved_by: None,
             good: None,
+            unbroken: (now, now),
             turn: Turn::Awaited { until: now + FIRST_VALUE },
             epoch: 0,
             leads_until: Duration::ZERO,
@@ -188,7 +196,7 @@ impl Lamp {
             self.held_below = 0;
         }
         (self.next_tick, self.saved_by) = (saved.tick + 1, None);
-        if self.turn != Turn::Own && !self.leads(now) || !self.is_young(saved, now) {
+        if self.turn != Turn::Own && !self.leads(now) || !self.may_light(saved, now) {
             return false;
         }
         (self.good, self.turn, self.has_lapsed) = (Some(saved), Turn::Own, false);
@@ -229,6 +237,16 @@ impl Lamp {
     fn leave(&mut self) {
         (self.turn, self.good, self.acknowledged) = (Turn::Other, None, None);
         (self.has_lapsed, self.is_new) = (false, false);
+    }
+
+    /// Call it for each new value.
+    fn may_light(&mut self, saved: Saved, now: Duration) -> bool {
+        let Some(born) = saved.born.filter(|_| self.is_young(saved, now)) else { return false };
+        let since = if now < self.unbroken.1 { self.unbroken.0 } else { now };
+        let until = born + self.max_age;
+        self.unbroken = (since, until);
+        let has_fallen = self.is_safe_due && self.good.is_some();
+        !has_fallen || until >= now + self.max_age / MARGIN_PART || now >= since + self.max_age
     }
 
     fn is_young(&self, saved: Saved, now: Duration) -> bool {
@@ -372,9 +390,26 @@ mod tests {
         assert!(lamp.begin_write(RED, ms(1_500)));
         lamp.acknowledge(RED);
         assert!(
-            lamp.accept(Saved { tick: 8, bits: 1, born: Some(ms(1_020)), lag_ms: 0 }, ms(1_519))
+            lamp.accept(Saved { tick: 8, bits: 1, born: Some(ms(1_120)), lag_ms: 0 }, ms(1_519))
         );
-        assert!(lamp.begin_write(RED, ms(1_520)));
+        assert!(lamp.begin_write(RED, ms(1_620)));
+    }
+
+    /// When a lamp that fell at 1,500 ms is first lit again, if a value of each of these ages then comes every 20 ms.
+    fn lit_again_at(ages_ms: impl Iterator<Item = u64>) -> Option<u64> {
+        let mut lamp = green_lamp();
+        lamp.begin_write(RED, ms(1_500));
+        let lights = |&(now, age): &(u64, u64)| {
+            lamp.accept(Saved { tick: now, bits: 1, born: Some(ms(now - age)), lag_ms: 0 }, ms(now))
+        };
+        (1_510..9_000).step_by(20).zip(ages_ms).find(lights).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_fallen_lamp_waits_for_a_margin_or_for_values_that_would_have_kept_it_lit() {
+        assert_eq!(lit_again_at([490, 470, 401, 400].into_iter()), Some(1_570));
+        assert_eq!(lit_again_at([470].into_iter().cycle()), Some(2_010));
+        assert_eq!(lit_again_at([470, 470, 490].into_iter().cycle()), None, "it would flicker");
     }
 
     #[test]
