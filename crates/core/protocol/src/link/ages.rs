@@ -86,7 +86,7 @@ impl Dating<'_> {
         let slipped = self.recent.or(earliest, |it| self.slips.since(it));
         let since =
             within(self.heard.wrapping_add(slipped), same_tick, NO_SINCE..HORIZON_MS, NO_SINCE);
-        let spread = within(same_tick, youngest, NO_SPREAD..-NO_SPREAD, NO_SPREAD);
+        let spread = within(same_tick.wrapping_sub(slipped * crate::knobs::X.get()), youngest, NO_SPREAD..-NO_SPREAD, NO_SPREAD);
         ((since << GAP_BITS | gap) << SPREAD_BITS | spread.wrapping_sub(NO_SPREAD)).to_le_bytes()
     }
 }
