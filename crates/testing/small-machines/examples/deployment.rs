@@ -229,6 +229,19 @@ fn measure(
     println!(
         "    {count} times a host gave up leads, {leads} in all; {deposed} leaders were deposed"
     );
+    if std::env::var("PHASES").is_ok() {
+        let saved = site.cluster.saved();
+        let mut zero = None;
+        for at in span.clone().step_by(50 * MILLISECOND as usize).take(40) {
+            let phase = |times: &[u64]| { let n = times.partition_point(|&it| it <= at); times[n - 1] as i64 / 1_000_000 - 20 * n as i64 };
+            let mut a = Vec::from_iter(saved.inputs.iter().filter(|it| !it.latched_ns.is_empty()).map(|it| phase(&it.latched_ns)));
+            let mut b = Vec::from_iter(field.lamps.iter().map(|it| phase(saved.made_ns(it.output))));
+            a.sort(); b.sort();
+            let z = *zero.get_or_insert(a[a.len() / 2]);
+            let q = |v: &Vec<i64>| [0, 5, 50, 90, 98, 100].map(|p| v[(v.len() - 1) * p / 100] - z);
+            println!("      phase {} {:?} {:?}", (at - span.start) / MILLISECOND, q(&a), q(&b));
+        }
+    }
     small_machines::print_budget(site, field, &span);
     Ok((figures, rates.into_iter().map(|it| it.1).collect()))
 }
