@@ -155,6 +155,11 @@ fn options(args: &Args) -> Options {
 
 fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSettings) {
     let stages = &plan.stages;
+    let mut own = std::collections::BTreeMap::<_, usize>::new();
+    for (it, to) in stages.channels().filter(|(it, to)| stages.is_sensor(it.from) && !stages.is_hop(it.from, *to) && !stages.is_shadow(*to) && !stages.streams(*to).is_empty()) {
+        *own.entry((it.window - it.delay, stages.stage(it.from).ride, stages.stage(to).ride)).or_default() += 1;
+    }
+    print!("{own:?}\n");
     let ages = plan.ages_ms(&options.conditions, |_| trace::TICK_MS + options.conditions.jitter_ms);
     let lamps = graph.outputs.iter().map(|it| settings.safe_value(&it.column)).zip(ages);
     println!(

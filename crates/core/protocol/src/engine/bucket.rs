@@ -48,6 +48,15 @@ impl Bucket {
         self.tokens = self.tokens.min(1);
     }
 
+    pub fn ticks(&self, pacing: &Pacing) -> u32 {
+        self.tokens / pacing.triggers_per_tick
+    }
+
+    pub fn forgo(&mut self, ticks: u32, pacing: &Pacing) {
+        let tokens = ticks * pacing.triggers_per_tick;
+        *self = Self { tokens: self.tokens.saturating_sub(tokens), forgone: tokens.saturating_sub(self.tokens) };
+    }
+
     /// Empties it, and has it earn nothing in the time of so many ticks.
     pub fn skip(&mut self, ticks: u32, pacing: &Pacing) {
         *self = Self { tokens: 0, forgone: ticks * pacing.triggers_per_tick };

@@ -128,7 +128,12 @@ impl Engine {
         let lag_ms = sensor.lag_ms.filter(|_| sensor.backlog.is_empty()).unwrap_or(0);
         let stamps = Stamps::lagging(read_at.map_or(Stamp::UNKNOWN, Stamp::at), lag_ms);
         let is_level = self.flows[buffer].keeps_level && sensor.backlog.is_empty();
-        let youngest = if is_level { self.stamp } else { Stamp::UNKNOWN };
+        let youngest = if is_level {
+            let spare = self.flows[buffer].bucket.ticks(&self.pacing).saturating_sub(1);
+            let spare = match crate::knobs::Y.get() { 0 => 0, 1 => spare, _ => spare.min(self.missed) };
+            let beat = if crate::knobs::BEAT.get() > 0 { Stamp::from_word((self.beat_us / 1000) as u64) } else { self.stamp };
+            beat.earlier_by(20 * i64::from(spare))
+        } else { Stamp::UNKNOWN };
         let value = sensor.latch((head, stamps.oldest), command, log);
         self.rings
             .push_labelled(buffer, Label { stamps, youngest, needs: sensor.needs() })

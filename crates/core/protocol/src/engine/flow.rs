@@ -30,7 +30,7 @@ pub struct Flow {
     pub awaited: (usize, Tick),
     /// Rows that a shadow keeps, to compare with its home's.
     pub tether: u32,
-    bucket: Bucket,
+    pub bucket: Bucket,
     /// Whether it has made a row at this trigger.
     pub has_fired: bool,
     /// Whether it is a sensor that [keeps level](super::level).

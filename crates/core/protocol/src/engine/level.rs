@@ -29,6 +29,7 @@ pub struct Level {
     stages: Box<[u32]>,
     /// The triggers in succession at which only its bucket has held one of those stages back.
     queued: u32,
+    usual: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +52,7 @@ impl Level {
             sensors: sensors.into(),
             stages: stages.into(),
             queued: 0,
+            usual: None,
         };
         regions.into_iter().map(level).collect()
     }
@@ -89,7 +91,7 @@ impl Engine {
     fn level_regions(&mut self) {
         let patience = knobs::QUEUE_PATIENCE.get() as u32;
         let mut levels = core::mem::take(&mut self.levels);
-        for Level { sensors, stages, queued } in &mut levels {
+        for Level { sensors, stages, queued, usual } in &mut levels {
             let stages = || stages.iter().map(|&it| it as usize);
             let all = stages().chain(sensors.iter().map(|it| it.buffer));
             let latest = all.map(|it| self.phase(it).later_by((self.queue(it) - knobs::KEPT.get()).max(0) * TICK_MS)).fold(Stamp::UNKNOWN, Stamp::max);
@@ -97,12 +99,24 @@ impl Engine {
             let is_deep = is_queued && stages().any(|it| self.has_queue(it, 3));
             let weight = if is_deep { knobs::DEEP_QUEUE.get() as u32 } else { 1 };
             *queued = if is_queued { patience.min(*queued % patience + weight) } else { 0 };
+            let last = stages().min_by_key(|&it| self.rings[it].head()).unwrap();
+            let ahead = self.rings[sensors[0].buffer].head() - self.rings[last].head();
+            let mut excess = None;
+            if self.flows[last].has_fired {
+                let usual = usual.get_or_insert(32 * ahead);
+                *usual += (32 * ahead - *usual).signum();
+                let rows = ahead - (*usual + 16) / 32;
+                let is_draining = sensors[0].early >= knobs::PATIENCE.get() as u32;
+                if rows >= knobs::OVER.get() || is_draining && knobs::OVER.get() < 100 {
+                    excess = Some((rows - knobs::LEFT.get()) * TICK_MS + 2);
+                }
+            }
             for sensor in sensors {
-                let lead_ms = latest.ms_after(self.phase(sensor.buffer));
+                let lead_ms = latest.ms_after(self.phase(sensor.buffer)).max(excess);
                 let flow = &mut self.flows[sensor.buffer];
                 let drained = i64::from(*queued == patience);
                 if let ticks @ 1.. = sensor.skips(lead_ms.filter(|_| flow.has_fired), drained) {
-                    flow.skip(ticks as u32, &self.pacing);
+                    if knobs::Y.get() == 1 { flow.bucket.forgo(ticks as u32, &self.pacing) } else { flow.skip(ticks as u32, &self.pacing) }
                 }
             }
         }

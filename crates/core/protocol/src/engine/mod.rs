@@ -80,6 +80,8 @@ pub struct Engine {
     /// When this trigger began.
     now: Duration,
     stamp: Stamp,
+    beat_us: i64,
+    missed: u32,
     /// A reading from before this time may have waited through a freeze of the clock.
     thawed: Duration,
     /// By the recorders' clocks. It adds these to the ages of its outputs.
@@ -186,7 +188,7 @@ impl Engine {
             tick_limit: tick_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(Tick::MAX),
             now: Duration::ZERO,
             stamp: Stamp::at(Duration::ZERO),
-            thawed: Duration::ZERO,
+            beat_us: 0, missed: 0, thawed: Duration::ZERO,
             slips: Default::default(),
             count: None,
             rings: Rings::new(program.buffers.iter().map(|it| [it.width, it.capacity])),
@@ -264,6 +266,9 @@ impl Engine {
         let triggers = self.count.replace(count).map_or(1, |last| count.saturating_sub(last));
         let tokens = triggers.try_into().unwrap_or(u32::MAX);
         let Pacing { commit, slowest_commit, triggers_per_tick, .. } = self.pacing;
+        let (period, now_us) = (20_000 / i64::from(triggers_per_tick), now.as_micros() as i64);
+        self.beat_us = (self.beat_us + i64::from(tokens) * (period + period / 256)).clamp(now_us - period, now_us);
+        self.missed = tokens.saturating_sub(1);
         self.commit_time.observe(log.committed(), log.next_index(), &self.pacing);
         let excess = self.commit_time.excess().min(slowest_commit - commit);
         self.stretch = if excess == 0 { 0 } else { excess.div_ceil(triggers_per_tick).into() };
