@@ -1,7 +1,7 @@
 //! The cells between two controllers.
 //!
 //! ```text
-//!   cell | clock | ack | ack | run | run | names of tips, echo, pongs, flags |
+//!   cell | greeting | ack | ack | run | run | names of tips, echo, pongs, flags |
 //!   run  | head | length, row | length, row | .. | mark | mark | stamps | stamps |
 //! ```
 //!

@@ -91,6 +91,12 @@ impl Echo {
         self.reader.wrapping_add(since).wrapping_sub(since.wrapping_abs() / PARTING_MS + 1)
     }
 
+    /// Its flight, and the difference of the two clocks. With that of an echo the other way, it adds up to a round trip.
+    #[inline]
+    pub(crate) fn leg(self) -> u16 {
+        self.writer.wrapping_sub(self.reader) as u16
+    }
+
     /// Whether this later echo tells more than `known` still does, or is of another boot.
     #[inline]
     pub fn improves(self, known: Option<Self>) -> bool {

@@ -8,6 +8,9 @@
 //! `since` leads from the echo to the row's `same_tick`, `gap` back from there to its `oldest`, and `spread` on to its `youngest`.
 //! The reader translates those of the rows that it takes. A row that there is no room for has no known age.
 //!
+//! An echo makes each time too early by its own flight. That would leave far sensors uneven, so each [`Greeting`] also has
+//! its writer's part of the round trip, and the reader gives a little under half of the whole back to `youngest`.
+//!
 //! Rows do not wait for the roll call that a new reader's clock needs. Their stamps follow them, in the next few cells.
 
 use super::{ExportAt, Links};
@@ -33,6 +36,16 @@ const SPREAD_BITS: u32 = u64::BITS - 1 - 2 * GAP_BITS;
 const NO_SINCE: i64 = -HORIZON_MS;
 const NO_GAP: i64 = HORIZON_MS - 1;
 const NO_SPREAD: i64 = -1 << (SPREAD_BITS - 1);
+/// A longer round trip comes from a stall, or from the echo of another boot.
+const LONGEST_TRIP_MS: u16 = 100;
+
+/// What a cell with acknowledgements begins with.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Greeting {
+    pub clock: Code,
+    /// [`Echo::leg`] of the reader's clock, if the cell has runs too.
+    pub leg: u16,
+}
 
 #[derive(Clone, Debug)]
 pub struct LinkAges {
@@ -49,16 +62,25 @@ pub struct LinkAges {
     late_stamps: (u64, u8),
     /// Whether a reader has shown that this controller's clock has stood still.
     pub has_thawed: bool,
-    /// For each incoming cell, a position in `readers`, and the clock in its last sample.
-    incoming: Box<[(u32, Code)]>,
+    incoming: Box<[Incoming]>,
     outgoing: Box<[Outgoing]>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Incoming {
+    /// A position in `readers`.
+    reader: u32,
+    /// What the `youngest` of its rows gets back.
+    flight_ms: u16,
+    /// In its last sample.
+    clock: Code,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Outgoing {
     reader: u32,
-    /// The clock that the cell shows, and the sum of the acknowledgements that it came with.
-    clock: Code,
+    /// What the cell shows, and the sum of the acknowledgements that it came with.
+    greeting: Greeting,
     got: Tick,
 }
 
@@ -104,14 +126,14 @@ impl LinkAges {
         let position = |reader| readers.partition_point(|&it| Some(it) < reader) as u32;
         let outgoing = links.outgoing.iter().map(|link| {
             let reader = position(link.runs.first().map(|(at, _)| reader(at)));
-            Outgoing { reader, clock: 0, got: Tick::MIN }
+            Outgoing { reader, greeting: Greeting::default(), got: Tick::MIN }
         });
         Self {
             dial,
             now: Stamp::UNKNOWN,
             interval: Interval::new(Stamp::UNKNOWN, Duration::ZERO),
             late_stamps: (0, 0),
-            incoming: heard().map(|reader| (position(reader), 0)).collect(),
+            incoming: heard().map(|it| Incoming { reader: position(it), flight_ms: 0, clock: 0 }).collect(),
             outgoing: outgoing.collect(),
             readers: vec![Peer::default(); readers.len()].into(),
             guests: vec![Peer::default(); readers.len()].into(),
@@ -132,7 +154,7 @@ impl LinkAges {
     pub fn forget(&mut self) {
         (self.dial, self.has_thawed) = (self.dial.next(), false);
         self.readers.iter_mut().chain(&mut self.guests).for_each(Peer::forget_echoes);
-        self.incoming.iter_mut().for_each(|(_, clock)| *clock = 0);
+        self.incoming.iter_mut().for_each(|it| it.clock = 0);
     }
 
     #[inline]
@@ -142,12 +164,14 @@ impl LinkAges {
 
     /// It moves only with `got`, so it makes no idle cell busy.
     #[inline(always)]
-    pub fn clock(&mut self, link: usize, got: Tick) -> Code {
+    pub fn greeting(&mut self, link: usize, got: Tick) -> Greeting {
         let shown = &mut self.outgoing[link];
         if shown.got != got {
-            (shown.clock, shown.got) = (self.dial.reading(self.now), got);
+            let echo = self.readers.get(shown.reader as usize).and_then(|it| it.echo);
+            let (clock, leg) = (self.dial.reading(self.now), echo.map_or(0, Echo::leg));
+            (shown.greeting, shown.got) = (Greeting { clock, leg }, got);
         }
-        shown.clock
+        shown.greeting
     }
 
     /// Has a cell show the present time, for a reader that has had none.
@@ -157,14 +181,14 @@ impl LinkAges {
 
     #[inline(always)]
     pub fn is_news(&mut self, link: usize, theirs: Code) -> bool {
-        core::mem::replace(&mut self.incoming[link].1, theirs) != theirs
+        core::mem::replace(&mut self.incoming[link].clock, theirs) != theirs
     }
 
     #[inline(always)]
     pub fn hear_clock(
         &mut self,
         link: usize,
-        theirs: Code,
+        Greeting { clock: theirs, leg }: Greeting,
         arrival: Option<Arrival>,
         clock: impl Fn() -> Duration,
     ) {
@@ -173,12 +197,16 @@ impl LinkAges {
             return;
         }
         let arrived = arrival.and_then(|it| self.interval.stamp(it));
-        let at = self.incoming[link].0 as usize;
+        let at = self.incoming[link].reader as usize;
         if !self.readers[at].goes_on(theirs) && self.guests[at].goes_on(theirs) {
             core::hint::cold_path();
             (self.readers[at], self.repeats[at]) = (core::mem::take(&mut self.guests[at]), REPEATS);
         }
         self.has_thawed |= self.readers[at].hear(theirs, self.dial, (arrived, self.now), &clock);
+        let trip_ms = self.readers[at].echo.map(|it| it.leg().wrapping_add(leg));
+        let trip_ms = trip_ms.filter(|&it| it <= LONGEST_TRIP_MS).unwrap_or(0);
+        // The two ways differ, and a time that gained on its way round a cycle would have sensors skip for ever.
+        self.incoming[link].flight_ms = (trip_ms * 7 / 16).saturating_sub(1);
     }
 
     /// The guest's echo gets its roll call while the leader's stays in use, and takes that one's place at the guest's start.
@@ -189,7 +217,7 @@ impl LinkAges {
         log: &mut LogAges,
         clock: impl Fn() -> Duration,
     ) {
-        let guest = &mut self.guests[self.incoming[link].0 as usize];
+        let guest = &mut self.guests[self.incoming[link].reader as usize];
         if !guest.goes_on(theirs) {
             *guest = Peer::default();
         }
@@ -200,12 +228,12 @@ impl LinkAges {
     /// For a guest that was heard before the start.
     pub fn keep_guest(&mut self, link: usize, mut guest: Peer, log: &mut LogAges) {
         guest.believe(&mut log.calls);
-        self.guests[self.incoming[link].0 as usize] = guest;
+        self.guests[self.incoming[link].reader as usize] = guest;
     }
 
     /// Has rows be dated for the guest of an incoming cell's writer, or for that writer again.
     pub fn swap_guest(&mut self, link: usize) {
-        let at = self.incoming[link].0 as usize;
+        let at = self.incoming[link].reader as usize;
         core::mem::swap(&mut self.readers[at], &mut self.guests[at]);
     }
 
@@ -248,9 +276,9 @@ impl LinkAges {
         })
     }
 
-    /// A row's stamps and its `youngest`, from a cell with this `echo`.
+    /// A row's stamps and its `youngest`, from an incoming cell with this `echo`.
     #[inline(always)]
-    pub fn read(&self, echo: Code, bytes: StampBytes) -> (Stamps, Stamp) {
+    pub fn read(&self, link: usize, echo: Code, bytes: StampBytes) -> (Stamps, Stamp) {
         let word = i64::from_le_bytes(bytes);
         let (since, gap) = (word >> (GAP_BITS + SPREAD_BITS), word >> SPREAD_BITS & NO_GAP);
         let spread = (word & !(-1 << SPREAD_BITS)) + NO_SPREAD;
@@ -262,7 +290,7 @@ impl LinkAges {
         let oldest = if gap == NO_GAP { Stamp::UNKNOWN } else { stamp(since - gap) };
         let youngest = match spread {
             NO_SPREAD => Stamp::UNKNOWN,
-            _ => same_tick.later_by(spread + Echo::ROUNDING_MS),
+            _ => same_tick.later_by(spread + Echo::ROUNDING_MS + i64::from(self.incoming[link].flight_ms)),
         };
         (Stamps { same_tick, oldest: oldest.min(same_tick) }, youngest)
     }
@@ -299,12 +327,13 @@ mod tests {
                 pacing: Default::default(),
                 tables: Default::default(),
             };
-            let mut reader = LinkAges::new(&Links::default(), &program, Dial::new(7));
+            let incoming = vec![crate::link::Incoming { cell: 0, acks: vec![], runs: vec![] }];
+            let mut reader = LinkAges::new(&Links { incoming, ..Links::default() }, &program, Dial::new(7));
             reader.begin_trigger(Duration::from_millis(NOW_MS as u64));
             let (echo, slips) = (reader.dial.reading(stamp(echo_ms)), &Slips::default());
             let dating = Dating { echo, heard: NOW_MS - echo_ms, recent: Recent::NONE, slips };
             let label = Label { stamps: Stamps { same_tick, oldest }, youngest, needs: 0 };
-            let (read, read_youngest) = reader.read(echo, dating.bytes(label));
+            let (read, read_youngest) = reader.read(0, echo, dating.bytes(label));
             let is_recent = ages_ms.iter().all(|it| it.is_some_and(|age| age < 2_000));
             for (sent, read) in [(same_tick, read.same_tick), (oldest, read.oldest), (youngest, read_youngest)] {
                 prop_assert!(read <= sent && (!is_recent || read >= sent.earlier_by(7)), "{sent:?} {read:?}");

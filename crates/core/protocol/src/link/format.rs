@@ -1,5 +1,6 @@
 //! The fields of a link cell. All but the rows have a fixed length, so each is written and read with a few instructions.
 
+use super::ages::Greeting;
 use crate::age::Code;
 use crate::engine::{Ack, Spare};
 use crate::ring::Tick;
@@ -50,14 +51,27 @@ impl Ack {
 const CODE_BYTES: usize = 6;
 
 #[inline(always)]
-pub fn code_bytes(code: Code) -> [u8; CODE_BYTES] {
+fn code_bytes(code: Code) -> [u8; CODE_BYTES] {
     let [bytes @ .., _, _] = code.to_le_bytes();
     bytes
 }
 
 #[inline(always)]
-pub fn code_of([a, b, c, d, e, f]: [u8; CODE_BYTES]) -> Code {
+fn code_of([a, b, c, d, e, f]: [u8; CODE_BYTES]) -> Code {
     Code::from_le_bytes([a, b, c, d, e, f, 0, 0])
+}
+
+impl Greeting {
+    #[inline(always)]
+    pub(super) fn to_bytes(self) -> [u8; 8] {
+        (self.clock << u16::BITS | Code::from(self.leg)).to_le_bytes()
+    }
+
+    #[inline(always)]
+    pub(super) fn from_bytes(bytes: [u8; 8]) -> Self {
+        let word = u64::from_le_bytes(bytes);
+        Self { clock: (word >> u16::BITS) as Code, leg: word as u16 }
+    }
 }
 
 /// What a run begins with.

@@ -1,7 +1,7 @@
 //! A reader's end of its link cells: one pass over those that have changed.
 
-use super::ages::{LinkAges, StampBytes};
-use super::format::{AckBytes, Ending, Head, Mark, code_of};
+use super::ages::{Greeting, LinkAges, StampBytes};
+use super::format::{AckBytes, Ending, Head, Mark};
 use super::{ExportAt, Incoming};
 use crate::age::{Arrival, Peer};
 use crate::engine::{Ack, Engine, RowDigest};
@@ -131,14 +131,14 @@ impl Receivers {
             {
                 let arrival = Arrival::take(&mut annex);
                 if !acks.is_empty() {
-                    let theirs = code_of(payload.array().expect("a sealed cell is whole"));
-                    if ages.is_news(link, theirs) {
+                    let theirs = Greeting::from_bytes(payload.array().expect("a sealed cell is whole"));
+                    if ages.is_news(link, theirs.clock) {
                         ages.hear_clock(link, theirs, arrival, &clock);
                     }
                 }
                 let lists = (acks.of(&self.acks), mirrors.of(&self.mirrors));
                 *is_unread =
-                    apply(lists, engine, ages, (payload, annex)).expect("a sealed cell is whole");
+                    apply(lists, engine, (ages, link), (payload, annex)).expect("a sealed cell is whole");
                 rows_left |= *is_unread;
             }
         }
@@ -152,7 +152,7 @@ impl Receivers {
 fn apply(
     (mut acks, mirrors): (&[(u32, u32)], &[u32]),
     engine: &mut Engine,
-    ages: &LinkAges,
+    ages: (&LinkAges, usize),
     (mut bytes, proof): (&[u8], &[u8]),
 ) -> Option<bool> {
     let exports = engine.exports_mut().0;
@@ -175,7 +175,7 @@ fn apply(
 fn take_run(
     mirror: usize,
     engine: &mut Engine,
-    (ages, ending, level): (&LinkAges, &Ending, usize),
+    ((ages, link), ending, level): ((&LinkAges, usize), &Ending, usize),
     bytes: &mut &[u8],
 ) -> Option<bool> {
     let Head { first, rows, marks, dated, has_forgotten } = Head::from_bytes(bytes.array()?);
@@ -204,7 +204,7 @@ fn take_run(
     let from = if ending.redates { first_dated } else { first_dated.max(head) };
     for tick in from..end.min(rings[mirror].head()) {
         let bytes = *stamps.get(tick.wrapping_sub(first_dated) as usize)?;
-        let (stamps, youngest) = ages.read(ending.echo?, bytes);
+        let (stamps, youngest) = ages.read(link, ending.echo?, bytes);
         match tick >= head {
             true => rings.restamp(mirror, tick, stamps, youngest),
             false => rings.stamp_late(mirror, tick, stamps),

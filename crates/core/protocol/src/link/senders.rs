@@ -1,7 +1,7 @@
 //! A producer's end of its link cells: one pass over them at each trigger.
 
-use super::ages::{Dating, LinkAges, StampBytes};
-use super::format::{AckBytes, Ending, Head, Mark, code_bytes};
+use super::ages::{Dating, Greeting, LinkAges, StampBytes};
+use super::format::{AckBytes, Ending, Head, Mark};
 use super::{Outgoing, reserved_bytes};
 use crate::age::Arrival;
 use crate::appender::Appender;
@@ -165,7 +165,7 @@ impl Senders {
         out.at = 0;
         if !acks.is_empty() {
             let (mut got, mut last): (Tick, _) = (0, None);
-            out.put_array(code_bytes(0));
+            out.put_array(Greeting::default().to_bytes());
             for mirror in acks.of(&self.acks).iter().map(|&it| &self.mirrors[it as usize]) {
                 if last.replace(&mirror.ack) == Some(&mirror.ack) {
                     out.field::<1>(out.at.wrapping_sub(size_of::<AckBytes>()))[0] += 1;
@@ -174,7 +174,7 @@ impl Senders {
                 }
                 got = got.wrapping_add(mirror.got);
             }
-            *out.field(0) = code_bytes(ages.clock(link, got));
+            *out.field(0) = ages.greeting(link, got).to_bytes();
         }
         if !runs.is_empty() {
             let end = (bytes as usize)
