@@ -70,10 +70,20 @@ struct Args {
     /// Then measures for so many seconds more, in which the leads go home by themselves.
     #[arg(long, default_value_t = 0)]
     healed: u64,
+    #[arg(long, default_value_t = 8)]
+    reserve: u32,
+    #[arg(long, default_value_t = 4)]
+    bank: u32,
+    #[arg(short)]
+    k: Vec<String>,
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
+    for it in &args.k {
+        let (name, value) = it.split_once('=').unwrap();
+        protocol::knobs::named(name).set(value.parse()?);
+    }
     let generated = tempfile::tempdir()?;
     let mut folder = PathBuf::from(&args.railway);
     if !folder.is_dir() {
@@ -134,7 +144,7 @@ fn options(args: &Args) -> Options {
         of_hubs: it[3],
     };
     let shadow_recipe = args.recipe.as_ref().map(recipe);
-    Options { shadows: !args.no_shadows, shadow_recipe, ..Options::default() }
+    Options { shadows: !args.no_shadows, shadow_recipe, reserve: args.reserve, bank: args.bank, ..Options::default() }
 }
 
 fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSettings) {
@@ -209,6 +219,7 @@ fn measure(
     println!(
         "    {count} times a host gave up leads, {leads} in all; {deposed} leaders were deposed"
     );
+    small_machines::print_budget(site, field, &span);
     Ok((figures, rates.into_iter().map(|it| it.1).collect()))
 }
 

@@ -126,19 +126,19 @@ impl Engine {
             let all = stages().chain(sensors.iter().map(|it| it.buffer));
             let latest = all.map(|it| self.phase(it)).fold(Stamp::UNKNOWN, Stamp::max);
             let is_queued = stages().any(|it| self.has_queue(it));
-            *queued = if is_queued { *queued % QUEUE_PATIENCE + 1 } else { 0 };
+            *queued = if is_queued { *queued % crate::knobs::QUEUE_PATIENCE.get() as u32 + 1 } else { 0 };
             // While that stage stands still, the sensors ride on for the streams that do not need it.
             let last = stages().min_by_key(|&it| self.rings[it].head());
             let waiting_ms = last.filter(|&it| self.flows[it].has_fired).map(|last| {
                 let ahead = self.rings[sensors[0].buffer].head() - self.rings[last].head();
                 let usual = usual.get_or_insert(HABIT * (ahead + 2 * KEPT_ROWS));
                 *usual += (HABIT * ahead - *usual).signum();
-                (ahead - (*usual + HABIT / 2) / HABIT - KEPT_ROWS - 1) * TICK_MS + LEAD_MS
+                (ahead - (*usual + HABIT / 2) / HABIT - crate::knobs::KEPT.get() - 1) * TICK_MS + LEAD_MS
             });
             for sensor in sensors {
                 let lead_ms = latest.ms_after(self.phase(sensor.buffer)).max(waiting_ms);
                 let flow = &mut self.flows[sensor.buffer];
-                let drained = i64::from(*queued == QUEUE_PATIENCE);
+                let drained = i64::from(*queued == crate::knobs::QUEUE_PATIENCE.get() as u32);
                 if let ticks @ 1.. = sensor.skips(lead_ms.filter(|_| flow.has_fired), drained) {
                     flow.bucket.forgo(ticks as u32, &self.pacing);
                 }

@@ -226,7 +226,7 @@ impl Stage {
             }
             register = register.wrapping_add(columns.len());
         }
-        (self.needs, youngest) = (needs, youngest.max(youngest_before.later_by(PRE_MS)));
+        (self.needs, youngest) = (needs, youngest.max(youngest_before.later_by(PRE_MS - 19 + crate::knobs::PRE.get())));
         if let Some(previous) = &mut self.previous {
             let previous = core::mem::replace(previous, stamps.same_tick);
             stamps.include_previous(if tick > 0 { previous } else { now });

@@ -290,7 +290,7 @@ impl LinkAges {
         let oldest = if gap == NO_GAP { Stamp::UNKNOWN } else { stamp(since - gap) };
         let youngest = match spread {
             NO_SPREAD => Stamp::UNKNOWN,
-            _ => same_tick.later_by(spread + Echo::ROUNDING_MS + i64::from(self.incoming[link].flight_ms)),
+            _ => same_tick.later_by(spread + Echo::ROUNDING_MS + crate::knobs::X.get() * i64::from(self.incoming[link].flight_ms)),
         };
         (Stamps { same_tick, oldest: oldest.min(same_tick) }, youngest)
     }
