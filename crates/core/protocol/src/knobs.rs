@@ -32,7 +32,7 @@ pub static X: Knob = Knob(AtomicI64::new(1));
 pub static Y: Knob = Knob(AtomicI64::new(0));
 pub static BEAT: Knob = Knob(AtomicI64::new(0));
 pub static OVER: Knob = Knob(AtomicI64::new(100));
-pub static LEFT: Knob = Knob(AtomicI64::new(1));
+pub static LEFT: Knob = Knob(AtomicI64::new(4));
 pub fn named(name: &str) -> &'static Knob {
     match name { "beat" => &BEAT, "over" => &OVER, "left" => &LEFT, "kept" => &KEPT, "long_ms" => &LONG_MS, "pre" => &PRE, "jit" => &JIT, "x" => &X, "y" => &Y,
     "lead" => &LEAD_MS, "patience" => &PATIENCE, "qp" => &QUEUE_PATIENCE, "hop" => &HOP_MS, "cadence" => &CADENCE, "deep" => &DEEP_QUEUE, "long" => &LONG_LEAD, "gated" => &MOST_GATED_CELLS, _ => panic!() }

@@ -49,6 +49,8 @@ pub struct Level {
     queued: u32,
     /// By how many rows the sensors are usually ahead of the last of those stages, times [`HABIT`].
     usual: Option<Tick>,
+    credit: i64,
+    head: Tick,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,7 +73,7 @@ impl Level {
             sensors: sensors.into(),
             stages: stages.into(),
             queued: 0,
-            usual: None,
+            usual: None, credit: 0, head: 0,
         };
         regions.into_iter().map(level).collect()
     }
@@ -103,7 +105,7 @@ impl Engine {
     pub(super) fn keep_level(&mut self, triggers: u32) {
         if !self.levels.is_empty() {
             self.beat.follow(triggers, self.now, &self.pacing);
-            self.level_regions();
+            self.level_regions(triggers);
         }
     }
 
@@ -119,24 +121,29 @@ impl Engine {
     }
 
     #[inline(never)]
-    fn level_regions(&mut self) {
+    fn level_regions(&mut self, triggers: u32) {
         let mut levels = core::mem::take(&mut self.levels);
-        for Level { sensors, stages, queued, usual } in &mut levels {
+        for Level { sensors, stages, queued, usual, credit, head } in &mut levels {
             let stages = || stages.iter().map(|&it| it as usize);
             let all = stages().chain(sensors.iter().map(|it| it.buffer));
             let latest = all.map(|it| self.phase(it)).fold(Stamp::UNKNOWN, Stamp::max);
             let is_queued = stages().any(|it| self.has_queue(it));
             *queued = if is_queued { *queued % crate::knobs::QUEUE_PATIENCE.get() as u32 + 1 } else { 0 };
+            let now = self.rings[sensors[0].buffer].head();
+            let lost = i64::from(triggers) - (now - core::mem::replace(head, now));
+            *credit = (*credit + i64::from(triggers) - 50 * lost).clamp(-150, 750);
+            let is_poor = *credit < 50;
+            let (slack, kept) = if is_poor { (crate::knobs::Y.get(), crate::knobs::KEPT.get()) } else { (0, crate::knobs::LEFT.get()) };
             // While that stage stands still, the sensors ride on for the streams that do not need it.
             let last = stages().min_by_key(|&it| self.rings[it].head());
             let waiting_ms = last.filter(|&it| self.flows[it].has_fired).map(|last| {
                 let ahead = self.rings[sensors[0].buffer].head() - self.rings[last].head();
                 let usual = usual.get_or_insert(HABIT * (ahead + 2 * KEPT_ROWS));
                 *usual += (HABIT * ahead - *usual).signum();
-                (ahead - (*usual + HABIT / 2) / HABIT - crate::knobs::KEPT.get() - 1) * TICK_MS + LEAD_MS
+                (ahead - (*usual + HABIT / 2) / HABIT - kept - 1) * TICK_MS + LEAD_MS
             });
             for sensor in sensors {
-                let lead_ms = latest.ms_after(self.phase(sensor.buffer)).max(waiting_ms);
+                let lead_ms = latest.ms_after(self.phase(sensor.buffer)).map(|it| it - slack).max(waiting_ms);
                 let flow = &mut self.flows[sensor.buffer];
                 let drained = i64::from(*queued == crate::knobs::QUEUE_PATIENCE.get() as u32);
                 if let ticks @ 1.. = sensor.skips(lead_ms.filter(|_| flow.has_fired), drained) {

@@ -60,7 +60,7 @@ pub fn add(stages: &mut StageGraph, tempos: &[Tempo], options: &Options) {
             let is_lead = stages.is_sensor(channel.from)
                 && !stages.is_hop(channel.from, id)
                 && !stages.streams(id).is_empty();
-            let room = MOST_LEAD.saturating_sub(channel.window - channel.delay);
+            let room = std::env::var("CAP").map_or(MOST_LEAD, |it| it.parse().unwrap()).saturating_sub(channel.window - channel.delay);
             channel.delay += longer;
             channel.window += longer + options.reserve.min(if is_lead { room } else { u32::MAX });
         }
