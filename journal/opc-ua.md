@@ -32,3 +32,39 @@ No SCADA system could connect. A server has to keep the promises of the HTTP API
 Enums are strings, and not OPC UA enumerations. Those go by number, and a client that has read the names before a change that renumbers them would show the wrong aspect.
 
 A pulse is a variable and not a method, since every SCADA system can write.
+
+## What the second reading found
+
+- The library's own port on loopback could be reached round the door, and no revocation ended such a subscription. A login there now ends its connection.
+- A value stayed `Good` until its stream had stalled for the limit, and so up to twice that age. All values are now looked at every 50 ms.
+- Inputs had no age, so a backlog after a cut was `Good`. The feed now gives the time since their saving.
+
+## Figures
+
+`scripts/bench-opcua`, with the profile `opcua`, on the 3,487 signals of `junctions` for 640 controllers and their generated trains. The run, on two controllers, the server and asyncua shared **three cores** of a busy machine. Each row is one run of 10 s.
+The railway made only 38 to 46 Hz there, so the delays are upper bounds. Each includes a publishing interval of 20 ms.
+
+| Served | Clients | Changes a second | Delay p50, p99, ms | Server's cores | MB |
+|---|---|---|---|---|---|
+| all | one, on one signal | 0 | | 0.61 | 328 |
+| all | one, on all | 29,000 | 1,160, 1,959 | 0.68 | 351 |
+| all | 100, on up to 20 each | 12,000 | 176, 929 | 0.72 | 359 |
+| 1,280 tracks and aspects | one, on all | 44 | 44, 177 | 0.23 | 138 |
+| the same | 200, on up to 10 each | 69 | 49, 168 | 0.29 | 162 |
+| the same | 1,000, on up to 3 each | 148 | 59, 356 | 0.44 | 339 |
+
+The two long delays came with one Python process decoding all changes while the three cores were full, and a third of the values were rightly uncertain in the first. We have not timed those loads with a quicker client or on a free machine, so the target of 50 ms is unproven for OPC UA.
+
+Serving 29,000 changes a second costs 0.07 cores. The rest is reading 175,000 ticks a second: by `perf`, 46% of it is comparing the recorders' answers, 27% filling the feed, and 26% is the server's thread, most of that in the feed's gathering.
+So a country, with about eight times the signals, needs several servers that each name a part. Reading only what some client monitors would spare that, but a plain read would then wait for the recorders.
+
+We guessed that the generated crates would be the cost in builds. At level 0, all 65 new crates take 89 s of compiler time in a clean build, of which the two generated ones take 27. The profile `opcua` builds the client's crates again, in 21 minutes of compiler time.
+
+## Not built
+
+`HistoryRead`, and alarms as conditions. The library also keeps a small entry for each item of a deleted subscription, so a server's memory grows with each reconnection, which we have read in its source and not measured.
+
+## Chaos
+
+`lockstep chaos` left the program at the same time, which took about 410 kB of its functions from every node. It reads and plans a model with the command line's own code, so it is a second program of that package, and one `cargo install` gives both.
+In `lockstep-bench` it would have needed a copy of that code, and would not have been installed.
