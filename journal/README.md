@@ -235,6 +235,7 @@ outdated, with the test that keeps its scenario.
 | [outages-from-saved-times](outages-from-saved-times.md) | How do the saved times decide on outages, without reading months of them? |
 | [events-without-guesses](events-without-guesses.md) | How is every outage recorded, with no wall clock and no guessed grouping? |
 | [outages-from-the-recorders-hosts](outages-from-the-recorders-hosts.md) | Which one source tells of every outage, and how does `events` stay quick and short at 400 hosts? |
+| [operating-the-country](operating-the-country.md) | How do `status` and `events` answer for 400 hosts within a second, and in few lines? |
 | [commands-from-the-log](commands-from-the-log.md) | How is each latched command listed exactly once? |
 | [diagnosis](diagnosis.md) | How is one cause found among thousands of stalled streams? |
 

@@ -48,3 +48,12 @@ It now wants that of the same notes with any other cause.
 | `await_nothing_goes_on` | The same | It does not wait for the end of a `late` event, which a busy machine may never have. |
 
 A model that did not write them found the tests on real processes as strict, and asked for the last three rows and for the test of a cut link.
+
+## With one fact for a look's falls
+
+| Test | Now | Difference |
+|---|---|---|
+| `a_long_burst_takes_four_lines_and_hides_no_other_kind_and_no_command` | `an_incident_has_a_line_for_each_kind_and_is_not_lost_among_constant_delays` | The text has another form. It still keeps commands and short lists whole. |
+| `a_lamp_that_keeps_falling_takes_few_lines_and_every_fall_is_counted` | `lamps_that_keep_falling_take_few_lines_and_every_fall_is_counted` | A host has ten dated looks, where each lamp had five dated falls. |
+| `a_fall_that_is_told_twice...`, `a_fall_names_a_fault_or_else...` | The same names | They use the new fact, and want words where a fall had no cause. |
+| `a_start_may_take_some_seconds_and_a_long_hold_of_a_change_is_a_stall` | The same name | The witness is given the plan's first tick. |
