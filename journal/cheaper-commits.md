@@ -64,6 +64,7 @@ These ran once on five cores, with a release build that had direct calls and buf
 | Three recorders beside busy loops ([K118](bugs/k118-busy-machine-grows-recorders.md)) | 129 MiB in the first 35 s, and 216 in the next 70. That holds, since the limit is twice. |
 | The same, with the load from 15 s on | 105 and 225 MiB, which would fail |
 | The same with no load | about 105 MiB at 30 s, and 137 at 70 |
+| A railway that needs 1.9 cores is squeezed onto one, in a later development build | 17 Hz, and 39.5 in the first 2 s after it was let go |
 | One controller sends a row of 1,000 values to 200 others | Every stream had about 490 ticks after 10 s. The sender took 3.3 ms a trigger, and the dearest medium 4.6. |
 
 K118's large step came about 40 s after the start, whether the load had begun at 15 s or at 35, and memory was then nearly level. It is about the size of the three recorders' caches of volumes, which is 60 MiB, and calm running seems to fill those too, only later.

@@ -31,6 +31,8 @@ The first row's build also had [buffered commits](cheaper-commits.md). All roles
 
 The program keeps full RELRO. Its table has 6 kB, and the C library's stubs now lie in the bytes that a controller hashes before any cell leaves. The test of the channels' code follows those stubs, since it would otherwise miss a shared library call.
 
+We first put those stubs inside that section, which GNU ld refuses. `dc8de5b7` gives them sections of their own. That was tried on a small program with both linkers, and on ours only with LLD.
+
 The flags cannot come from `build.rs` or a profile on stable Rust. So `cargo install --path` has them, and `cargo install --git` does not.
 
 ## A wrong figure
