@@ -206,7 +206,13 @@ impl Gate {
     /// On the instance's own segment, takes a sample that a recorder has sent it. Returns whether the gate has moved.
     #[inline]
     pub fn hear_recorder(&mut self, sample: &[u8], arrival: Arrival) -> bool {
-        let Some(receipt) = Receipt::take(annex::split(sample).1) else { return false };
+        self.hear_receipt(annex::split(sample).1, arrival)
+    }
+
+    /// The same for that sample's annex, of which a reader's segment may be sent a copy.
+    #[inline]
+    pub fn hear_receipt(&mut self, annex: &[u8], arrival: Arrival) -> bool {
+        let Some(receipt) = Receipt::take(annex) else { return false };
         if self.receipts[receipt.seat()].replace(receipt) != Some(receipt) {
             self.arrivals[receipt.seat()] = arrival;
         }

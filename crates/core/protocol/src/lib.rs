@@ -16,6 +16,7 @@ pub mod entry;
 pub mod field;
 pub mod gate;
 pub mod health;
+pub mod knobs;
 pub mod wiring;
 
 pub use controller::{Controller, Witnessed};

@@ -129,14 +129,16 @@ pub struct Traffic {
     pub cores: f64,
     pub datagrams_sent: f64,
     pub datagrams_received: f64,
+    /// What the datagrams that it sends and receives count for.
+    pub(crate) charged: f64,
     pub bytes_sent: f64,
     pub bytes_received: f64,
 }
 
 impl Traffic {
-    /// Sent and received together.
+    /// Sent and received together, where a further one of a burst counts for less.
     pub fn datagrams(&self) -> f64 {
-        self.datagrams_sent + self.datagrams_received
+        self.charged
     }
 }
 

@@ -1,5 +1,7 @@
 //! A signal graph and a placement to one program per controller.
 
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse::<f64>().unwrap())); *V }} }
 mod ages;
 mod bound;
 mod check;
@@ -111,7 +113,9 @@ fn passes(
     let stages = duplication::duplicate(&mut netlist, stages);
     let mut stages = forwarding::forward(&mut netlist, stages);
     let links = Adjacency::from_links(placement.controllers.len(), placement.links(graph));
-    stages.locate(Topology::new(&links, &stages.hosts, &options.conditions), &options.conditions);
+    let log_bytes = Vec::from_iter(cost::demands(&stages).0.iter().map(|it| it.log_bytes));
+    let topology = Topology::for_logs(&links, &log_bytes, &stages.hosts, &options.conditions);
+    stages.locate(topology, &options.conditions);
     let homes = (stages.hosts.hosts.len() > 1).then(|| stages.clone());
     if options.shadows {
         stages = shadows::add(stages, options);

@@ -94,6 +94,7 @@ pub struct Cluster {
     pub(crate) plans: Plans,
     controllers_per_zone: u32,
     pub(crate) saved: Saved,
+    traced: crate::traced::Traced,
     /// False after a restore that may have lost some of that.
     pub(crate) follows_saved: bool,
     fsync_ns: u64,
@@ -138,6 +139,7 @@ impl Cluster {
         let outputs = logs().map(|log| log.outputs.len()).sum();
         let mut cluster = Self {
             saved: Saved::new(inputs, outputs),
+            traced: Default::default(),
             wiring,
             conditions: setup.conditions,
             tick_limit: setup.tick_limit,
@@ -149,7 +151,7 @@ impl Cluster {
             boots: Vec::new(),
             newest: BTreeMap::new(),
             disks: BTreeMap::new(),
-            follows_saved: true,
+            follows_saved: std::env::var("NOFOL").is_err(),
             footprints: BTreeMap::new(),
             noted: vec![Claim::default(); controllers],
             hardware: BTreeMap::new(),
@@ -182,6 +184,10 @@ impl Cluster {
         let recorders =
             recorders.iter().map(|it| NodeId::Recorder { zone: it.zone, seat: it.wiring.seat });
         controllers.chain(recorders).chain((0..feeders.len() as u32).map(NodeId::Feeder)).collect()
+    }
+
+    pub fn paths(&self) -> crate::traced::Paths<'_> {
+        crate::traced::Paths::new(&self.traced, &self.wiring.controllers)
     }
 
     pub fn now_ns(&self) -> u64 {
@@ -301,7 +307,7 @@ impl Cluster {
                     dial: Dial::new(nonce),
                     births: vec![Births::new(seat); image.logs.len()],
                 };
-                (Machine::Recorder(Box::new(boot)), RECORDER_PERIOD_MS, 0.0)
+                (Machine::Recorder(Box::new(boot)), std::env::var("REC").map_or(8.0, |it| it.parse::<f64>().unwrap()), 0.0)
             }
             NodeId::Feeder(index) => {
                 let image = &self.wiring.feeders[index as usize];
@@ -474,6 +480,7 @@ impl Cluster {
                     return Err(Violation::Allocated(node));
                 }
                 self.saved.latches.note(controller.writer(), first, now_ns);
+                self.traced.note(controller, boot.schedule.reading(own_ns), now_ns);
             }
             (Machine::Channels(channels), _) => {
                 let was_running =

@@ -6,6 +6,7 @@
 
 pub mod check;
 pub mod scenario;
+pub mod traced;
 
 pub use ages::{Stated, readings};
 pub use carrier::{Carrier, Times};

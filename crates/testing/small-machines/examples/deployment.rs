@@ -70,10 +70,43 @@ struct Args {
     /// Then measures for so many seconds more, in which the leads go home by themselves.
     #[arg(long, default_value_t = 0)]
     healed: u64,
+    #[arg(long, default_value_t = 8)]
+    reserve: u32,
+    #[arg(long, default_value_t = 8)]
+    ride: u32,
+    #[arg(long, default_value_t = 4)]
+    bank: u32,
+    #[arg(long, default_value_t = 22)]
+    lead_ms: i64,
+    #[arg(long, default_value_t = 16)]
+    patience: i64,
+    #[arg(long, default_value_t = 100)]
+    queue_patience: i64,
+    #[arg(long, default_value_t = 0)]
+    hop_ms: i64,
+    #[arg(long, default_value_t = 1)]
+    cadence: i64,
+    #[arg(long, default_value_t = 1)]
+    deep_queue: i64,
+    #[arg(long, default_value_t = 1)]
+    long_lead: i64,
+    #[arg(long, default_value_t = 32)]
+    gated_cells: i64,
+    /// Then one host receives nothing for so many milliseconds, and four more seconds are measured.
+    #[arg(long)]
+    jam_ms: Option<f64>,
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
+    protocol::knobs::LEAD_MS.set(args.lead_ms);
+    protocol::knobs::PATIENCE.set(args.patience);
+    protocol::knobs::QUEUE_PATIENCE.set(args.queue_patience);
+    protocol::knobs::HOP_MS.set(args.hop_ms);
+    protocol::knobs::CADENCE.set(args.cadence);
+    protocol::knobs::DEEP_QUEUE.set(args.deep_queue);
+    protocol::knobs::LONG_LEAD.set(args.long_lead);
+    protocol::knobs::MOST_GATED_CELLS.set(args.gated_cells);
     let generated = tempfile::tempdir()?;
     let mut folder = PathBuf::from(&args.railway);
     if !folder.is_dir() {
@@ -121,6 +154,7 @@ fn main() -> Result<()> {
     }
     let mut field = Field::new(&mut site, &folder)?;
     simulate(&mut site, &mut field, &args)?;
+    if std::env::var("NOCHECK").is_ok() { return Ok(()); }
     check::equals_reference(&site.cluster, &site.model)?;
     Ok(check::ages_are_never_understated(&site.cluster, &site.planned.graph)?)
 }
@@ -134,11 +168,13 @@ fn options(args: &Args) -> Options {
         of_hubs: it[3],
     };
     let shadow_recipe = args.recipe.as_ref().map(recipe);
-    Options { shadows: !args.no_shadows, shadow_recipe, ..Options::default() }
+    let Args { reserve, ride, bank, .. } = *args;
+    Options { shadows: !args.no_shadows, shadow_recipe, reserve, ride, bank, ..Options::default() }
 }
 
 fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSettings) {
     let stages = &plan.stages;
+ let mut all = Vec::from_iter(stages.routing.traffic.iter().map(|it| it.datagrams_sent as u64)); all.sort(); print!("sent {:?}; ", [0, 5, 9, 10].map(|it| all[(all.len() - 1) * it / 10]));
     let ages = plan.ages_ms(&options.conditions, |_| trace::TICK_MS + options.conditions.jitter_ms);
     let lamps = graph.outputs.iter().map(|it| settings.safe_value(&it.column)).zip(ages);
     println!(
@@ -154,11 +190,26 @@ fn print_plan(Planned { graph, options, plan, .. }: &Planned, settings: &FieldSe
 fn simulate(site: &mut Site, field: &mut Field, args: &Args) -> Result<()> {
     field.light(site, 30 * SECOND)?;
     field.run(site, args.settle * SECOND)?;
+    node::medium::census::CENSUS.take();
     let (figures, busiest) = measure("calm", site, field, args.seconds)?;
+    if let Ok(path) = std::env::var("CENSUS") {
+        let mut out = String::new();
+        for ((a, b, what, class), n) in node::medium::census::CENSUS.take() { out += &format!("{a} {b} {what} {class} {}\n", n as f64 / args.seconds as f64); }
+        let table = planner::routing::Table::new(&site.planned.plan.stages, &site.planned.options.conditions);
+        for ([a, b], hop) in &table.hops { out += &format!("{a} {b} hop period {0}\n{b} {a} hop period {0}\n", hop.period_ms); }
+        let t = &site.planned.plan.stages.topology;
+        for (a, s) in t.segments.iter().enumerate() { out += &format!("{a} {a} seg zone {}\n{a} {a} seg host {}\n{a} {a} seg n {}\n{a} {a} seg standby {}\n", s.zone, s.host, s.controllers.len(), t.standbys[a].unwrap_or(0)); }
+        for &(w, r) in &table.prompt { out += &format!("{} {} hop prompt 1\n", t.segment_of[w as usize], t.segment_of[r as usize]); }
+        std::fs::write(path, out)?;
+    }
     let oldest = &site.planned.graph.outputs[figures.oldest_output() as usize].column.name;
-    println!("    all lamps: {}", figures.breakdown(site, 0));
-    println!("    oldest 1%: {}; the oldest is {oldest}", figures.breakdown(site, 99));
+    println!("    the oldest is {oldest}");
     let hosts = site.planned.plan.stages.hosts.clone();
+    if let Some(ms) = args.jam_ms {
+        let jam = Stalls::jam(site.cluster.now_ns() + 100 * MILLISECOND, ms);
+        site.stall(busiest[busiest.len() / 2], jam);
+        measure("after a jam", site, field, 4)?;
+    }
     for &host in &busiest[..args.deaths] {
         site.power_off(host);
         measure(&format!("without {}", hosts.hosts[host].name), site, field, 2)?;
@@ -209,6 +260,7 @@ fn measure(
     println!(
         "    {count} times a host gave up leads, {leads} in all; {deposed} leaders were deposed"
     );
+    small_machines::print_budget(site, field, &span);
     Ok((figures, rates.into_iter().map(|it| it.1).collect()))
 }
 

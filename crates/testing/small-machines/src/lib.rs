@@ -4,6 +4,7 @@
 //! recorders, and the real media carry their cells. Each machine has a processor that pays for every
 //! datagram, and that stands still now and then.
 
+mod budget;
 mod field;
 mod figures;
 mod machines;
@@ -14,6 +15,7 @@ mod station;
 mod stewards;
 mod timeline;
 
+pub use budget::print_budget;
 pub use field::Field;
 pub use figures::{Breakdown, Figures};
 pub use machines::Line;

@@ -92,6 +92,13 @@ impl Stalls {
         stalls
     }
 
+    /// A machine that receives nothing for a while.
+    pub fn jam(at_ns: u64, ms: f64) -> Self {
+        let mut stalls = Self::none();
+        stalls.stand_still(Queue::Incoming, (at_ns / MILLISECOND % LENGTH_MS as u64) as f64, ms);
+        stalls
+    }
+
     /// The same, from another moment on.
     pub(crate) fn shifted(mut self, random: &mut impl Rng) -> Self {
         self.0.rotate_left(random.random_range(..LENGTH_MS));

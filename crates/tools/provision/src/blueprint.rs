@@ -5,7 +5,7 @@ use deploy::share::{Job, Member, Share};
 use deploy::{Input, Manifest, ModelText, Node, Role, Service, Site, StandbyNode, Stream};
 use flatten::Graph;
 use net::Endpoint;
-use node::medium::{NextHop, Peer};
+use node::medium::{Copies, NextHop, Peer};
 use planner::routing::Table;
 use planner::topology::{Adjacency, Topology};
 use planner::{Hosts, Options, Placement, Plan};
@@ -297,16 +297,35 @@ impl Roll<'_> {
                 prompt.entry([segment_of[&ends.0], segment_of[&ends.1]]).or_default().insert(ends);
             }
         }
-        for &[a, b] in table.hops.keys() {
+        let mut copies = BTreeMap::<[u32; 2], Copies>::new();
+        let copied = table.copied.iter().flat_map(|&(writer, segment)| {
+            let readers = self.topology.standbys[segment as usize].into_iter().chain([segment]);
+            readers.flat_map(move |to| instances(writer).map(move |it| (it, writer, to)))
+        });
+        for (instance, writer, to) in BTreeSet::from_iter(copied) {
+            let from = segment_of[&instance];
+            let seats = self.topology.seats[self.topology.zone_of(writer) as usize];
+            for seat in seats.into_iter().filter(|&it| it != to && from != to) {
+                copies.entry([seat, to]).or_default().outgoing.push(instance);
+                copies.entry([to, seat]).or_default().incoming.push(instance);
+            }
+            copies.entry([from, to]).or_default().unannounced.push(instance);
+        }
+        for &[a, b] in table.hops.keys().chain(copies.keys()).filter(|[a, b]| a != b) {
             partners[a as usize].entry(b).or_default();
             partners[b as usize].entry(a).or_default();
         }
+        let topology = self.topology;
+        let records = |[seat, of]: [u32; 2]| {
+            topology.seats[topology.segments[of as usize].zone as usize].contains(&seat)
+        };
         for (segment, partners) in segments.zip(partners) {
             let peer = |(other, nodes): (u32, BTreeSet<NodeId>)| {
                 let next_hop = table.hop(segment, other).map(|hop| NextHop {
                     period: Duration::from_secs_f64(hop.period_ms / 1e3),
                     is_relayed_to: hop.relays[usize::from(segment > other)],
                     repeats: hop.has_room,
+                    follows_recorder: [[segment, other], [other, segment]].into_iter().all(records),
                 });
                 let (endpoint, routes) = (media[other as usize], table.routes(segment, other));
                 let prompt = Vec::from_iter(prompt.remove(&[segment, other]).unwrap_or_default());
@@ -317,6 +336,7 @@ impl Roll<'_> {
                     next_hop,
                     routes,
                     prompt,
+                    copies: copies.remove(&[segment, other]).unwrap_or_default(),
                 }
             };
             let job = Job::Medium {

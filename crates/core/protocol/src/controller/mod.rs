@@ -205,6 +205,21 @@ impl Controller {
         self.running.as_ref()?.0.engine.furthest_tick()
     }
 
+    /// How many buffers it has, once its log is back.
+    pub fn buffers(&self) -> Option<usize> {
+        self.running.as_ref().map(|_| self.image.program.buffers.len())
+    }
+
+    /// The next tick of one of those.
+    pub fn head(&self, buffer: usize) -> i64 {
+        self.running.as_ref().map_or(0, |it| it.0.engine.rings()[buffer].head())
+    }
+
+    pub fn stamps(&self, buffer: usize, tick: i64) -> crate::age::Stamps {
+        let unknown = crate::age::Stamps::UNKNOWN;
+        self.running.as_ref().map_or(unknown, |it| it.0.engine.rings().stamps(buffer, tick))
+    }
+
     /// Whether the processor has been found to compute wrongly. Nothing written since that trigger began may leave.
     pub fn has_dispute(&self) -> bool {
         self.has_dispute

@@ -73,6 +73,7 @@ impl Engine {
     pub(super) fn with_cadences(mut self, kinds: &[Consumer]) -> Self {
         for buffer in (0..self.sources.len()).filter(|_| self.pacing.triggers_per_tick == 1) {
             let is_kept = kinds[buffer] != Consumer::Final
+                && crate::knobs::CADENCE.get() != 0
                 && self.flows[buffer].is_paced()
                 && self.lacks_mirror_row(buffer, Tick::MAX);
             if let Source::Stage(stage) = &mut self.sources[buffer] {

@@ -6,6 +6,7 @@
 
 use super::{Engine, Source};
 use crate::age::{Stamp, TICK_MS};
+use crate::knobs;
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -14,12 +15,12 @@ use machine::program::Program;
 /// What a `pre` adds to `youngest`. It is under a tick, so that one late latch fades on its way round a cycle.
 pub const PRE_MS: i64 = TICK_MS - 1;
 /// A sensor skips once it has led by this much at [`PATIENCE`] latches in succession.
+#[cfg(test)]
 const LEAD_MS: i64 = 22;
+#[cfg(test)]
 const PATIENCE: u32 = 16;
 /// It latches once between runs of so many skips, since its own lamps may have no rows to live on.
 const MOST_SKIPS: i64 = 3;
-/// A stage that has lost ticks for good has rows left over at every trigger. After so many, its sensors lose one too.
-const QUEUE_PATIENCE: u32 = 100;
 
 /// A controller's part of one region.
 #[derive(Clone, Debug)]
@@ -59,16 +60,16 @@ impl Follower {
     /// Takes its lead if it has latched at the last trigger. Returns the ticks to skip, which are at least `least`.
     #[inline]
     fn skips(&mut self, lead_ms: Option<i64>, least: i64) -> i64 {
-        let mut ticks = least;
+        let (mut ticks, enough_ms) = (least, knobs::LEAD_MS.get());
         if let Some(lead_ms) = lead_ms {
             self.least_ms = if self.early == 0 { lead_ms } else { self.least_ms.min(lead_ms) };
-            self.early += 1;
-            if self.early >= PATIENCE && self.least_ms >= LEAD_MS {
-                ticks = MOST_SKIPS.min(1 + (self.least_ms - LEAD_MS) / TICK_MS);
+            self.early += if self.least_ms >= 80 { knobs::LONG_LEAD.get() as u32 } else { 1 };
+            if self.early >= knobs::PATIENCE.get() as u32 && self.least_ms >= enough_ms {
+                ticks = MOST_SKIPS.min(1 + (self.least_ms - enough_ms) / TICK_MS);
             }
         }
         self.least_ms = self.least_ms.saturating_sub(ticks * TICK_MS);
-        if self.least_ms < LEAD_MS {
+        if self.least_ms < enough_ms {
             self.early = 0;
         }
         ticks
@@ -86,17 +87,20 @@ impl Engine {
 
     #[inline(never)]
     fn level_regions(&mut self) {
+        let patience = knobs::QUEUE_PATIENCE.get() as u32;
         let mut levels = core::mem::take(&mut self.levels);
         for Level { sensors, stages, queued } in &mut levels {
             let stages = || stages.iter().map(|&it| it as usize);
             let all = stages().chain(sensors.iter().map(|it| it.buffer));
             let latest = all.map(|it| self.phase(it)).fold(Stamp::UNKNOWN, Stamp::max);
-            let is_queued = stages().any(|it| self.has_queue(it));
-            *queued = if is_queued { *queued % QUEUE_PATIENCE + 1 } else { 0 };
+            let is_queued = stages().any(|it| self.has_queue(it, 1));
+            let is_deep = is_queued && stages().any(|it| self.has_queue(it, 3));
+            let weight = if is_deep { knobs::DEEP_QUEUE.get() as u32 } else { 1 };
+            *queued = if is_queued { patience.min(*queued % patience + weight) } else { 0 };
             for sensor in sensors {
                 let lead_ms = latest.ms_after(self.phase(sensor.buffer));
                 let flow = &mut self.flows[sensor.buffer];
-                let drained = i64::from(*queued == QUEUE_PATIENCE);
+                let drained = i64::from(*queued == patience);
                 if let ticks @ 1.. = sensor.skips(lead_ms.filter(|_| flow.has_fired), drained) {
                     flow.skip(ticks as u32, &self.pacing);
                 }
@@ -115,10 +119,10 @@ impl Engine {
 
     /// Whether a stage has the rows for two ticks, and will have the tokens for only one.
     #[inline]
-    fn has_queue(&self, buffer: usize) -> bool {
+    fn has_queue(&self, buffer: usize, rows: i64) -> bool {
         let head = self.rings[buffer].head();
         !self.flows[buffer].may_fire(head, &self.pacing)
-            && matches!(&self.sources[buffer], Source::Stage(it) if it.missing(head + 1, &self.stages, &self.rings).is_none())
+            && matches!(&self.sources[buffer], Source::Stage(it) if it.missing(head + rows, &self.stages, &self.rings).is_none())
     }
 }
 

@@ -258,8 +258,11 @@ impl LinkAges {
         let stamp = |it| self.dial.stamp(Echo { reader: echo, writer: 0 }.translate(it), self.now);
         let same_tick = stamp(since);
         let oldest = if gap == NO_GAP { Stamp::UNKNOWN } else { stamp(since - gap) };
-        let youngest =
-            if spread == NO_SPREAD { Stamp::UNKNOWN } else { same_tick.later_by(spread) };
+        let youngest = if spread == NO_SPREAD {
+            Stamp::UNKNOWN
+        } else {
+            same_tick.later_by(spread + crate::knobs::HOP_MS.get())
+        };
         (Stamps { same_tick, oldest: oldest.min(same_tick) }, youngest)
     }
 }

@@ -18,9 +18,6 @@ use port::Port;
 use port::bytes::{Put, Sheet};
 use port::cache::warm;
 
-/// A cell with rows that wait for the gate is carried twice. A controller that shows rows in more cells than this is a hub or
-/// sends bulk data, and that would cost its machine more than the trigger that it saves. See journal/gate.md.
-const MOST_GATED_CELLS: usize = 32;
 /// What the runs leave free in a cell.
 const LEAST_ENDING: usize = Ending::BYTES + port::annex::room(Arrival::BYTES);
 /// What the rows of a run leave free for its stamps.
@@ -90,7 +87,7 @@ impl Senders {
             acks: acks.into(),
             runs: runs.into(),
             mirrors,
-            is_gated: links.iter().filter(|it| !it.runs.is_empty()).count() <= MOST_GATED_CELLS,
+            is_gated: links.iter().filter(|it| !it.runs.is_empty()).count() <= (crate::knobs::MOST_GATED_CELLS.get() as usize),
             cell: Box::default(),
         }
     }

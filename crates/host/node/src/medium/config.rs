@@ -55,12 +55,24 @@ pub struct Peer {
     pub routes: Option<[Vec<u32>; 2]>,
     /// Writers here and readers there, in order, whose cells wait for no period.
     pub prompt: Vec<(NodeId, NodeId)>,
+    #[serde(default)]
+    pub copies: Copies,
+}
+
+/// Receipts that go straight from a recorder's medium to that of a far writer's readers, which then makes the proofs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Copies {
+    /// The writer of each that goes to the peer, and of each that comes from it. Both ends have them in one order.
+    pub outgoing: Vec<NodeId>,
+    pub incoming: Vec<NodeId>,
+    /// The writers here, in order, whose proofs the peer makes itself.
+    pub unannounced: Vec<NodeId>,
 }
 
 impl Peer {
     /// A peer that is reached directly, between hosts with time to spare.
     pub fn direct(segment: u32, endpoint: Endpoint, nodes: Vec<NodeId>) -> Self {
-        let next_hop = NextHop { period: Duration::ZERO, is_relayed_to: false, repeats: true };
+        let next_hop = NextHop { period: Duration::ZERO, is_relayed_to: false, repeats: true, follows_recorder: false };
         Self {
             segment,
             endpoint,
@@ -68,6 +80,7 @@ impl Peer {
             next_hop: Some(next_hop),
             routes: None,
             prompt: Vec::new(),
+            copies: Copies::default(),
         }
     }
 }
@@ -80,6 +93,9 @@ pub struct NextHop {
     pub is_relayed_to: bool,
     /// Whether both hosts can afford to send each cell twice while the network loses some.
     pub repeats: bool,
+    /// Whether it also has a turn at each step of a recorder here, so that entries and receipts leave together.
+    #[serde(default)]
+    pub follows_recorder: bool,
 }
 
 /// Who serves a segment, and where.

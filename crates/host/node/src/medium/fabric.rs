@@ -30,6 +30,7 @@ pub struct End {
     port: u32,
     place: Place,
     kind: Kind,
+    pub class: &'static str,
 }
 
 /// What a cell is to the gates. `keeper` is a position among the fabric's, and `cell` among that keeper's.
@@ -46,6 +47,10 @@ enum Kind {
     Recorder,
     /// No cell, but the slot in which one medium announces a gate's proofs to another. It borrows a link cell's place.
     Announcement {
+        keeper: u32,
+    },
+    /// The slot for a [copy](super::Copies) of a receipt. It borrows the receipt's place, or a link cell's.
+    Copy {
         keeper: u32,
     },
     Other,
@@ -81,6 +86,8 @@ struct Attachment {
     cut: Cut,
     /// For each outgoing cell.
     routes: Vec<(End, Route)>,
+    /// For a recorder that has any, where each outgoing cell's copies go.
+    copies: Vec<Vec<Route>>,
     /// The cell in which its drivers are shown its gate's proofs.
     lamps: Option<(MediumSide, Place, Slot)>,
 }
@@ -94,6 +101,8 @@ pub struct Fabric {
     /// The controllers' clock. It is given `now_ns`, which only a simulation uses.
     pub clock: fn(u64) -> Duration,
     pub now_ns: u64,
+    /// Whether a recorder wrote any of the cells of the last collection.
+    pub has_stepped: bool,
     written: Vec<Number>,
     /// Those that [`Self::sweep`] has come to.
     stale: Vec<Number>,
@@ -120,7 +129,7 @@ impl Fabric {
             let end = |(at, cell)| End {
                 port: number,
                 place: side.outgoing(at),
-                kind: Kind::of(port.node, cell),
+                kind: Kind::of(port.node, cell), class: super::census::class(port.node, cell.peer),
             };
             let routes = port
                 .layout
@@ -139,6 +148,7 @@ impl Fabric {
                 node: port.node,
                 cut: Cut::default(),
                 routes,
+                copies: Vec::new(),
                 lamps: lamps.transpose()?,
             });
         }
@@ -147,7 +157,7 @@ impl Fabric {
         let destination = |ports: &[Attachment], Number { port, cell }| {
             let Attached { node, layout, .. } = &config.ports[port as usize];
             let place = ports[port as usize].side.incoming(cell as usize);
-            End { port, place, kind: Kind::of(*node, &layout.incoming[cell as usize]) }
+            End { port, place, class: "", kind: Kind::of(*node, &layout.incoming[cell as usize]) }
         };
         let mut keepers = Vec::from_iter(ports.iter().map(|_| Gatekeeper::default()));
         // At both ends of a link, a controller's slot for announcements follows its first cell to a controller.
@@ -171,19 +181,18 @@ impl Fabric {
                 // A recorder's steps are few, and the entries that go the same way ride with its receipts.
                 let is_receipt =
                     matches!(writer, NodeId::Recorder { .. }) && reader.controller().is_some();
-                let is_prompt = is_receipt && config.peers[link].routes.is_none()
+                let is_prompt = is_receipt && std::env::var("RP").map_or(1.0, |it| it.parse::<f64>().unwrap()) > 0.0 && config.peers[link].routes.is_none()
                     || config.peers[link].prompt.binary_search(&(writer, reader)).is_ok();
                 let patience = if is_prompt { Patience::Prompt } else { Patience::Usual };
                 let remote = |slot| Route::Remote(Remote { link: link as u32, slot, patience });
                 let slots = &mut shared[link].outgoing;
                 let slot = push(slots, from);
                 if is_gated {
-                    let announcement = End { kind: Kind::Announcement { keeper: port }, ..from };
-                    keeper.add(remote(
-                        *announcements
-                            .entry((link, port))
-                            .or_insert_with(|| push(slots, announcement)),
-                    ));
+                    let announcement = End { kind: Kind::Announcement { keeper: port }, class: "proof", ..from };
+                    let slot = announcements.entry((link, port));
+                    let slot = *slot.or_insert_with(|| push(slots, announcement));
+                    let unannounced = config.peers[link].copies.unannounced.binary_search(&writer);
+                    keeper.add(if unannounced.is_ok() { Route::Nowhere } else { remote(slot) });
                 }
                 remote(slot)
             };
@@ -194,10 +203,10 @@ impl Fabric {
             let (slots, mut to) = (&mut shared[peer(&writer)?].incoming, destination(&ports, to));
             let mut announcement = None;
             if is_gated(writer, ports[to.port as usize].node) {
-                let keeper = *keeper_of.entry(writer).or_insert_with(|| {
+                let (keeper, _) = *keeper_of.entry(writer).or_insert_with(|| {
                     let keeper = push(&mut keepers, Gatekeeper::default());
                     announcement = Some(End { kind: Kind::Announcement { keeper }, ..to });
-                    keeper
+                    (keeper, End { kind: Kind::Copy { keeper }, ..to })
                 });
                 to.kind =
                     Kind::Link { keeper, cell: keepers[keeper as usize].add(Route::Local(to)) };
@@ -205,12 +214,14 @@ impl Fabric {
             slots.push(to);
             slots.extend(announcement);
         }
+        copy_receipts(config, &mut ports, &mut shared, |it| Some(keeper_of.get(it)?.1))?;
         let fabric = Self {
             ports,
             keepers,
             ringer: config.ports.iter().find_map(|it| Ringer::open(&it.lamps.as_ref()?.0).ok()),
             clock: |_| crate::clock::since_boot(),
             now_ns: 0,
+            has_stepped: false,
             written: Vec::new(),
             stale: Vec::new(),
             remote: Vec::new(),
@@ -266,6 +277,7 @@ impl Fabric {
     /// Copies each written cell whose reader is here, and hands the others on, some at a time.
     pub fn collect(&mut self, mut remote: impl FnMut(&[Remote])) {
         let mut written = std::mem::take(&mut self.written);
+        self.has_stepped = false;
         warm(&self.ports);
         self.ports.iter().for_each(|port| port.side.warm_written());
         self.first_port = (self.first_port + 1) % self.ports.len().max(1);
@@ -281,10 +293,10 @@ impl Fabric {
         self.copy(&mut written, &mut remote);
         self.written = written;
         // Receipts that have arrived since the last refresh may have left announcements.
-        let fresh = self.remote.len();
+        let (fresh, has_stepped) = (self.remote.len(), self.has_stepped);
         let mut stale = std::mem::take(&mut self.stale);
         stale.drain(..).for_each(|from| self.carry(from));
-        self.stale = stale;
+        (self.stale, self.has_stepped) = (stale, has_stepped);
         self.remote[fresh..].iter_mut().for_each(|it| it.patience = Patience::Swept);
         remote(&self.remote);
         self.remote.clear();
@@ -304,6 +316,10 @@ impl Fabric {
     #[inline(always)]
     fn carry(&mut self, cell: Number) {
         let (from, route) = self.route(cell);
+        if from.kind == Kind::Recorder {
+            self.has_stepped = true;
+            self.carry_copies(cell, from);
+        }
         match route {
             Route::Nowhere => {}
             Route::Local(to) => {
@@ -314,16 +330,33 @@ impl Fabric {
                 if let Kind::Link { keeper, cell } = from.kind {
                     let awaited = Awaited::by(self.read(from)).flatten();
                     let keeper = &mut self.keepers[keeper as usize];
-                    if awaited.is_some() && to.patience == Patience::Usual {
-                        to.patience = Patience::Unproved;
-                    }
-                    if keeper.note(cell, awaited)
-                        && let Route::Remote(announcement) = keeper.routes[cell as usize]
-                    {
-                        self.remote.push(announcement);
+                    if let Route::Remote(announcement) = keeper.routes[cell as usize] {
+                        if awaited.is_some() && to.patience == Patience::Usual {
+                            to.patience = Patience::Unproved;
+                        }
+                        self.remote.extend(keeper.note(cell, awaited).then_some(announcement));
                     }
                 }
                 self.remote.push(to);
+            }
+        }
+    }
+
+    fn carry_copies(&mut self, Number { port, cell }: Number, from: End) {
+        let copy = |ports: &[Attachment], at| {
+            ports[port as usize].copies.get(cell as usize)?.get(at).copied()
+        };
+        for at in 0.. {
+            match copy(&self.ports, at) {
+                Some(Route::Remote(to)) => self.remote.push(to),
+                Some(Route::Local(to)) => {
+                    let length = self.read(from).len();
+                    let receipt = port::annex::split(&self.sample[..length]).1.len();
+                    let end = length.saturating_sub(1);
+                    self.sample.copy_within(end - receipt..end, 0);
+                    self.deliver_sample(to, receipt, None);
+                }
+                _ => return,
             }
         }
     }
@@ -368,6 +401,10 @@ impl Fabric {
             Kind::Announcement { keeper } => {
                 self.keepers[keeper as usize].gate.announce(&mut self.sample)
             }
+            Kind::Copy { .. } => {
+                let length = port.side.read(from.place, &mut self.sample);
+                return port::annex::split(&self.sample[..length]).1;
+            }
             _ => port.side.read(from.place, &mut self.sample),
         };
         &self.sample[..length]
@@ -403,6 +440,12 @@ impl Fabric {
         match to.kind {
             Kind::Announcement { keeper } => {
                 if self.keepers[keeper as usize].gate.hear_announcement(sample) {
+                    self.release(keeper as usize);
+                }
+                return true;
+            }
+            Kind::Copy { keeper } => {
+                if self.keepers[keeper as usize].gate.hear_receipt(sample, Arrival::default()) {
                     self.release(keeper as usize);
                 }
                 return true;
@@ -477,6 +520,44 @@ impl Kind {
             _ => Self::Other,
         }
     }
+}
+
+/// Gives each copy its slot, after all others. `gate_of` gives the end at which a writer's gate hears them.
+fn copy_receipts(
+    config: &Config,
+    ports: &mut [Attachment],
+    shared: &mut [Shared],
+    gate_of: impl Fn(&NodeId) -> Option<End>,
+) -> Result<(), Error> {
+    // A recorder's first cell to a writer has its receipts.
+    let mut receipts = HashMap::new();
+    for (port, Attached { node, layout, .. }) in config.ports.iter().enumerate() {
+        let cells = layout.outgoing.iter().enumerate().rev();
+        let cells = cells.filter(|_| matches!(node, NodeId::Recorder { .. }));
+        receipts.extend(cells.filter_map(|(cell, it)| Some((it.peer?, (port, cell)))));
+    }
+    let mut add = |writer: NodeId, route: &mut dyn FnMut(End) -> Route| {
+        let &(port, cell) = receipts.get(&writer)?;
+        let Attachment { routes, copies, .. } = &mut ports[port];
+        copies.resize(routes.len(), Vec::new());
+        copies[cell].push(route(End { kind: Kind::Copy { keeper: 0 }, ..routes[cell].0 }));
+        Some(())
+    };
+    let mut heard = BTreeMap::new();
+    for ((link, peer), slots) in (0..).zip(&config.peers).zip(shared) {
+        let patience = if peer.routes.is_none() { Patience::Prompt } else { Patience::Usual };
+        for &writer in &peer.copies.outgoing {
+            let mut route =
+                |from| Route::Remote(Remote { link, slot: push(&mut slots.outgoing, from), patience });
+            add(writer, &mut route).ok_or(Error::NoSegment(writer))?;
+        }
+        for writer in &peer.copies.incoming {
+            let gate = gate_of(writer).ok_or(Error::NoSegment(*writer))?;
+            slots.incoming.push(*heard.entry(*writer).or_insert(gate));
+        }
+    }
+    heard.into_iter().for_each(|(writer, gate)| _ = add(writer, &mut |_| Route::Local(gate)));
+    Ok(())
 }
 
 fn is_gated(writer: NodeId, reader: NodeId) -> bool {

@@ -315,6 +315,7 @@ impl Link {
             self.repeats.extend(self.outbox.unreceipted());
         }
         if is_busy || is_heartbeat || owes_receipt {
+            super::census::add(context.identity.station.segment, self.peer().segment, "cause", if is_due { self.outgoing.get(self.outbox.cause as usize).map_or("probe", |it| it.class) } else if is_busy {"repeat"} else if is_heartbeat {"heartbeat"} else {"ack"}, 1);
             self.send_cells(now_ns, has_cells, is_stalled, context);
         }
     }
@@ -400,6 +401,8 @@ impl Link {
         if sample.is_empty() {
             Some(false)
         } else {
+            super::census::add(context.identity.station.segment, self.peer().segment, "bytes", cell.class, sample.len() as u64 + 3);
+            super::census::add(context.identity.station.segment, self.peer().segment, "cells", cell.class, 1);
             context.contents.add(slot, sample).then_some(true)
         }
     }

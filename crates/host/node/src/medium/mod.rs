@@ -12,6 +12,7 @@
 //! nothing worth saving: a new one shakes hands with its peers, and both sides send everything.
 
 mod bulletin;
+pub mod census;
 mod config;
 mod courier;
 mod ear;
@@ -38,7 +39,7 @@ mod strain;
 mod voucher;
 mod window;
 
-pub use config::{Attached, Config, NextHop, Peer, Station};
+pub use config::{Attached, Config, Copies, NextHop, Peer, Station};
 pub use ear::Ear;
 pub use frame::{MAX_DATAGRAM, MAX_LOOPBACK_DATAGRAM};
 pub use gauge::Quality;

@@ -24,6 +24,7 @@ pub struct Outbox {
     queue: VecDeque<Write>,
     /// When the first of those must leave.
     due_ns: u64,
+    pub cause: u32,
     /// With their frames, oldest first. An entry is sent again only while it matches `carriers`.
     in_flight: VecDeque<(u64, Write)>,
     /// By slot, the time of a write that was lost, until a later carrier arrives.
@@ -40,7 +41,7 @@ impl Outbox {
     pub fn new(slots: usize) -> Self {
         let carriers = vec![NO_CARRIER; slots + 1];
         let (queue, in_flight, lost) = Default::default();
-        Self { carriers, queue, due_ns: 0, in_flight, lost }
+        Self { carriers, queue, due_ns: 0, cause: 0, in_flight, lost }
     }
 
     /// Whether the queue has just the cells that count as queued, and they will leave.
@@ -60,6 +61,7 @@ impl Outbox {
     /// The cell is to leave at `at_ns`, and is timed from then.
     #[inline]
     pub fn enqueue(&mut self, slot: u32, at_ns: u64) {
+        if self.queue.is_empty() || at_ns < self.due_ns { self.cause = slot; }
         self.due_ns = if self.queue.is_empty() { at_ns } else { self.due_ns.min(at_ns) };
         if std::mem::replace(&mut self.carriers[slot as usize], QUEUED) != QUEUED {
             self.queue.push_back(Write { slot, at_ns });

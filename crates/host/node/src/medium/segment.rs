@@ -183,6 +183,12 @@ impl Medium {
                 }
             }
         });
+        if self.context.fabric.has_stepped {
+            static RIDE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("RIDE").map_or(0, |it| it.parse().unwrap()));
+            for packer in &mut self.context.packers {
+                if *RIDE > 0 && packer.plan.follows_recorder { packer.hurry(); }
+            }
+        }
         self.context.fabric.wake_recorders();
         self.context.initiations_left = INITIATIONS_PER_REFRESH;
         self.context.doubtful_left = DOUBTFUL_PER_REFRESH;
@@ -240,11 +246,15 @@ impl Medium {
     }
 
     fn flush(&mut self, now_ns: u64, packer: usize, wire: &mut impl Wire) {
-        let Context { packers, counts, .. } = &mut self.context;
+        let Context { packers, counts, identity, .. } = &mut self.context;
         let address = self.links[packers[packer].link].address();
+        let ends = (identity.station.segment, self.links[packers[packer].link].peer().segment);
         let to = address.filter(|_| !self.cut.outbound);
+        let mut first = 1;
         packers[packer].flush(now_ns, to, &mut |to, datagram: &[u8]| {
+ super::census::add(ends.0, ends.1, "sent", "visits", std::mem::take(&mut first));
             counts.sent += 1;
+            super::census::add(ends.0, ends.1, "sent", "n", 1); super::census::add(ends.0, ends.1, "sent", "bytes", datagram.len() as u64);
             counts.bytes_sent += datagram.len() as u64;
             wire(to, datagram);
         });

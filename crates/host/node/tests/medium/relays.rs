@@ -20,7 +20,7 @@ fn star_of(mut world: World, period_ms: u64) -> World {
             let ends = [own, peer.segment as usize];
             let (is_hop, period) =
                 (ends.iter().any(|it| RELAYS.contains(it)), Duration::from_millis(period_ms));
-            let hop = NextHop { period, is_relayed_to: RELAYS.contains(&own), repeats: false };
+            let hop = NextHop { period, is_relayed_to: RELAYS.contains(&own), repeats: false, follows_recorder: false };
             let mut routes =
                 if ends.contains(&HUB) { [vec![1], vec![2]] } else { [vec![1, 2], vec![2]] };
             routes.iter_mut().filter(|_| ends[0] > ends[1]).for_each(|it| it.reverse());

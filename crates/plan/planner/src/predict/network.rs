@@ -5,7 +5,7 @@ use super::surplus::{Queue, Surplus};
 use crate::cost::{Demand, Load};
 use crate::cycles::{TimedArc, component_of, components, critical_cycles};
 use crate::hosts::Host;
-use crate::routing::Delay;
+use crate::routing::{Delay, saved_by_copies_ms};
 use crate::stages::{Channel, Role, StageGraph, StageId};
 use crate::windows::offsets::{Constraint, soonest};
 use crate::{Conditions, Options};
@@ -132,13 +132,15 @@ impl Network {
         reading_ms: impl Fn(u32) -> R,
     ) -> Self {
         let conditions = &options.conditions;
+        let saved_ms = |from, to| saved_by_copies_ms(stages, (from, to), conditions);
         let mut awaited = vec![[const { Vec::new() }; 3]; stages.stages.len()];
         let mut furthest_back = vec![0; stages.stages.len()];
         let mut wait = |waiter: StageId, other: StageId, back: u32, place: usize, of, is_ack| {
             let kind = if of > 1 { 2 } else { usize::from(stages.is_hop(waiter, other)) };
             let Delay { network_ms, wait_ms } = stages.delay(other, waiter, conditions);
-            let delay_ms =
-                [network_ms + margin_ms(other, waiter, network_ms), wait_ms].map(|ms| ms as f32);
+            let saved_ms = if is_ack { 0.0 } else { saved_ms(other, waiter) };
+            let fixed_ms = network_ms + margin_ms(other, waiter, network_ms) - saved_ms;
+            let delay_ms = [fixed_ms, wait_ms].map(|ms| ms as f32);
             awaited[waiter as usize][kind].push((
                 other,
                 back,
@@ -202,7 +204,7 @@ impl Network {
                     + back.network_ms
                     + ECHO_WAIT_SHARE * back.wait_ms
                     + DATING_MS;
-                let way_ms = way.mean_ms() + margin_ms(it.from, stage, way.network_ms);
+                let way_ms = way.mean_ms() + margin_ms(it.from, stage, way.network_ms) - saved_ms(it.from, stage);
                 Source {
                     stage: it.from,
                     ring: rings[it.from as usize],

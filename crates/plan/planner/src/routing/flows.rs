@@ -4,7 +4,9 @@ use super::hops::ordered;
 use crate::Conditions;
 use crate::cost::{self, Haste, Link};
 use crate::stages::StageGraph;
+use crate::topology::{SEATS, Topology};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
 use trace::TICK_MS;
 
 /// The share of a host's budget that its prompt cells may take.
@@ -23,6 +25,11 @@ const ROWS_WHILE_PACKED: f64 = 0.6;
 const STATUS_BYTES: f64 = 48.0;
 const HOLDING_BYTES: f64 = 22.0;
 
+/// The copy of a receipt for a reader's medium.
+const COPY_BYTES: f64 = 25.0;
+/// Copies must save this much of the network's delay.
+const LEAST_SAVED_MS: f64 = 5.0;
+
 #[derive(Clone, Debug, Default)]
 pub struct Flow {
     /// Segments, the lower first. The arrays below are by sender.
@@ -39,12 +46,14 @@ pub struct Flow {
     /// Whether it carries rows, and an end's logs. Standbys have twins of both.
     pub has_rows: bool,
     pub has_logs_of: [bool; 2],
+    /// Whether a commit waits for those logs while all recorders are up.
+    has_commits: bool,
 }
 
 impl Flow {
     /// Whether a delay here counts several times: a value waits for two commits, and a cycle for every lap.
     pub fn is_urgent(&self) -> bool {
-        self.is_tight || self.has_logs_of.contains(&true)
+        self.is_tight || self.has_commits
     }
 }
 
@@ -77,8 +86,28 @@ fn prompt(stages: &StageGraph, links: &[Link], conditions: &Conditions) -> Promp
     prompt
 }
 
+/// Writers, each with a segment of its readers that gets copies of its receipts from the recorders.
+pub type Copied = FxHashSet<(u32, u32)>;
+
+/// Whether a proof is much sooner made from copies, between hosts that can all afford the visits.
+fn is_worth_copies(stages: &StageGraph, [from, to]: [u32; 2], conditions: &Conditions) -> bool {
+    let Topology { segments, seats, standbys, .. } = &*stages.topology;
+    let seats = seats[segments[from as usize].zone as usize];
+    let is_small = |it: u32| stages.hosts.hosts[segments[it as usize].host as usize].is_small();
+    let ms = |a, b| stages.network_between(a, b, conditions);
+    let proved_ms = |at| second(seats.map(|seat| ms(from, seat) + ms(seat, at)));
+    proved_ms(from) + ms(from, to) - proved_ms(to) >= knob!("SAVED", LEAST_SAVED_MS)
+        && !seats.into_iter().chain([to]).chain(standbys[to as usize]).any(is_small)
+}
+
+/// The middle one of a time for each recorder, which is when two have answered.
+pub fn second(mut times: [f64; SEATS]) -> f64 {
+    times.sort_by(f64::total_cmp);
+    times[1]
+}
+
 /// In order of their ends.
-pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
+pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt, Copied) {
     let topology = &*stages.topology;
     let mut flows = FxHashMap::<[u32; 2], Flow>::default();
     let mut add = |from: u32, to: u32, bytes: f64, writes: f64, mark: &dyn Fn(&mut Flow, usize)| {
@@ -99,6 +128,7 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
 
     let (demands, mut links) = cost::demands(stages);
     let prompt = prompt(stages, &links, conditions);
+    let (mut copied, mut copies) = (Copied::default(), BTreeMap::<_, f64>::new());
     links.sort_by_key(|link| (link.from, segment(link.to)));
     for links in links.chunk_by(|a, b| (a.from, segment(a.to)) == (b.from, segment(b.to))) {
         let (from, to) = (segment(links[0].from), segment(links[0].to));
@@ -111,12 +141,27 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
         let has_proofs = links.iter().any(|link| link.is_gated)
             && demands[links[0].from as usize].neighbours <= cost::MOST_GATED_READERS as u64;
         let is_prompt = links.iter().any(|link| prompt.contains(&(link.from, link.to)));
-        let writes = if has_proofs { WRITES_WITH_A_PROOF * triggers } else { triggers };
+        let has_copies = has_proofs && is_worth_copies(stages, [from, to], conditions);
+        if has_copies {
+            copied.insert((links[0].from, to));
+            for reader in topology.standbys[to as usize].into_iter().chain([to]) {
+                let seats = topology.seats[topology.segments[from as usize].zone as usize];
+                seats.into_iter().for_each(|it| *copies.entry((it, reader)).or_default() += 1.0);
+            }
+        }
+        let writes = if has_proofs && !has_copies { WRITES_WITH_A_PROOF * triggers } else { triggers };
         add(from, to, links.iter().map(bytes).sum(), writes, &|flow, side| {
             if is_prompt {
                 flow.prompt_writes[side] += triggers;
             }
             (flow.has_rows, flow.is_tight) = (true, flow.is_tight || is_tight)
+        });
+    }
+    for ((seat, reader), logs) in copies {
+        let steps = logs.min(RECORDER_STEPS);
+        add(seat, reader, logs * COPY_BYTES, steps, &|flow, side| {
+            flow.prompt_writes[side] += steps;
+            flow.has_commits = true;
         });
     }
     for (own, number) in topology.segments.iter().zip(0..).filter(|it| !it.0.controllers.is_empty())
@@ -127,7 +172,12 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
         for seat in seats {
             let bytes =
                 logs * cost::ENTRY_CELL_BYTES + (shown(number, seat) - 1.0).max(1.0) * entries;
-            add(number, seat, bytes, logs * triggers, &|flow, side| flow.has_logs_of[side] = true);
+            let delay_ms = |it| stages.network_between(number, it, conditions);
+            let nearer = seats.into_iter().filter(|&it| delay_ms(it) < delay_ms(seat)).count();
+            add(number, seat, bytes, logs * triggers, &|flow, side| {
+                flow.has_logs_of[side] = true;
+                flow.has_commits |= nearer < 2 || knob!("THIRD", 0.0) == 0.0;
+            });
             let receipts = logs.min(RECORDER_STEPS);
             add(seat, number, logs * STATUS_BYTES, receipts, &|flow, side| {
                 flow.prompt_writes[side] += receipts
@@ -154,7 +204,7 @@ pub fn of(stages: &StageGraph, conditions: &Conditions) -> (Vec<Flow>, Prompt) {
     }
     let mut flows = Vec::from_iter(flows.into_values());
     flows.sort_unstable_by_key(|flow| flow.ends);
-    (flows, prompt)
+    (flows, prompt, copied)
 }
 
 /// For each segment, at how many moments of a tick any of its nodes writes.

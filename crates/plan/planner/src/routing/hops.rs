@@ -25,7 +25,7 @@ pub struct Lane {
     /// By the segment that they come from. One trigger's cells for many readers travel together.
     sources: SmallVec<[(u32, f64); 2]>,
     pub writes: f64,
-    prompt_writes: f64,
+    pub prompt_writes: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -98,14 +98,20 @@ impl<'a> Hops<'a> {
         (UNEVEN * refreshes * (1.0 - idle)).min(writes).min(most)
     }
 
-    /// A turn's last datagram is half full on average.
-    fn datagrams(&self, writes: [f64; 2], bytes: f64, period_ms: f64) -> f64 {
+    /// Where each but a turn's first counts for `further`. A turn's last datagram is half full on average.
+    fn datagrams(&self, writes: [f64; 2], bytes: f64, period_ms: f64, further: f64) -> f64 {
         let turns = self.turns(writes, period_ms);
-        turns.max(bytes / DATAGRAM_BYTES + turns / 2.0)
+        turns + further * (bytes / DATAGRAM_BYTES - turns / 2.0).max(0.0)
     }
 
+    /// What a lane's datagrams count for.
     pub fn in_lane(&self, lane: &Lane, period_ms: f64) -> f64 {
-        self.datagrams([lane.writes, lane.prompt_writes], lane.bytes, period_ms)
+        self.datagrams([lane.writes, lane.prompt_writes], lane.bytes, period_ms, knob!("W", 1.0))
+    }
+
+    /// How many they are.
+    pub fn count(&self, lane: &Lane, period_ms: f64) -> f64 {
+        self.datagrams([lane.writes, lane.prompt_writes], lane.bytes, period_ms, 1.0)
     }
 
     pub fn on(&self, hop: &Hop, period_ms: f64) -> f64 {
@@ -135,6 +141,7 @@ impl<'a> Hops<'a> {
                 [writes, lane.prompt_writes],
                 lane.bytes + self.bytes(flow, side),
                 after_ms,
+                knob!("W", 1.0),
             ) - self.in_lane(lane, before_ms)
         };
         added(0) + added(1)

@@ -16,8 +16,8 @@ pub use table::{HopPlan, Table};
 use crate::Conditions;
 use crate::cost::{DATAGRAM_HEADER_BYTES, Traffic};
 use crate::hosts::Host;
-use crate::stages::StageGraph;
-use flows::{Flow, Prompt};
+use crate::stages::{StageGraph, StageId};
+use flows::{Copied, Flow, Prompt};
 use hops::{Hops, legs, ordered};
 use router::Router;
 use rustc_hash::FxHashMap;
@@ -43,6 +43,7 @@ pub struct Routing {
     /// By sending and receiving segment.
     delays: FxHashMap<[u32; 2], Way>,
     prompt: Prompt,
+    copied: Copied,
     /// For each host.
     pub traffic: Vec<Traffic>,
     /// The two hosts between which the most bytes a second go, and those bytes.
@@ -77,8 +78,8 @@ impl Routing {
         if stages.hosts.hosts.len() == 1 {
             return Self::default();
         }
-        with_routes(stages, conditions, false, |flows, prompt, router, _| {
-            let mut routing = Self { traffic: traffic(&router.hops), prompt, ..Self::default() };
+        with_routes(stages, conditions, false, |flows, (prompt, copied), router, _| {
+            let mut routing = Self { traffic: traffic(&router.hops), prompt, copied, ..Self::default() };
             let queue_ms = |segment| queue_ms(stages, &router.hops, segment);
             let relay_ms = |&segment: &u32| {
                 let host = &stages.hosts.hosts[router.hops.host_of[segment as usize] as usize];
@@ -130,18 +131,40 @@ impl Routing {
     }
 }
 
+/// By how much a stage's rows reach another stage sooner than their commit and then their way would have them.
+pub fn saved_by_copies_ms(
+    stages: &StageGraph,
+    (from, to): (StageId, StageId),
+    conditions: &Conditions,
+) -> f64 {
+    let (routing, topology) = (&stages.routing, &stages.topology);
+    let [writer, reader] = [from, to].map(|it| stages.stage(it).controller);
+    let [own, other] = [writer, reader].map(|it| topology.segment_of[it as usize]);
+    let is_copied = routing.copied.contains(&(writer, other));
+    if !(is_copied && (stages.is_sensor(from) || stages.follows_own_sensors(from))) {
+        return 0.0;
+    }
+    let ms = |delay: Option<Delay>| delay.unwrap_or_default().mean_ms();
+    let proved_ms = |at| {
+        let trip = |it| ms(routing.delay(own, it)) + ms(routing.delay_of_receipts(it, at));
+        flows::second(topology.seats[topology.zone_of(writer) as usize].map(trip))
+    };
+    let way_ms = stages.delay(from, to, conditions).mean_ms();
+    (proved_ms(own) + way_ms - proved_ms(other)).max(0.0)
+}
+
 /// Routes every flow and sets the periods, and hands the result to `then`, with second routes if wanted.
 fn with_routes<T>(
     stages: &StageGraph,
     conditions: &Conditions,
     wants_second_routes: bool,
-    then: impl FnOnce(&[Flow], Prompt, &Router, Vec<Relays>) -> T,
+    then: impl FnOnce(&[Flow], (Prompt, Copied), &Router, Vec<Relays>) -> T,
 ) -> T {
-    let ((flows, prompt), writes) =
+    let ((flows, prompt, copied), writes) =
         (flows::of(stages, conditions), flows::writes_by_segment(stages, conditions));
     let host_of = Vec::from_iter(stages.topology.segments.iter().map(|it| it.host));
     let hosts = stages.hosts.hosts.iter();
-    let targets = Vec::from_iter(hosts.map(|it| CALM_SHARE * it.datagram_budget() / TICK_HZ));
+    let targets = Vec::from_iter(hosts.map(|it| knob!("T", 1.0) * CALM_SHARE * it.datagram_budget() / TICK_HZ));
     let route = |period_ms, scale: f64| {
         let hops = Hops::new(&host_of, &writes, conditions.medium_ms, period_ms);
         Router::run(stages, conditions, &flows, hops, targets.iter().map(|it| scale * it).collect())
@@ -165,7 +188,7 @@ fn with_routes<T>(
     }
     let seconds = if wants_second_routes { router.second_routes() } else { Vec::new() };
     periods::choose(&mut router.hops, &targets, scale, &stages.hosts.hosts);
-    then(&flows, prompt, &router, seconds)
+    then(&flows, (prompt, copied), &router, seconds)
 }
 
 /// The longest wait behind other datagrams, at a segment's host.
@@ -186,10 +209,11 @@ fn wait_ms(hops: &Hops, from: u32, to: u32) -> f64 {
 }
 
 fn traffic(hops: &Hops) -> Vec<Traffic> {
-    let mut traffic = vec![Traffic::default(); hops.datagrams.len()];
+    let charged = |&it: &f64| Traffic { charged: TICK_HZ * it, ..Traffic::default() };
+    let mut traffic = Vec::from_iter(hops.datagrams.iter().map(charged));
     for (&ends, hop) in hops.hops.iter().filter(|it| hops.is_outside(*it.0)) {
         for (side, lane) in hop.lanes.iter().enumerate() {
-            let datagrams = TICK_HZ * hops.in_lane(lane, hop.period_ms);
+            let datagrams = TICK_HZ * hops.count(lane, hop.period_ms);
             let bytes = TICK_HZ * lane.bytes + DATAGRAM_HEADER_BYTES * datagrams;
             let [from, to] = [side, 1 - side].map(|it| hops.host_of[ends[it] as usize] as usize);
             traffic[from].datagrams_sent += datagrams;

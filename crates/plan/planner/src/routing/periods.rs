@@ -8,6 +8,10 @@ use std::collections::{BTreeMap, BinaryHeap};
 const PERIODS_MS: [f64; 5] = [4.0, 6.0, 10.0, 14.0, 20.0];
 /// How many times a delay counts on a hop with an urgent flow.
 const URGENT_WEIGHT: f64 = 4.0;
+/// The longest period of such a hop, for trials in the simulator.
+static URGENT_MS: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+    std::env::var("URGENT_MS").ok().and_then(|it| it.parse().ok()).unwrap_or(20.0)
+});
 
 /// The busiest hosts choose first, since their longer periods may spare their neighbours any. A host
 /// takes each longer period that is worth its delay, and any other while its load is over `tolerated` targets.
@@ -20,8 +24,11 @@ pub fn choose(hops: &mut Hops, targets: &[f64], tolerated: f64, hosts: &[Host]) 
     for &ends in of_host.values().flatten() {
         let least_ms = ends.map(|it| hosts[hops.host_of[it as usize] as usize].least_period_ms());
         let least_ms = if hops.is_outside(ends) { least_ms[0].max(least_ms[1]) } else { 0.0 };
+        let is_mutual = hops.hops[&ends].lanes.iter().all(|it| it.prompt_writes > 2.0);
+        let least_ms = if least_ms > 0.0 && is_mutual { knob!("LOGP", 10.0) } else { least_ms };
         hops.set_period(ends, least_ms.max(hops.refresh_ms));
     }
+    let all = hosts;
     let mut hosts = Vec::from_iter(of_host);
     let load = |host: usize| hops.datagrams[host] / targets[host];
     hosts.sort_by(|a, b| load(b.0).total_cmp(&load(a.0)));
@@ -29,7 +36,7 @@ pub fn choose(hops: &mut Hops, targets: &[f64], tolerated: f64, hosts: &[Host]) 
         let mut steps = BinaryHeap::from_iter(own.into_iter().filter_map(|it| next_step(hops, it)));
         while let Some((worth, ends, step)) = steps.pop() {
             let load = hops.datagrams[host] / targets[host];
-            let price = libm::exp((load.min(1.0) - 1.0) / PRICE_STEP);
+            let price = libm::exp((load.min(1.0) - 1.0) / PRICE_STEP) + if all[host].is_small() { knob!("FP", 0.0) } else { 0.0 };
             if load <= tolerated && price * worth as f64 / 1e6 < MS_PRICE {
                 break;
             }
@@ -48,7 +55,7 @@ fn next_step(hops: &Hops, ends: [u32; 2]) -> Option<(u64, [u32; 2], usize)> {
         let saved = hops.on(hop, hop.period_ms) - hops.on(hop, period_ms);
         let worth = saved / (weight * (period_ms - hop.period_ms));
         // A period that saves next to nothing would only delay.
-        (saved > 0.1).then_some(((1e6 * worth) as u64, ends, step))
+        (saved > 0.1 && (hop.urgent_flows == 0 || period_ms <= *URGENT_MS)).then_some(((1e6 * worth) as u64, ends, step))
     });
     steps.max()
 }

@@ -46,7 +46,7 @@ pub struct Router<'a> {
 }
 
 fn ms_price(flow: &Flow) -> f64 {
-    if flow.is_urgent() { URGENT_MS_PRICE } else { MS_PRICE }
+    if flow.is_urgent() { knob!("UP", URGENT_MS_PRICE) } else { knob!("MP", MS_PRICE) }
 }
 
 impl<'a> Router<'a> {
@@ -81,7 +81,7 @@ impl<'a> Router<'a> {
             let ends = flows[at].ends;
             !flows[at].must_be_direct
                 && router.hops.is_outside(ends)
-                && ends.iter().any(|&it| is_busy[router.host(it)])
+                && ends.iter().any(|&it| is_busy[router.host(it)] || knob!("ALL", 0.0) > 0.0 && !flows[at].is_urgent() && stages.hosts.hosts[router.host(it)].is_small())
         };
         let mut movable = Vec::from_iter((0..flows.len()).filter(is_movable));
         let bytes = |at: usize| flows[at].bytes[0] + flows[at].bytes[1];
@@ -126,7 +126,7 @@ impl<'a> Router<'a> {
     }
 
     fn reserve(&mut self, flow: &Flow, sign: f64) {
-        let datagrams = (self.hops.bytes(flow, 0) + self.hops.bytes(flow, 1)) / DATAGRAM_BYTES;
+        let datagrams = knob!("W", 1.0) * (self.hops.bytes(flow, 0) + self.hops.bytes(flow, 1)) / DATAGRAM_BYTES;
         flow.ends
             .map(|it| self.host(it))
             .iter()
@@ -144,7 +144,7 @@ impl<'a> Router<'a> {
             known.set((load, libm::exp(((load - 1.0) / PRICE_STEP).min(100.0))));
         }
         let is_small = self.stages.hosts.hosts[self.host(segment)].is_small();
-        known.get().1 + if is_small { SMALL_PRICE } else { 0.0 }
+        known.get().1 + if is_small { knob!("F", SMALL_PRICE) } else { 0.0 }
     }
 
     fn cost(&self, flow: &Flow, leg: [u32; 2]) -> f64 {

@@ -4,12 +4,12 @@
 //! takeover moves no load to any relay. A link has two routes in different domains, so at most one of
 //! them crosses the domain that has failed.
 
-use super::flows::Prompt;
+use super::flows::{Copied, Prompt};
 use super::hops::{Relays, legs, ordered};
 use super::with_routes;
 use crate::Conditions;
 use crate::stages::StageGraph;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The default has every two segments reach each other directly, at every refresh.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,9 @@ pub struct Table {
     routes: BTreeMap<[u32; 2], [Relays; 2]>,
     pub hops: BTreeMap<[u32; 2], HopPlan>,
     pub prompt: Prompt,
+    pub copied: Copied,
+    /// The segments on hosts that could not afford twice their datagrams.
+    full: BTreeSet<u32>,
     /// For each segment, the longest wait at its host, for the processor and behind other datagrams.
     queues_ms: Vec<f64>,
 }
@@ -31,16 +34,10 @@ pub struct HopPlan {
     pub has_room: bool,
 }
 
-impl Default for HopPlan {
-    fn default() -> Self {
-        Self { period_ms: 0.0, relays: [false; 2], has_room: true }
-    }
-}
-
 impl Table {
     pub fn new(stages: &StageGraph, conditions: &Conditions) -> Self {
-        with_routes(stages, conditions, true, |flows, prompt, router, seconds| {
-            let (hops, mut table) = (&router.hops, Self { prompt, ..Self::default() });
+        with_routes(stages, conditions, true, |flows, (prompt, copied), router, seconds| {
+            let (hops, mut table) = (&router.hops, Self { prompt, copied, ..Self::default() });
             let queue_ms = |(segment, &host): (u32, &u32)| {
                 super::queue_ms(stages, hops, segment)
                     + stages.hosts.hosts[host as usize].lateness_ms()
@@ -52,13 +49,14 @@ impl Table {
                 !own.is_small()
                     && 2.0 * trace::TICK_HZ * hops.datagrams[host] <= own.datagram_budget()
             };
+            table.full = (0..hops.host_of.len() as u32).filter(|&it| !has_room(it)).collect();
             // A hop that is idle in calm running is like the one that it stands in for.
             let plan = |like: [u32; 2], ends: [u32; 2]| {
                 let like = hops.hops.get(&ends).or(hops.hops.get(&ordered(like[0], like[1])));
                 let period_ms = like.map_or(super::RELAY_PERIODS_MS[0], |it| it.period_ms);
                 HopPlan { period_ms, relays: [false; 2], has_room: ends.into_iter().all(has_room) }
             };
-            let (mut known, direct) = (std::collections::BTreeSet::new(), Relays::new());
+            let (mut known, direct) = (BTreeSet::new(), Relays::new());
             let standby = |segment: u32| stages.topology.standbys[segment as usize];
             for [moves_first, moves_last] in [[false; 2], [true, false], [false, true], [true; 2]] {
                 for ((flow, first), second) in flows.iter().zip(&router.routes).zip(&seconds) {
@@ -121,7 +119,9 @@ impl Table {
     /// None for two segments that send each other no datagram.
     pub fn hop(&self, a: u32, b: u32) -> Option<HopPlan> {
         let is_direct = !self.routes.contains_key(&ordered(a, b));
-        self.hops.get(&ordered(a, b)).copied().or(is_direct.then(HopPlan::default))
+        let has_room = !self.full.contains(&a) && !self.full.contains(&b);
+        let unplanned = HopPlan { period_ms: 0.0, relays: [false; 2], has_room };
+        self.hops.get(&ordered(a, b)).copied().or(is_direct.then_some(unplanned))
     }
 
     /// The longest that a cell waits for periods, relays and queues on its first route, beyond one refresh.

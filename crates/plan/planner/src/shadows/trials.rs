@@ -185,7 +185,7 @@ impl Trials<'_> {
             slowness: 0.0,
             lateness: 0.0,
             staleness: LEAST_AGE_MS / AGE_MS_PER_CPU,
-            cpu: us / plain_us + overload(excess),
+            cpu: us / plain_us + overload(excess / knob!("TT", 1.0)),
         };
         let outcomes = choices.iter().zip(cpu).map(outcome).collect();
         Candidate { channels, stages, outcomes }

@@ -52,8 +52,8 @@ struct Allotment {
     standby: Standby,
     /// Sent and received in a tick, by its recorder.
     datagrams: f64,
-    /// Whether it has a hub, or is named as the standby of a host that has one.
-    has_hub: bool,
+    /// The share of those that a hub is taken to fill, its own or that of a host which names it as its standby.
+    hub_share: f64,
 }
 
 fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
@@ -64,14 +64,15 @@ fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
         domain: host.domain,
         standby: host.standby,
         datagrams: ZONE_SHARE * host.datagram_budget() / trace::TICK_HZ,
-        has_hub: false,
+        hub_share: 0.0,
     }));
     for (&host, controller) in hosts.of_controller.iter().zip(0..) {
         allotments[host as usize].controllers.push(controller);
         if neighbours.is_hub(controller) {
-            allotments[host as usize].has_hub = true;
+            allotments[host as usize].hub_share = knob!("HS", 0.5);
             if let Standby::On(other) = hosts.hosts[host as usize].standby {
-                allotments[other as usize].has_hub = true;
+                let share = &mut allotments[other as usize].hub_share;
+                *share = share.max(0.5);
             }
         }
     }
@@ -79,7 +80,18 @@ fn allot(hosts: &Hosts, neighbours: &Adjacency) -> Vec<Allotment> {
 }
 
 impl Topology {
+    /// For controllers whose logs are all small.
     pub fn new(neighbours: &Adjacency, all: &Hosts, conditions: &Conditions) -> Self {
+        Self::for_logs(neighbours, &[], all, conditions)
+    }
+
+    /// `log_bytes` has what each controller logs in a tick.
+    pub(crate) fn for_logs(
+        neighbours: &Adjacency,
+        log_bytes: &[f64],
+        all: &Hosts,
+        conditions: &Conditions,
+    ) -> Self {
         if let Some(given) = &all.topology {
             return given.clone();
         }
@@ -96,7 +108,7 @@ impl Topology {
 
         let mut segment_of = vec![0; all.of_controller.len()];
         let zoning = Zoning::new(hosts, all, conditions);
-        let zones = zoning.form(&mut segments);
+        let zones = zoning.form(&mut segments, log_bytes);
         for (segment, number) in segments.iter().zip(0..) {
             segment.controllers.iter().for_each(|&it| segment_of[it as usize] = number);
         }

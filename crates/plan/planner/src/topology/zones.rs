@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// With more, the usual commit would no longer fit one page (journal/commits-of-one-page.md).
 pub(super) const ZONE_SIZE: usize = SEGMENT_SIZE;
+/// What a zone's logs may grow by in a tick. Each recorder then writes about 150 GB a day.
+const ZONE_BYTES: f64 = 60_000.0;
 /// On one machine all zones fail together, and each costs its three recorders' fsyncs. This many
 /// keep a recorder's threads under half a core each (journal/one-zone-a-machine.md).
 pub(super) const LONE_ZONE_SIZE: usize = 3 * SEGMENT_SIZE;
@@ -29,8 +31,6 @@ const FEW_CONTROLLERS: usize = 10;
 const FEW_ZONES: usize = 5;
 /// Delays that differ by less are taken to be equal.
 const SAME_DELAY_MS: f64 = 2.0;
-/// The share of its host's room for recorders that a hub is taken to fill.
-const HUB_SHARE: f64 = 0.5;
 
 pub(super) struct Zoning<'a> {
     hosts: &'a [Allotment],
@@ -44,6 +44,7 @@ pub(super) struct Zoning<'a> {
 #[derive(Default)]
 pub(super) struct Zone {
     controllers: usize,
+    bytes: f64,
     turns: usize,
     hosts: usize,
     /// Those of its first controller.
@@ -89,7 +90,8 @@ impl<'a> Zoning<'a> {
         BTreeSet::from_iter(self.hosts.iter().map(|it| it.domain)).into_iter().map(number).collect()
     }
 
-    /// For each host, its neighbourhood and how far it is through its domain's hosts.
+    /// For each host, its neighbourhood and how far it is through its domain's hosts. Those that hold no recorder come
+    /// last, in their own order, so that a zone keeps to one part of the model.
     fn ranks(&self) -> Vec<(usize, u64)> {
         let (neighbourhoods, mut sizes) = (self.neighbourhoods(), BTreeMap::<u32, u64>::new());
         let mut count = |host: &Allotment| {
@@ -97,13 +99,16 @@ impl<'a> Zoning<'a> {
             std::mem::replace(size, *size + 1)
         };
         let places = Vec::from_iter(self.hosts.iter().map(|it| (it.domain, count(it))));
-        let rank = |(domain, place)| (neighbourhoods[&domain], (place << 32) / sizes[&domain]);
-        places.into_iter().map(rank).collect()
+        let rank = |((domain, place), host): (_, &Allotment)| {
+            let through = if host.recorders { (place << 32) / sizes[&domain] } else { u64::MAX };
+            (neighbourhoods[&domain], through)
+        };
+        places.into_iter().zip(self.hosts).map(rank).collect()
     }
 
     /// Gives each segment its zone. A zone ends when it is full, or with its neighbourhood. It also ends when
     /// it has its share of the hosts and a domain for each recorder, and enough hosts are left for another.
-    pub fn form(&self, segments: &mut [Segment]) -> Vec<Zone> {
+    pub fn form(&self, segments: &mut [Segment], log_bytes: &[f64]) -> Vec<Zone> {
         let (hosts, ranks) = (self.hosts, self.ranks());
         let most = if hosts.len() == 1 { LONE_ZONE_SIZE } else { ZONE_SIZE };
         let keepers = || hosts.iter().filter(|host| host.recorders);
@@ -126,7 +131,10 @@ impl<'a> Zoning<'a> {
             let is_seated = is_new
                 && open.hosts >= hosts.len() / FEW_ZONES
                 && open.domains.len().min(keepers_left) >= SEATS;
-            let is_full = open.controllers + added > most;
+            let own = segment.controllers.iter().filter_map(|&it| log_bytes.get(it as usize));
+            let bytes: f64 = own.sum();
+            let is_full = open.controllers + added > most
+                || is_new && hosts.len() > 1 && open.bytes + bytes > ZONE_BYTES;
             if (is_full || is_busy || is_far || is_seated) && open.controllers > 0 && added > 0 {
                 zones.push(std::mem::take(&mut open));
             }
@@ -134,6 +142,7 @@ impl<'a> Zoning<'a> {
                 (open.domain, open.neighbourhood) = (host.domain, ranks[number].0);
             }
             open.controllers += added;
+            open.bytes += bytes;
             open.turns += turns(segment);
             turns_left -= turns(segment);
             open.hosts += usize::from(is_new);
@@ -184,7 +193,7 @@ impl<'a> Zoning<'a> {
                 let is_beside = |&other: &u32| hosts[other as usize].domain == host.domain;
                 let own_turns = if segment.zone == number { turns(segment) } else { 0 };
                 let fill = 2.0 * (load + zone.turns - own_turns) as f64 / host.datagrams
-                    + if host.has_hub { HUB_SHARE } else { 0.0 };
+                    + host.hub_share;
                 (
                     kept[seat] != Some(segment.host) || earlier().any(|it| is_beside(&it)),
                     taken().filter(is_beside).count(),
