@@ -45,6 +45,7 @@ outdated, with the test that keeps its scenario.
 | [just-in-time](just-in-time.md) | How can windows be wide without making values old? |
 | [levellers](levellers.md) | Why does a line grow old with time, and what keeps its sensors level? |
 | [reserve](reserve.md) | How does a late delivery cost no tick, without making values old? |
+| [draining](draining.md) | How soon do ages fall after a stall, what does that cost in rate, and when is a lamp lit again? |
 | [creeping-ages](creeping-ages.md) | Why did stated ages rise for as long as a deployment ran? |
 | [wide-rows-to-many](wide-rows-to-many.md) | Why is one wide row slow to send to many readers? |
 | [inherited-ticks](inherited-ticks.md) | How may a takeover make up its ticks, without making a timer run fast? |

@@ -6,7 +6,7 @@ At three sites the median lamp of `junctions` reached 276 ms in each second, and
 We suspected the dating, and queues that stay in the reserve. [The earlier split](ages-at-three-sites.md) had one column for the whole path, which could not tell.
 
 **A lamp reaches its calm age plus the longest delay of any host that leads.** The calm age is about twice the limit, and the levers that we tried take 29 ms off it on quiet machines. They do not end the falls, since hosts are late by 200 to 490 ms.
-None of them is in the product.
+[Steps 1, 2 and 5](draining.md) have since been built.
 
 ## What real machines show
 
