@@ -56,7 +56,7 @@ impl RecorderImage {
     }
 }
 
-/// A log that is not its program's is left out of the counts, and its controller says so. It fails a replay.
+/// A log that is not its program's has no summary, and fails its zone, since nobody knows what it rests on.
 impl Auditor for Logs {
     fn summarize(&self, log: usize, replay: &[Entry], unsettled: &[Entry]) -> Vec<u8> {
         let logged = self.0[log].without_code();
@@ -68,13 +68,13 @@ impl Auditor for Logs {
     }
 
     fn count(&self, zones: &[Vec<LogEnd>], is_due: bool) -> Findings {
-        let read = |(zone, log): (usize, &LogEnd)| {
-            Some((
-                zone,
-                postcard::from_bytes::<Summary>(log.summary).ok()?.with_unproven(log.unproven),
-            ))
-        };
-        let logs = Vec::from_iter(with_places(zones).filter_map(read));
+        let mut logs = Vec::new();
+        for (zone, log) in with_places(zones) {
+            let Ok(summary) = postcard::from_bytes::<Summary>(log.summary) else {
+                return Findings { old: [zone].into(), ..Findings::default() };
+            };
+            logs.push((zone, summary.with_unproven(log.unproven)));
+        }
         let graph = Graph::of(logs.iter().map(|(zone, summary)| (*zone, summary)));
         let (old, doubted) = (graph.old_zones(), graph.doubted_zones());
         let replays = old.is_empty() && (is_due || !doubted.is_empty());
@@ -119,5 +119,27 @@ impl Logged {
             }
         }
         filled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_cannot_be_read_fails_its_zone_although_no_replay_is_due() {
+        let (buffers, streams, pacing, tables) = Default::default();
+        let program = Arc::new(machine::program::Program { buffers, streams, pacing, tables });
+        let logged =
+            |controller| Logged { controller, program: program.clone(), start: Start::default() };
+        let logs = Logs([0, 1].map(logged).into());
+        let old = |second: &[Entry]| {
+            let summaries = [logs.summarize(0, &[], &[]), logs.summarize(1, second, &[])];
+            let end = |summary| Vec::from([LogEnd { summary, unproven: 0 }]);
+            logs.count(&[end(&summaries[0]), end(&summaries[1])], false).old
+        };
+        let payload = alloc::vec![0xff; 3].into();
+        assert_eq!(old(&[]), [0; 0]);
+        assert_eq!(old(&[Entry { replay_from: 0, digest: Default::default(), payload }]), [1]);
     }
 }

@@ -361,7 +361,6 @@ mod tests {
         let payload = vec![0xff; 3].into();
         let spoilt = [Entry { replay_from: 0, digest: Default::default(), payload }];
         assert_eq!(finding(&[0, 1], &[&[], &[]]), Finding::Confirmed);
-        // The opener leaves a log out of the brief if it cannot read its summary.
         for unknown in [
             finding(&[0, 1], &[&[], &spoilt]),
             finding(&[0], &[&[], &[]]),
