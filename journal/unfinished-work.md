@@ -4,14 +4,12 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 | Commit | Does | Lacks |
 |---|---|---|
-| `7490fc10` | An audit with no replay fails a zone that has an unreadable log | The tests of `sim` and `service`, and a fresh build of `cluster`'s. Its own test and `upgrade`'s pass. Such a log, or one recorder's bad summary, then stops all linked zones and their readers, and `status` calls the disks old. |
 | `f25a1e58`, `999ddd07` | The simulator [traces each lamp's age](where-the-age-goes.md), and tries levers against it | The removal of its trial constants, the lints, and a test |
 | `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail, and [only narrow links need it](returning-site.md#on-full-machines) |
 
 ## Checks that are still owed
 
 - The idle standby and resting hosts have been [tested from outside](outside-check-0.7.md) only with 12 controllers. The read-back of every journal record, `efc95643`, has had no second reader.
-- An audit that needs no replay still leaves an unreadable log out of its counts (`audit/mod.rs`). To refuse there would stop every linked zone, and every reader of a stopped run, for one log.
 - The reserve has been tested from outside only in the simulator, and the recorder's new elections not at all but on rented machines.
 - Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.
 - These tests changed, and are in no other list. Three tests of the diagnosis set a strain in place of `late_percent`, and `upgrade.rs` also accepts the cause `late_host`. `await_nothing_goes_on` ignores lines about lateness.
