@@ -147,3 +147,7 @@ What a quarter had not shown:
 - A tick cost 515 us: leaders 156, media 114, recorders 83, standbys 70, drivers 62 and supervisors 18. The busiest recorder wrote 345 GB a day. Reaction through a centre had a p99 of 361 ms.
 - `status` took 1.0 and 1.8 s, `why` 1.0 and `events` 1.1. With the data centre cut off they took 1.9, 2.4 and 1.4, and `status` led with a slow link in place of the lost site.
 - Reactions of over 3 s come with needless substitutes. By reading, the benchmark pairs such an occupation with the train before it.
+
+## The next question
+
+Proofs are now made beside the interlockings, time-outs are bounded, handovers cost no commit, and queues drain at once. What do those gain in the country, beside the release on the same machines?
