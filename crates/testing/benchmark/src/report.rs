@@ -154,7 +154,7 @@ impl Report<'_> {
 
     fn print_phases(&self, phases: &[Phase]) {
         println!(
-            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  dark s  blinks  takeovers  timer  fsync  network"
+            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network  dark s"
         );
         let (mut fault_gaps, mut unknown, mut moves) = (Histogram::default(), 0, Vec::new());
         let mut substitutes = Vec::new();
@@ -182,16 +182,16 @@ impl Report<'_> {
             });
             let saved_gap = gaps.filter_map(within).max();
             println!(
-                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7.1} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8}",
+                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8} {:>7.1}",
                 seconds.start - self.window.start,
                 or_dash(self.slowest(seconds).map(|it| format!("{:.2}", it.0))),
                 or_dash(seen.ages.percentile(99)),
                 or_dash(saved_gap),
                 count(Outcome::Fell),
-                breaks.clone().map(|it| it.dark_ms(self.window.end * 1_000)).sum::<u64>() as f64
-                    / 1e3,
                 count(Outcome::Blinked),
                 elections + handovers,
+                breaks.clone().map(|it| it.dark_ms(self.window.end * 1_000)).sum::<u64>() as f64
+                    / 1e3,
             );
             moves.push(format!("{elections} and {handovers} ({label})"));
             let (needless, marked) = select!(self.entries, Entry::Substitutes { second, needless, marked } if seconds.contains(second) => (needless, marked))
