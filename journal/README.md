@@ -198,6 +198,7 @@ outdated, with the test that keeps its scenario.
 | [old-releases-in-one-crate](old-releases-in-one-crate.md) | Where does the code for old releases belong? |
 | [formats-of-0.5](formats-of-0.5.md) | Does the data of each earlier release open and go on? |
 | [named-operators](named-operators.md) | How are a desk's rights checked and revoked? |
+| [control-centre](control-centre.md) | How do thousands of clients follow inputs and outputs, and where does an alarm get its start? |
 | [opc-ua](opc-ua.md) | How does a control centre read and command the railway by OPC UA, with no promise weaker than by HTTP? |
 | [revocation-quorum](revocation-quorum.md) | When is a bundle surely revoked, and who may command a host that cannot ask? |
 | [changes-as-eras](changes-as-eras.md) | Who decides a change, and how does a host that missed it find out? |

@@ -1,0 +1,67 @@
+# Serving a control centre
+
+## The problem
+
+A signaller's panel is mostly track occupancy, but inputs could not be watched, and polling saw 5 of 10 brief occupations. Each client of `/v1/values` had a
+watch of its own, with three threads and six connections for each zone. At 300 clients the median one got nothing, and at 1,000 the console and the recorders stayed at
+full load long after all had hung up. Jammed points raised the model's own alarm while `status` said healthy.
+
+## One read for all clients
+
+| Option | Verdict |
+|---|---|
+| One watch of every signal, while any client is there | Argued only. One client of one lamp would make a country's recorders send 60,000 signals at 50 Hz. |
+| A watch for each zone | Argued only. Each watch has three threads, and opens the whole plan again at a change. A country has over 100 zones. |
+| A watch that takes signals in and gives them up | Argued only. Lanes, bookmarks and successors all assume a fixed set, and they hold the safety checks. |
+| **Unchanged watches that fill a slot for each wanted signal.** A new reader takes over those that are at most twice its size. | Chosen. A few readers serve any crowd, a slot moves only a few times, and the old reader runs on for a second so that nothing is late. |
+
+A client that is behind its slot gets a watch of its own until the slot has its next tick. After a restart, 2,000 clients would all be such, and each single-stream id
+made its watch read up to an hour again. So a slot begins 100 ticks before the first tick that is asked of it, and an id whose pedigree equals the slot's needs no second reading.
+
+## One id for many signals
+
+Signals are at different ticks, so the id is a vector. Sending tick by tick across all signals would make it one number, but one dead zone would then stop all others.
+State in the server would not outlive a restart. So the id has a byte for each signal before zstd, and no names, since the request has those.
+
+Its checksum is a sum with a share for each signal. That lets a client resume while a zone is out: the shares that have not been found again are carried in each later id.
+Inputs have no pedigree, so only their last value is checked.
+
+An id for each message costs the square of the signals. Over 16 signals, only each batch has one.
+
+## Figures
+
+These are debug builds on three cores of a busy machine, which the railway, the console and the clients shared. `monitor`'s example `value_clients` checks every tick, and
+times each value from the moment at which a recorder stored it. Each row is one run.
+
+| Load | Slowest client, Hz | Delay p50, p99, ms | Console, cores |
+|---|---|---|---|
+| 1,000 clients of one signal each, 18 controllers | 49.9 | 14, 38 | 1.05 |
+| 2,000, twice | 50.0; 49.9 | 29, 164; 21, 69 | 1.67; 1.34 |
+| One client of all their 107 signals, four runs | 49.8 | 7 to 12, 14 to 33 | 0.12 to 0.16 |
+| One client of 3,840 signals, all in one zone | 50.1 | 63, 226 | 1.06 |
+| The same, with that zone's recorders on one core | **42.4** | 2,535, 3,059 | 0.49 |
+
+With 2,000 clients the railway kept 50.00 Hz, and its p99 age went from 110 to 112 ms. A second after the hang-up the console took 0.01 cores. When 2,000 clients resumed at a restarted console,
+the last had its first value after 0.8 s, and none lacked or repeated a tick.
+
+The limit for a crowd is one write for each value: 57% of the console's time is the kernel's. The last row is the recorders' ration of 2 MB/s for each core, and a signal
+takes about 1.2 kB/s (counted from the format). Sending times as differences, and bounding the unsent bytes so that late frames merge, would raise that.
+
+## Alarms
+
+| Where the start comes from | Verdict |
+|---|---|
+| `status` reads each alarm backwards | Argued only. A month is 130 million ticks, for each call and each standing alarm. `events` would read all history. |
+| Bisecting by the recorders' sums | Argued only. It needs no state, but each probe opens a volume, and `events` still needs every edge. |
+| The checker | Argued only. It is 2 to 5 s behind at idle priority, and one cut site blinds it. |
+| **The hosts of the zone's recorders follow their own recorder, and note each turn** | Chosen. The logbook already keeps, copies and merges such notes, and `status` needs no further request. |
+
+The price is that an alarm rests on one recorder's word, and that a host which returns must read back to the turn that it missed. It does so by doubling, for a day at most.
+
+## Wrong guesses
+
+- 2,000 clients that connected at once got 429. They waited together for the recorders in the places for short reads, of which there are 1,024. They now wait in those for streams.
+- The country's map took 500 ms, and I blamed the serialiser and cached the bytes. It still took 443 ms. The console was pacing its replies at 2 MB/s for each core, as a host must,
+  even on loopback. The same limit would have kept one client from the signals of 640 controllers, which are about 17 MB/s. A small trial could not show that.
+- With 5,000 controllers a lamp was as large as its tile, and hid a stall. Leaving lamps and labels out took the page from 16,865 elements to 6,884, and from 1,790-2,220 ms to 1,130-1,310.
+  Without the pacing it took 900-1,130, and with the tiles laid out once 640-850. Those are five loads each, of a real country's map with a made-up healthy frame.
