@@ -7,7 +7,7 @@ We traced the gap first, and took out the work which the new nodes do not need. 
 
 ## Where the time went
 
-All runs are `lockstep-bench run junctions --changes N`, in optimised test builds with trace points. Each figure is in ms after the first controller's last tick, for the last process to get there, and is the median over the changes.
+All runs are `lockstep-bench run junctions --changes N`, in optimised test builds with the trace points of `03844809`. Each figure is in ms after the first controller's last tick, for the last process to get there, and is the median over the changes.
 The four cores were part of a busy machine. The 32 cores were about half as fast as usual, and nearly full.
 
 | Point | Before: 640 controllers, 32 cores | Before: 48, 4 cores | After: 48, 4 cores |
@@ -64,7 +64,17 @@ With recorders that already serve, a controller could latch at its first trigger
 ## Lamps wait 40 to 50 ms longer than streams
 
 A new controller's first two or three ticks have no known age. It first hears a reader's clock one trigger after both have started, and [that clock then needs a roll call](../docs/internals/ages.md#the-rules). The first known ages were at most 139 ms, where calm ones reached about 120.
-A standby avoids this wait at a takeover, since its invitation is heard before its promises, which then count as the roll call. A new plan's leaders could invite each other too. That costs one trigger and gains two or three, and it is a change of the engine.
+A standby avoids this wait at a takeover, since its invitation is heard before its promises, which then count as the roll call.
+We first thought that a new plan's leaders could invite each other too, for the price of one trigger. By the code, it costs two, which is all that it would gain:
+
+| Trigger after the recorders serve | Today | With invitations |
+|---|---|---|
+| 1 | It has its promises, and latches. | It has the recorders' clocks and the era, and invites. |
+| 2 | It hears its readers' clocks, and calls the roll. | It hears the invitations, and asks for promises. |
+| 3 | It has the receipt, and dates its rows. | It has its promises, latches, and dates its rows. |
+
+An invitation cannot go out before the recorders serve. Neighbours date rows by its clock, so the inviter must be able to notice its own freeze from then on, and only the recorders' clocks show one.
+So the 45 ms can be had only from recorders that serve before the hold.
 
 ## The Modbus test
 
