@@ -138,6 +138,9 @@ outdated, with the test that keeps its scenario.
 | [cost-of-two-channels](cost-of-two-channels.md) | What was tried to make two channels cheaper? |
 | [cost-of-a-centre](cost-of-a-centre.md) | Where does a central interlocking's time go? |
 | [fewer-visits](fewer-visits.md) | What starts each datagram, and how much less often can a small host visit its peers? |
+| [entries-sent-once](entries-sent-once.md) | How does an entry cross the network once, with no change to the log's rules? |
+| [proofs-beside-readers](proofs-beside-readers.md) | How does a far sensor reach its interlocking in one crossing, and how are the country's zones formed? |
+| [hubs-at-their-floor](hubs-at-their-floor.md) | Can prices or periods unload the busiest small hosts, and where do one machine's packets come from? |
 | [wake-ups](wake-ups.md) | What does a small host pay for waking its processes? |
 | [wrong-in-both-channels](wrong-in-both-channels.md) | How could one bad instruction fool both channels? |
 
