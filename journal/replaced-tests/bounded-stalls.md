@@ -16,3 +16,6 @@ These tests of `quorum` asserted the long time-outs that [dropped lamps](../boun
 
 A leader that resigns now ends its log, so `a_leader_that_resigns_runs_on_for_three_triggers_after_the_other_has_echoed` asks for two triggers, and for a successor that starts on all of that log with no commit.
 In `no_more_leads_move_than_the_partner_has_room_for…`, a strain of 4 ms moves leads after 8 s in place of at once, and one of 40 ms within the first second. The test of a controller that overruns reads the host's cost in place of its excess.
+
+**Two of these are a changed promise, and not as strict.** A leader that stalls for 160 to 300 ms, or gets no datagram for that long, used to keep its lead. It now loses it each time, by design.
+`a_note_does_not_count_while_its_leader_stalls` is new. A second reader found the other changes as strict for the new limits.
