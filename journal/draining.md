@@ -97,6 +97,8 @@ These have 640 controllers, and a few calm seconds or 12 s of the lean stalls. T
 
 **`junctions` and `stations` miss their p99 of 380 and 420 ms, and still drop lamps.** The plan is 18 to 30% under those p99s, since it allows for a stall of only 35 ms.
 
+On 400 rented machines, `851b4cb5` ran the whole country at 47.5 Hz for 60 s, with 5,074 falls and a median age of 263 ms. Its plan expects 348, where we aimed at 330. That of a quarter of the country expects 328.
+
 ## What failed
 
 | Option | Result |
@@ -115,6 +117,8 @@ We also guessed that a takeover's slips hid the late sensors for a second. Takin
 
 The calm `junctions` has 218 ms, where we aimed at 165. The lead over the awaited sensor fell from 31 ms to 16. The hubs' first hop still takes 58, the gatherers' hops 29, waits at the lamp's stage 16, dating 20, and the time that a row shares 13.
 The country's oldest calm lamps, at 284 ms, pay 131 for a far commit and two hops, 40 for their own [commit](gate.md#the-second-commit-stays), and 40 for echoes, which no unsynchronised clock can avoid.
+
+A new leader takes its usual lead to be 8 rows more than it first sees, lest it skip for a long path. So it hardly drains for about five seconds, and only keeps level.
 
 **After a takeover, links overstate the oldest ages by 90 to 110 ms.** Those are the lamps that fall first. From the code we count four parts, and have not measured them apart:
 
