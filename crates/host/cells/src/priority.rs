@@ -26,6 +26,10 @@ impl Rank {
     const LARGE_BYTES: u64 = 64 << 10;
 
     pub fn of_controller(file_bytes: u64) -> Self {
+        let least = std::env::var("X_BIG").map_or(6_000, |it| it.parse().unwrap());
+        if file_bytes < least && !crate::ration::is_small_machine() {
+            return Self::Ordinary;
+        }
         if file_bytes < Self::LARGE_BYTES { Self::Controller } else { Self::Bulk }
     }
 }
@@ -44,7 +48,7 @@ impl Ranking {
 
     pub fn new(rank: Rank) -> Self {
         let is_large = rank == Rank::Bulk;
-        raise(if is_large { Rank::Ordinary } else { rank });
+        if rank != Rank::Ordinary { raise(if is_large { Rank::Ordinary } else { rank }); }
         Self { is_large, led: 0 }
     }
 
@@ -77,8 +81,7 @@ pub fn is_refused() -> bool {
 }
 
 fn may_rise(thread: Pid) -> bool {
-    crate::ration::is_small_machine()
-        && !rustix::process::getpriority_process(Some(thread)).is_ok_and(|it| it > 0)
+    std::env::var("X_NONE").is_err() && !rustix::process::getpriority_process(Some(thread)).is_ok_and(|it| it > 0)
 }
 
 /// Ranks any thread of this process. Returns whether it now has that rank.

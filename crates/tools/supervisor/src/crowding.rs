@@ -15,6 +15,7 @@ const STEP: f64 = 1.25;
 
 /// A machine with more controllers to a core is crowded. A small one bears more, at real-time priority.
 pub fn most_to_a_core() -> isize {
+    if let Ok(it) = std::env::var("X_ROOM") { return it.parse().unwrap(); }
     if cells::ration::is_small_machine() { 160 } else { 80 }
 }
 

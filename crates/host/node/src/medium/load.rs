@@ -91,7 +91,7 @@ impl Governor {
     pub fn end_span(&mut self, waited_ns: u64, length_ns: u64) {
         let percent = (100 * waited_ns / length_ns).min(100) as i32;
         let most = (FIRST_STEP + MOST_STEPS as i32 + 1) * STEP - 1;
-        let relief = BEARABLE_PERCENT + if percent < IDLE_PERCENT { self.pressure / 8 } else { 0 };
+        let relief = std::env::var("X_BEAR").map_or(BEARABLE_PERCENT, |it| it.parse().unwrap()) + if percent < IDLE_PERCENT { self.pressure / 8 } else { 0 };
         self.pressure = (self.pressure + percent - relief).clamp(0, most);
         self.full_spans = self.steps().map_or(self.full_spans.saturating_sub(1), |_| FULL_SPANS);
     }
