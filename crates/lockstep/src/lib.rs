@@ -1,5 +1,6 @@
 //! The `lockstep` command. Results go to stdout, messages and progress to stderr.
 
+include!("../../../gap/mark.rs"); // TRACE
 mod areas;
 mod arguments;
 mod commands;

@@ -23,6 +23,7 @@
 //!
 //! Values are 64 bits, whose meaning a column's [`trace::Kind`] gives. No call waits for a controller.
 
+include!("../../../../gap/mark.rs"); // TRACE
 pub mod catalogue;
 mod channel_a;
 mod channel_b;

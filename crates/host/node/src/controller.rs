@@ -108,6 +108,7 @@ impl Process {
             machine,
             code,
         } = self;
+mark!("n.run"); let (mut t0, mut seen) = (None, 0); // TRACE
         let (mut load, mut ranking) = (Load::default(), Ranking::new(rank));
         loop {
             let is_idle = channels.is_idle();
@@ -142,6 +143,7 @@ impl Process {
             field_port.end_batch();
             port.end_batch();
             port.beat();
+if t0.is_none() { t0 = channels.controller().tick(); if t0.is_some() { mark!("n.has_log"); } } else if seen == 0 && channels.controller().tick() > t0 { seen = 1; mark!("n.fired"); } else if seen == 1 && channels.controller().writer().committed() > 0 { seen = 2; mark!("n.committed"); } else if seen == 2 && let Some(r) = hold.is_on().then(|| hold.restraint(false)).flatten() && Some(r.end) == channels.controller().tick() && hold.read().is_some_and(|l| l.limit.last.to == r.end) { seen = 3; mark!("n.last"); } // TRACE
             let outcome = outcome.and_then(|()| {
                 if !channels.has_checked() {
                     return Ok(());

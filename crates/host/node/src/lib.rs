@@ -1,5 +1,6 @@
 //! The controller, medium and feeder processes. Each module has a `Config` and a `run`.
 
+include!("../../../../gap/mark.rs"); // TRACE
 pub mod clock;
 pub mod controller;
 pub mod fault;

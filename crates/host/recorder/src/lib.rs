@@ -3,6 +3,7 @@
 //! `quorum` decides what is stored and what may be served. This crate gives it a disk ([`store`]),
 //! a clock and its peers ([`run`]), and turns its logs into columns for clients ([`api`]).
 
+include!("../../../../gap/mark.rs"); // TRACE
 pub mod agreement;
 pub mod api;
 mod error;

@@ -43,7 +43,9 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let layout = &config.image.layout;
     let mut port =
         port::Sealed::new(cells::NodeSide::open(&config.port, layout)?, layout, config.run);
+mark!("r.gate"); // TRACE
     let mut store = open_when_free(&config)?;
+mark!("r.opened"); // TRACE
     store.forget_lone_ends();
     store.reader().hear_prune(config.pruned);
     let mut tuning = config.tuning;
@@ -64,6 +66,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let is_founder = is_ahead && store.is_furnished();
     let reader = store.reader().clone();
 
+mark!("r.core"); // TRACE
     let runtime = net::runtime().map_err(Error::Thread)?;
     let peers = Peers::new(&config, runtime.handle().clone())?;
     let helper = peers.helper()?;
@@ -82,6 +85,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let serve = move || runtime.block_on(server.serve(routes));
     std::thread::Builder::new().name("http".into()).spawn(serve).map_err(Error::Thread)?;
 
+mark!("r.server"); // TRACE
     if is_founder {
         // It may have been too late for the old plan's last volumes, which the mender fetches.
         while !store.is_complete()? && !mender.is_finished() {
@@ -94,6 +98,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         }
     }
 
+mark!("r.founded"); let mut seen = 0; // TRACE
     let mut uptime = Uptime::new();
     let logs = vec![Reach::default(); config.image.logs.len()];
     let mut readiness =
@@ -109,6 +114,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         let mut questions = Vec::new();
         for message in woken_by.take().into_iter().chain(peers.inbox.try_iter()) {
             if let Message::Request(request, _) = &message {
+if began < alert_until && core.era().is_none() { mark!("r.asked_closed"); } // TRACE
                 store.reader().hear_clock(request);
             }
             match message {
@@ -120,6 +126,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 Message::Notice => alert_until = began + ALERT,
                 Message::Proposal(ending, eras, asker) => {
                     core.propose(ending.clone(), eras);
+mark!("r.proposal"); // TRACE
                     proposers.push((ending, asker));
                 }
             }
@@ -144,6 +151,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             let zone = config.image.zone;
             store::say(format!("zone {zone} has written off its silent recorder in seat {seat}"));
         }
+if core.is_proposing() && !requests.is_empty() { mark!("o.sends {}", requests.len()); } if began < alert_until && began.elapsed() > Duration::from_millis(4) { mark!("r.long_step {:?}", began.elapsed()); } if readiness.era.is_some() && core.era().is_none() { mark!("r.closed"); } // TRACE
         requests.into_iter().for_each(|request| peers.send(request, core.era().is_some()));
         if readiness.era != core.era() {
             let why = core.reason().map(|it| (it.by.zone, config.describe(it)));
@@ -152,6 +160,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             }
             readiness.why = why.filter(|it| it.0 == config.image.zone).map(|it| it.1);
         }
+if seen < 4 { let n = (0..readiness.logs.len()).filter(|&l| core.servable(l).unwrap_or(0) > 0).count(); let s = if core.era().is_none() {0} else if n == 0 {1} else if n < readiness.logs.len() {2} else {4}; if s > seen { seen = s; mark!("r.{}", ["","serves","first_commit","","all_commit"][s]); } } // TRACE
         if update(&mut readiness, &core, &config) {
             store.announce(readiness.clone());
         }
@@ -160,6 +169,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 asker.send((core.ending() == Some(&ending)).then_some(()).ok_or(core.setback()));
         }
         if let Some(ending) = core.ending().filter(|_| !has_ended) {
+mark!("r.ended"); // TRACE
             let path = config.data_dir.join(SUCCESSOR);
             has_ended =
                 net::files::write_private(&path, &ending.successor).at(&path).map(|()| true)?;
@@ -181,6 +191,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             let _ = asker.send(ends.collect::<Result<_>>()?);
             // Only a change asks, shortly before it proposes the ending.
             core.summarize(&mut store)?;
+mark!("r.summarized"); // TRACE
         }
         // Its clients are still served from the store that it has given up.
         if !Arc::ptr_eq(&reader, store.reader()) {

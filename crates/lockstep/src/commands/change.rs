@@ -74,8 +74,10 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args) -> Result<()> {
+mark!("p.start"); // TRACE
     let deployment = narrow(&mut args)?;
     let tick = change(&args, deployment.as_ref(), true);
+mark!("p.end"); // TRACE
     notice::flush();
     Ok(tick?.map_or(Ok(()), |tick| writeln!(io::stdout(), "{tick}"))?)
 }
@@ -166,6 +168,7 @@ fn change(args: &Args, hosts: Option<&Deployment>, may_begin_again: bool) -> Res
             Ok(())
         },
     )?;
+mark!("p.plan_made"); // TRACE
     change.head_start = head_start;
     let mut run_options = run_options(launch, &cluster, &planned)?;
     change.join_parts(&planned, &mut run_options.field);

@@ -9,6 +9,7 @@
 //! snapshots. A [`Change`] ends a running plan, at one tick if it can. A [`Resumption`] goes on from wherever the
 //! logs have ended, for an upgrade or from a backup. The [`Checker`] keeps the replay of both short.
 
+include!("../../../../gap/mark.rs"); // TRACE
 mod backup;
 mod change;
 mod checker;

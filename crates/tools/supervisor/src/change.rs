@@ -100,6 +100,7 @@ fn refusal(error: anyhow::Error) -> Refusal {
 }
 
 async fn do_chore(host: Arc<Host>, chore: Chore) -> Result<()> {
+if matches!(chore, Chore::Propose{..}) { mark!("h.propose"); } // TRACE
     let (client, number) = (&host.driver.client, host.bundle.number());
     match chore {
         Chore::Probe(recorder) => {
@@ -132,6 +133,7 @@ async fn do_chore(host: Arc<Host>, chore: Chore) -> Result<()> {
                 Err(net::Error::Unreachable { .. }) => Err::<(), _>(Setback::Interrupted),
                 outcome => outcome?,
             }?;
+mark!("h.decided"); // TRACE
             host.step(Event::Decided(succession));
             Ok(())
         }
@@ -149,6 +151,7 @@ fn keep(
     volume: Vec<u8>,
     (sources, floor): (&api::Moves, u64),
 ) -> Result<()> {
+mark!("h.keep"); // TRACE
     let volume = Volume::check(volume).context("it is damaged")?;
     let sources = change::sources(bundle.shelves(), &bundle.network, sources).above(floor);
     let head = volume.head();
@@ -158,6 +161,7 @@ fn keep(
     let mend = |()| shelf.mend_pruned(volume.links(), &sources, &mut |_| {});
     // Years of history may have to be copied while the old plan runs.
     if head.is_none() { node::idle::run(|| fetch().and_then(mend))? } else { fetch() }?;
+shelf.put(&volume)?; mark!("h.kept"); if true { return Ok(()); } // TRACE
     Ok(shelf.put(&volume)?)
 }
 
@@ -242,6 +246,7 @@ impl Host {
 
     /// The room that is set aside stays so, for the switch and for the plan's start.
     fn prime(&self, arrival: Arrival) -> Result<()> {
+mark!("h.prime"); // TRACE
         let mut staged = lock(&self.driver.staging.bundle);
         let bundle = staged.as_mut().expect("only a staged plan is primed");
         ensure!(self.processes().prestart.ports().is_some(), "its nodes have ended");
@@ -258,12 +263,14 @@ impl Host {
         // The plan's start tries again, or makes new files.
         if ports.is_some_and(|ports| node_files::open(&ports, bundle).is_ok()) {
             // No other nodes are staged during this job, so any that still wait have those files.
+mark!("h.primed"); // TRACE
             self.processes().prestart.note_opening();
         }
         Ok(())
     }
 
     fn switch(&self, arrival: Arrival, is_primed: bool, needs_peers: bool) -> Result<()> {
+mark!("h.switch"); // TRACE
         let mut staged = lock(&self.driver.staging.bundle);
         let bundle = staged.as_mut().expect("only a staged plan is switched to");
         if needs_peers {
@@ -310,13 +317,16 @@ impl Host {
             promptly(|| {
                 processes.retire(ports);
                 gates.open(|role| role == Role::Controller);
+mark!("h.go_controllers"); // TRACE
                 processes.end_all();
                 drop(processes);
                 committed.join().expect("a panic ends the process")?;
                 gates.open(|role| role == Role::Recorder);
+mark!("h.go_recorders"); // TRACE
                 // If the drivers cannot be told now, the plan's start tries again.
                 let has_drivers = drivers.join().expect("a panic ends the process").is_ok();
                 gates.open(|role| matches!(role, Role::Medium | Role::Feeder | Role::Standby));
+mark!("h.go_media"); // TRACE
                 has_drivers.then(|| self.processes().prestart.note_drivers());
                 anyhow::Ok(())
             })

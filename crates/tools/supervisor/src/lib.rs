@@ -3,6 +3,7 @@
 //! No model value passes through it. It must live on the main thread's runtime, because a node dies
 //! with the *thread* that started it, and that is what leaves nothing behind after a SIGKILL.
 
+include!("../../../../gap/mark.rs"); // TRACE
 mod access;
 mod addressing;
 mod change;
@@ -308,7 +309,9 @@ impl Supervisor {
         Launch { bundle, origin, mut prestart, bequest, wired }: Launch,
         policy: Policy,
     ) -> anyhow::Result<Self> {
+mark!("h.new"); // TRACE
         let driver = Driver::start(&bundle, origin)?;
+mark!("h.recorded"); // TRACE
         let interrupts = interrupts()?;
         let deaths = signal(SignalKind::child())?;
         let server = net::Server::bind(
@@ -338,10 +341,13 @@ impl Supervisor {
             checker: checker::Reports::new(),
             ended: watch::Sender::new(0),
         });
+mark!("h.joining"); // TRACE
         host.create_ports(node_files).inspect_err(|error| faults::own_up(&host, error))?;
+mark!("h.joined"); // TRACE
         bequest.give_to(&host)?;
         // Only now: any nodes that wait from here on are the next plan's.
         host.processes().adopt();
+mark!("h.adopted"); // TRACE
         let (doubts, resolve_doubts) = doubts::service(host.clone());
         let routes = routes::routes(host.clone())
             .merge(doubts)

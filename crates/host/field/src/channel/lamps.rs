@@ -332,6 +332,7 @@ impl Channel {
                     return;
                 }
                 let saved = Saved { bits: entry.to_driver(saved.bits), ..saved };
+if SIDE as usize == 0 { crate::lampmark(number, saved.tick, saved.born.map(|b| now.saturating_sub(b))); } // TRACE
                 let is_constant = host.port(port).steps[place].is_none();
                 let mut take = |(number, saved): (usize, Saved)| {
                     let (Listener { lamp, told, .. }, _) = parts(&mut streams.entries[number]);
@@ -431,6 +432,7 @@ impl Channel {
     /// For a new start of the host.
     pub(crate) fn restart_lamps(&mut self, is_same_run: bool) -> Result<(), Error> {
         let max_age = self.max_age();
+mark!("d.restart"); // TRACE
         self.followed.starts += 1;
         self.followed.ties.iter_mut().for_each(Tie::clear);
         for &number in &self.followed.streams {

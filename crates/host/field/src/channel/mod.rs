@@ -204,6 +204,7 @@ impl Channel {
                 self.stale = Some(next);
             } else {
                 // The host waits for the locks on the last catalogue, which go once this has joined.
+mark!("d.read"); // TRACE
                 let mut last = std::mem::replace(&mut self.host, next);
                 let kept = self.host.go_on_from(&mut last);
                 self.stale = None;

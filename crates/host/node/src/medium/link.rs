@@ -454,6 +454,7 @@ impl Link {
                 Ok(true)
             }
             Kind::Response { initiation } => {
+mark!("m.response"); // TRACE
                 self.sessions.complete(&context.identity, now_ns, initiation, frame.message)?;
                 self.note_boot(now_ns, boot);
                 // The peer waits to see the session used.

@@ -138,8 +138,10 @@ impl Attempts<'_, '_> {
         let mut hosts = Hosts::new(next)?;
         let cause = match hosts.coordinate((cluster, number), work, tell) {
             Outcome::Made => {
+mark!("p.made"); // TRACE
                 self.publish();
                 self.tell_of_groups();
+mark!("p.published"); // TRACE
                 let (tick, behind) = (self.tick, hosts.await_start(cluster, tell)?);
                 return if behind.is_empty() {
                     Ok(tick)
@@ -162,6 +164,7 @@ impl Attempts<'_, '_> {
     }
 
     fn work(&mut self, hosts: &Hosts, task: Task) -> Result<Event, Error> {
+mark!("p.task {task:?}"); // TRACE
         let outcome = match task {
             Task::Prepare => self.prepare(hosts).map(Event::Prepared),
             Task::Count => Ok(Event::Counted(
@@ -172,6 +175,7 @@ impl Attempts<'_, '_> {
             Task::Close => self.close(hosts),
             Task::Confirm => return self.confirm().map(|()| Event::Confirmed),
         };
+mark!("p.done {task:?}"); // TRACE
         // A still later start opens another era, in which the recorders refuse the ending.
         let must_look = outcome.as_ref().map_or_else(may_pass, |_| task == Task::Close);
         if must_look && !self.is_same_start() { Err(Error::Restarted) } else { outcome }
@@ -185,6 +189,7 @@ impl Attempts<'_, '_> {
             await_movement(timeline, ends, PATIENCE)?;
         }
         self.crosscheck.prepare(hosts, self.tell)?;
+mark!("p.crosschecked"); // TRACE
         let sealed = timeline.archive.seal(0.., &Seal::Plain)?;
         timeline.release_base();
         let (base, mut heads) = (timeline.base()?, BTreeMap::<u32, Vec<Name>>::new());
@@ -202,12 +207,14 @@ impl Attempts<'_, '_> {
         let Self { change, planned, crosscheck, tell, .. } = self;
         change.keep_up(*tell)?;
         let (tick, needed, limit) = if let Course::Even(_) = change.course {
+mark!("p.kept_up_once"); // TRACE
             let (groups, pace) = change.bring_together(planned, hosts, *tell)?;
             crosscheck.keep_up_during(hosts, groups.clone(), || {
                 change.form_groups(planned, groups.as_ref())?;
                 let Change { judge, timeline, old, .. } = change;
                 judge.iter_mut().try_for_each(|it| it.follow(timeline, old.tick()))
             })?;
+mark!("p.kept_up"); // TRACE
             // A silent recorder may delay this by seconds, so no stream is held for it.
             change.timeline.archive.seal(0.., &Seal::Plain)?;
             change.catch_up()?;
@@ -249,6 +256,7 @@ impl Attempts<'_, '_> {
             }?;
             let down = &hosts.down;
             ledgers.carry(&last, |it| down.contains_key(&it), planned, &mut handover.opening);
+mark!("c.ledgers"); // TRACE
             let (past, opening) = (&handover.past, handover.opening_for(next.manifest.zones.len()));
             let openings = next.shares.par_iter().map(|it| {
                 let was_absent = down.contains_key(&it.host);
@@ -260,13 +268,16 @@ impl Attempts<'_, '_> {
                 openings: openings.collect(),
                 past: change.encode(past)?,
             };
+mark!("c.takeover"); // TRACE
             let volume = Arc::new(pack(&takeover, vec![files, client]));
+mark!("c.packed {}", volume.bytes().len()); // TRACE
             let packed = volume.clone();
             let own = std::thread::spawn(move || Digests::of(&packed));
             Ok((rests, handover.past, takeover, volume, own))
         };
         let ((rests, past, takeover, volume, own), second) =
             crosscheck.end_during(hosts, is_even.then(|| ticks.clone()), end)?;
+mark!("c.second"); // TRACE
         // The recorders would refuse the ending in either case.
         let (eras, tally) = (change.eras.clone(), change.ends.tally());
         if let Some(zone) = second.eras.iter().zip(&eras).position(|(its, own)| its != own) {

@@ -42,6 +42,7 @@ pub(super) struct Remains {
 
 impl Remains {
     pub fn without_ledgers(timeline: &mut Timeline, ends: &Ends) -> Result<Self, client::Error> {
+if true { let rests = timeline.archive.rests(|it| ends.are_in(it))?; mark!("c.rests"); return Ok(Self { rests, ..Self::default() }); } // TRACE
         Ok(Self { rests: timeline.archive.rests(|it| ends.are_in(it))?, ..Self::default() })
     }
 
@@ -56,6 +57,7 @@ impl Remains {
             || beside.archive.ledgers(&ticks),
             || Self::without_ledgers(timeline, ends),
         );
+mark!("c.remains_read"); // TRACE
         Ok(Self { ledgers: ledgers?, ..remains? })
     }
 }
@@ -108,6 +110,7 @@ impl Change<'_> {
                 asked = Instant::now();
             }
             self.ends.refresh(&mut self.timeline)?;
+if self.ends.least() + 4 > ticks[0] { mark!("c.look {} {}", ticks[0] - self.ends.least().min(ticks[0]), ticks[0] - self.ends.most().min(ticks[0])); } // TRACE
             if let Some((_, &last)) = self.ends.all().zip(&lasts).find(|it| it.0.end() > *it.1) {
                 return Err(Error::Overrun(last));
             }
@@ -163,11 +166,14 @@ impl Change<'_> {
         self.old.partial_checkpoint(&mut beside)?;
         self.judge.iter_mut().try_for_each(|it| it.follow(&mut beside, self.old.tick()))?;
         self.drain(ticks, &mut beside)?;
+mark!("c.drained {tick}"); // TRACE
 
         let Course::Even(carry) = &self.course else { unreachable!("the caller has looked") };
         let carry = || {
             self.ends.follow(&mut beside, &mut self.old, tick)?;
+mark!("c.followed"); // TRACE
             let closing = self.old.partial_checkpoint(&mut beside)?;
+mark!("c.checkpoint"); // TRACE
             let (last, of_memories) = match &mut self.groups {
                 Some(groups) => {
                     let last = groups.last_state((&mut beside, &self.ends), ticks, &closing)?;
@@ -176,6 +182,7 @@ impl Change<'_> {
                 None => (&closing, Vec::new()),
             };
             let opening = carry.apply_in_groups(last, &of_memories)?;
+mark!("c.applied"); // TRACE
             let Replay { model, interpreter, .. } = &mut self.new;
             let (old, model) = (&self.old.model, &*model);
             let carried =
@@ -201,9 +208,12 @@ impl Change<'_> {
             let ((states, endings), verdicts) =
                 side_by_side(|| rayon::join(store, begin), || self.judge.as_mut().map(check));
             endings.and(verdicts.transpose())?;
+mark!("c.judged"); // TRACE
             Ok::<_, Error>((opening, states))
         };
+mark!("c.begin"); // TRACE
         let (remains, carried) = side_by_side(|| remains(&mut self.timeline, &self.ends), carry);
+mark!("c.remains"); // TRACE
         let ((opening, (closing, state)), remains) = (carried?, remains?);
         let state = self.judge.as_ref().and_then(Judge::state_with_properties).unwrap_or(state);
 
@@ -226,6 +236,7 @@ impl Change<'_> {
             let commands = LastCommands::new(cluster, &self.timeline.libraries, closed);
             draft.take_commands(planned, commands);
         }
+mark!("c.drafted"); // TRACE
         Ok((remains, draft.finish(past)))
     }
 

@@ -108,6 +108,7 @@ impl<'a> Crosschecker<'a> {
             blueprint.shares.iter().map(|it| (it.host, handover.opening.for_share(it).digest()));
         let digests =
             Digests { past: digest_of_past(&handover.past), openings: openings.collect() };
+mark!("x.ended"); // TRACE
         Ok(Finding::Ended(Ended { eras: change.eras.clone(), tally: change.ends.tally(), digests }))
     }
 }
@@ -168,7 +169,9 @@ impl<'a> Work<'a> {
                 *own = *given;
             }
         }
+mark!("p.x_plans"); // TRACE
         let (planned, blueprint) = order.recipe.follow(&begins)?;
+mark!("p.x_planned"); // TRACE
         change.keep_up(&silent)?;
         Ok(Self { order: digest(order), hash: 0, change, planned, blueprint, ahead: None })
     }

@@ -162,6 +162,7 @@ impl<'a> Change<'a> {
         migration: &Migration,
         tell: Tell,
     ) -> Result<Self, Error> {
+mark!("p.new"); // TRACE
         let mut timeline = Timeline::new(cluster);
         let keeps_state = keeps_state(cluster, text, migration)?;
         let idle =
@@ -222,6 +223,7 @@ impl<'a> Change<'a> {
                 Course::Even(carry.into())
             }
         };
+mark!("p.replayed"); // TRACE
         let regions = cluster.plan_info()?.streams.iter().map(|it| it.region).collect();
         Ok(Self {
             timeline,
@@ -298,6 +300,7 @@ impl<'a> Change<'a> {
         mut next: NextPlan,
         tell: Tell,
     ) -> Result<u64, Error> {
+mark!("p.planned"); // TRACE
         self.tie(planned, &next.field)?;
         let order = self.order(Recipe::new(planned, rows, &next));
         if let Course::Even(_) = self.course {
