@@ -7,7 +7,7 @@ We traced the gap first, and took out the work which the new nodes do not need. 
 
 ## Where the time went
 
-All runs are `lockstep-bench run junctions --changes N`, in optimised test builds with the trace points of `03844809`. Each figure is in ms after the first controller's last tick, for the last process to get there, and is the median over the changes.
+All runs are `lockstep-bench run junctions --changes N`, in optimised test builds with the trace points of `2e262f36`. Its points were put into a later tree than was measured, and it has not been built. Each figure is in ms after the first controller's last tick, for the last process to get there, and is the median over the changes.
 The four cores were part of a busy machine. The 32 cores were about half as fast as usual, and nearly full.
 
 | Point | Before: 640 controllers, 32 cores | Before: 48, 4 cores | After: 48, 4 cores |
@@ -40,6 +40,8 @@ These runs were alternated, with 48 controllers on four hosts and four cores. On
 | The supervisor starts 80 ms later | 59 and 64, 81 and 91 | 216 |
 
 The change of 466 ms dropped 48 lamps, and was not traced. Letting the controllers go last, and not first, made no difference in six changes each: 203 ms against 201.
+
+With all other work merged, four changes of 48 controllers left 198 to 225 ms and dropped no lamp, while `status` and `events` ran beside them. Each took about 4 s.
 
 ## Options
 
