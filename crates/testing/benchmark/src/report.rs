@@ -154,10 +154,10 @@ impl Report<'_> {
 
     fn print_phases(&self, phases: &[Phase]) {
         println!(
-            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network  dark s"
+            "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network"
         );
         let (mut fault_gaps, mut unknown, mut moves) = (Histogram::default(), 0, Vec::new());
-        let mut substitutes = Vec::new();
+        let (mut dark, mut substitutes) = (Vec::new(), Vec::new());
         for Phase { label, seconds, is_fault } in phases {
             let mut seen = self.seen(seconds);
             let breaks = self.breaks.iter().filter(|it| seconds.contains(&it.second));
@@ -182,7 +182,7 @@ impl Report<'_> {
             });
             let saved_gap = gaps.filter_map(within).max();
             println!(
-                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8} {:>7.1}",
+                "{label:<15} {:>6} {:>6} {:>8} {:>10} {lamp_gap:>9} {:>6} {:>7} {:>10} {timer:>6} {fsync:>6} {network:>8}",
                 seconds.start - self.window.start,
                 or_dash(self.slowest(seconds).map(|it| format!("{:.2}", it.0))),
                 or_dash(seen.ages.percentile(99)),
@@ -190,13 +190,13 @@ impl Report<'_> {
                 count(Outcome::Fell),
                 count(Outcome::Blinked),
                 elections + handovers,
-                breaks.clone().map(|it| it.dark_ms(self.window.end * 1_000)).sum::<u64>() as f64
-                    / 1e3,
             );
             moves.push(format!("{elections} and {handovers} ({label})"));
             let (needless, marked) = select!(self.entries, Entry::Substitutes { second, needless, marked } if seconds.contains(second) => (needless, marked))
                 .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
             substitutes.push(format!("{needless} and {marked} ({label})"));
+            let dark_ms = breaks.clone().map(|it| it.dark_ms(self.window.end * 1_000)).sum::<u64>();
+            dark.push(format!("{:.1} ({label})", dark_ms as f64 / 1e3));
             unknown += count(Outcome::Unknown);
             saved_gap.into_iter().filter(|_| *is_fault).for_each(|it| fault_gaps.add(it));
         }
@@ -204,6 +204,7 @@ impl Report<'_> {
         if phases.len() > 1 {
             println!("saved gap at a fault or a change: {fault_gaps}");
         }
+        println!("seconds of darkness, over all lamps: {}", dark.join(", "));
         println!("needless substitutes, and all: {}", substitutes.join(", "));
         if unknown > 0 {
             println!("{unknown} more lamps may have fallen: their old hosts' records break off");
