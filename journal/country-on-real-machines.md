@@ -151,3 +151,52 @@ What a quarter had not shown:
 ## The next question
 
 Proofs are now made beside the interlockings, time-outs are bounded, handovers cost no commit, and queues drain at once. What do those gain in the country, beside the release on the same machines?
+
+**On a good rental, `851b4cb5` made 47.5 Hz where the release made 31.1, and dropped 2% as many lamps.** Both targets are still missed. Bare probes under the lean load had a p99.9 of 23 ms.
+Each build ran once, with the fresh seed 25837. All 135 and 32 million saved values equalled the reference.
+
+| | Hz | Age p50, and `plan`'s greatest | Saved gap, ms | Falls a minute | Lamp-seconds dark a minute | Elections and handovers a minute | us a controller-tick | Reaction through a centre, p99 | Busiest recorder, GB a day |
+|---|---|---|---|---|---|---|---|---|---|
+| The release, calm for 25 s | 31.1 | 422, 441 | 350 | 251,000 | 16,200 | 142, 228 | 841 | 378 | 201 |
+| `851b4cb5`, calm for 60 s | 47.5 | 263, 348 | 766 | 5,074 | 1,830 | 129, 265 | 439 | 193 | 115 |
+
+Part of the fewer falls is the margin for relighting, which ends flicker. The dark time does not gain from that, and is 11% of the release's.
+
+| Then | Hz | Saved gap, ms | Falls | Elections, handovers |
+|---|---|---|---|---|
+| A data centre is cut off for 14 s | 43.8 | 1,160 | 8,876 | 70, 118 |
+| It has returned, 16 s | 47.8 | 322 | 1,175 | 9, 35 |
+
+The cut took 2.5 s to reach all machines, so it was a run of partial cuts. The return opened no era.
+
+| Seconds | `status` | `why` | `events` |
+|---|---|---|---|
+| Calm | 0.93, 0.83 | 0.87 | 1.00 |
+| With the data centre cut off | 0.88, 0.93 | 0.88 | 1.17 |
+| Beside two full exports on the same client | 3.10, 0.92 | 1.92 | 1.78 |
+
+`set` and the page were not timed.
+
+```text
+where the time goes                                   50%      90%     last     The release: 50%   90%  last
+calm: 2850 ticks, ms (limit 57000)                  59847    59890    60061
+machines: busy, % of their cores                       26       41       61                   37    57    82
+  computing: controllers and standbys                   9       14       20
+  sending: media                                        4        6        8
+  saving: recorders                                     0        4       10
+  drivers                                               3        4        6
+  supervisors and the rest of ours                      1        1       15
+idle while the disk works, %                            0        3       28
+idle otherwise, %                                      69       81       93
+taken by the hypervisor, %                              1       12       58                    1     9    60
+packets sent a second                                 780     2811    10570                 1486  5439 18002
+bare timer's worst delay, ms                            2       18       90
+bare fsync's worst time, ms                             7       40      384
+bare datagrams' worst delay, ms                        25       81      386
+```
+
+The run took 5% over its limit of 20 ms a tick, and has no tail. Machines mostly wait, and **on a good rental they now wait for our own takeovers.** Half of the seconds made 49 Hz or more.
+
+- **One needless election caused 4,233 of the 5,074 falls.** An interlocking moved while no probe on its two hosts was over 85 ms late. Its new host was late while it replayed, so the lead moved back 640 ms later.
+- **The last two hosts were partners with 2 and 3% of stolen time.** All 24 leads left one of them at once, for a driver that was late. The other then ran flat out at real-time priority, its bare datagrams were 386 ms late, and it lost the leads again a second later.
+- Of 394 leads that moved in the calm minute, 157 lacked a driver, 110 were out of touch, 93 went home, 19 were silent and 15 were handed over for strain.

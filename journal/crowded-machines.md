@@ -50,3 +50,26 @@ That applies from about 2,650 controllers. **This change is only argued: its gai
 Do 2,500 controllers of `junctions` hold 48.5 Hz on 32 cores, and do 5,000 make 20 Hz with no needless takeover? What makes up the gap at a change of 640? Each needs a whole idle machine.
 
 **Two rented machines could not tell.** On the first, which was about half as fast as ours, `8dd3cbd9` saved no tick with 2,500 controllers, while about 600 leads moved each second, and 5,000 did not begin. The second lost 57% of its time to the hypervisor.
+
+### On an idle machine of 32 cores
+
+Each row is one run of `lockstep-bench run junctions` for 6 s, with standbys and drivers on 16 hosts. The switches are in `e22d707e` and `f41eb07a`. *No result* means that the run and its check did not end in 55 to 80 s.
+
+| Controllers | Priorities | Hz | Elections | us a controller-tick |
+|---|---|---|---|---|
+| 640 | None, as in the product | 49.7 | 0 | 236 |
+| 640 | Services, and controllers with files over 6 kB, are real-time | 49.7 | 0 | 268 |
+| 1,600 | None | **48.5**, for the release's 0.25 | 0 | 290 |
+| 2,000 | Services and those controllers | 16.7 | 1,557 leads moved | 920 |
+| 2,500 | None | no result | | |
+| 2,500 | Controllers have a niceness by size | **0** | 2,847 | |
+| 2,500 | Services are real-time, alone or with controllers over 64 kB or 6 kB | no result, three times | | |
+| 2,500 | Services are real-time, and controllers have a niceness | **22.0** | 71 | 524 |
+| 2,500 | Services and controllers over 3 kB are real-time, and hosts rest once the canary waits for 12% | 14.3 | 32 leads moved | 765 |
+| 5,000 | A niceness, with or without real-time services | did not begin in 80 s | | |
+
+**Both targets are missed, and a large machine still collapses.** At 290 us, 2,500 controllers need 36 cores, so no priority can give them 48.5 Hz. Nothing of this is in the product: real-time services cost 13% more at 640, and cure nothing alone.
+
+- A niceness is given only to a host with over 80 controllers for each core of the machine. Sixteen hosts that share a machine never count as crowded.
+- Hosts seem not to rest there, since standbys cost as much as ever. We argue that 100 waiting triggers on each core delay the canary by only 5 ms, which is under its mark of 30%. We did not trace that.
+- So the next try is the row of 22 Hz, with a canary that shares the controllers' niceness, and with crowding counted for the machine.

@@ -217,3 +217,28 @@ Neither has a tail, since all hosts wait for the same late machines. In profiles
 ## The next question
 
 What do a bounded time-out, a reserve that drains at once and a margin for relighting gain on the same 63 machines, beside `8dd3cbd9` and the release?
+
+The rental was **bad**, with a p99.9 of 68 ms. *New* is `cab4e95b`, whose margin for relighting was a fifth of the limit. Each run took 45 s, and every value equalled the reference.
+
+| `junctions` | Hz | Age p50 | Falls | Lamp-seconds dark | Elections | Handovers | Saved gap | us a controller-tick | Busy, % |
+|---|---|---|---|---|---|---|---|---|---|
+| New, seed 1 | 46.2 | 367 | 3,211 | 1,500 | 12 | 53 | 394 | 532 | 46 |
+| `8dd3cbd9`, seed 1 | 46.7 | 360 | 15,396 | 633 | 3 | 47 | 344 | 535 | 45 |
+| New, seed 2 | 46.2 | 340 | 2,791 | 1,437 | 43 | 66 | 477 | 545 | 47 |
+| Release, seed 1 | 38.1 | the limit | 61,046 | 8,498 | 84 | 94 | 925 | 841 | 58 |
+
+**The margin cut the falls to a fifth, but lamps were dark for over twice as long.** So it is now a tenth of the limit. Neither the rate nor the ages gained.
+In `line`, a host's cut left 328 ms and its return 432, and a site's 596 and 504. Its calm gap was 362.
+
+### Controllers without real-time priority
+
+Falls came with one host whose bare fsync and datagrams were 200 to 450 ms late, while its real-time timer was under 130. So we guessed that our controllers starve the kernel's workers and the tunnel, and should rank below them.
+A script changed the controllers' policy on all machines every 6 s, eight times round in one run. Runs in turn would drown in the rental's changes.
+
+| Controllers | Hz | The worst and best of 8 spans | Age p50 | Bare timer, fsync and datagrams, p99 in ms | Leads moved |
+|---|---|---|---|---|---|
+| Real-time | 46.3 | 44, 48 | 382 | 43, 153, 140 | 67 |
+| Ordinary | 41.9 | 37, 46 | 458 | 47, 101, 100 | 191 |
+| Ordinary, niceness -8 | 41.6 | 38, 43 | 498 | 46, 132, 91 | 232 |
+
+The guess was half right: the probes gained a third. But late controllers cost more than late datagrams, so the priorities stay.
