@@ -51,5 +51,6 @@ Most are within 25%, but not all. In `fan-in` and `wide`, some plain sections to
 ## Open
 
 - **The largest interlocking is not under 4 ms.** It took about 35% of a rented core, and these prices give it 7.5 ms, of which 2.4 are for having 2,387 stages and 1.7 for operations. Gangs shorten only the second part, so we built none. Fewer and larger stages would shorten the first, and its rows and its log too.
+- Its replay is as dear. A snapshot comes every 20 ticks and needs its commit, so a new leader runs up to about 30 ticks again, or 0.2 s of a core. A shorter interval would log more, and a standby that fired too would cost 7 ms a tick (both argued).
 - A host's CPU in `plan` still goes by the work, and counts 78 us for a controller and its log, where all roles take over 200.
 - The prediction too delays a controller's rows by its work, so ages through a large interlocking are 3 to 6 ms low (argued).

@@ -211,7 +211,9 @@ async fn follow(
 /// Gives an input's last values the time since they were stored as their age, so that a client can tell that one is late.
 fn date_inputs(batch: &mut Batch, reader: &Reader) {
     const DATED: usize = 64;
-    if batch.series.iter().all(|it| it.ages_ms.is_empty()) {
+    let has_dated_input =
+        batch.series.iter().any(|it| it.column.is_input() && !it.times_ms.is_empty());
+    if has_dated_input && batch.series.iter().all(|it| it.ages_ms.is_empty()) {
         batch.clock = reader.clock();
     }
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
