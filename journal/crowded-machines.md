@@ -63,7 +63,7 @@ Each row is one run of `lockstep-bench run junctions` for 6 s, with standbys and
 | 2,000 | Services and those controllers | 16.7 | 1,557 leads moved | 920 |
 | 2,500 | None | no result | | |
 | 2,500 | Controllers have a niceness by size | **0** | 2,847 | |
-| 2,500 | Services are real-time, alone or with controllers over 64 kB or 6 kB | no result, three times | | |
+| 2,500 | Services are real-time, alone or with controllers over 64 kB or 6 kB | no result, in four runs | | |
 | 2,500 | Services are real-time, and controllers have a niceness | **22.0** | 71 | 524 |
 | 2,500 | Services and controllers over 3 kB are real-time, and hosts rest once the canary waits for 12% | 14.3 | 32 leads moved | 765 |
 | 5,000 | A niceness, with or without real-time services | did not begin in 80 s | | |
