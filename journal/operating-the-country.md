@@ -46,6 +46,20 @@ A console on the same mock gave a frame in 0.3 to 0.5 s, the map in 0.66 s and a
 
 What stands in the way: with a silent host, `events` waits half a second before it fetches any page. Fetching during that wait should save 0.2 s. The rest is flat, and a third of it is the kernel's.
 
+## On 400 rented machines
+
+`851b4cb5` has both steps. Each figure is one call, on a rental that stalled much less than the first, so part of the gain may be the machines'.
+
+| Seconds | `status` | `why` | `events` |
+|---|---|---|---|
+| Calm | 0.83, 0.93 | 0.87 | 1.00 |
+| A data centre cut off | 0.88, 0.93 | 0.88 | **1.17** |
+| Beside a full export | 0.92, **3.10** | **1.92** | **1.78** |
+
+No host was unheard beside the export, and no quorum was called lost. We have not found whether the client or the recorders were slow then. Supervisors took 9.3 us a controller-tick, for 17.8 before.
+
+The cut took 2.5 s to reach all machines, and its line of silences named 80 hosts, of which 20 were lost. We take it that hosts which still heard their keepers accused the others. A fall was put down to one of those.
+
 ## One story
 
 | Option | Lines for the rented run |
@@ -61,7 +75,7 @@ A host that is cut off accuses all its neighbours. Counting accusers does not fi
 ## Causes of falls
 
 The latest part in the whole railway was named, which was mostly a host that is always late. Such a part now counts an eighth, and a host whose lamps fall notes its own latest neighbour or link, however small the delay.
-A takeover or a change is named too. This shows what coincided, and proves no cause. The new note has not run at size.
+A takeover or a change is named too. This shows what coincided, and proves no cause. 
 
 ## Wrong answers
 
@@ -80,10 +94,10 @@ Still open: a starved supervisor's last look may be a second before a freeze, an
 A calm supervisor takes 6.6 ms a second in a railway of 60 controllers, both before and after these changes, and took 7.0 on the rented lineside hosts. So that cost does not grow with the country.
 Most of it is wake-ups: 20 a second for the steward, and 5 with an fsync for the note of what is committed, which is 29%. We kept that note's period, since it is what finds old disks.
 
-The data centres' supervisors took 28 ms a second, as keepers of all those falls. A keeper now takes fewer lines, on a connection that it keeps, and no longer checks a whole page to add one. That gain has not been measured.
+The data centres' supervisors took 28 ms a second, as keepers of all those falls. A keeper now takes fewer lines, on a connection that it keeps, and no longer checks a whole page to add one. That gain has not been measured by itself.
 
 The rented run's checker took under a core on average, and paused between rounds, so it keeps up. But a seconder needs about 17 s for a minute's ticks, and the other two checkers started after 25 s, with three cores each.
-That patience and the seconder's now grow with the zones. This has not run at size either.
+That patience and the seconder's now grow with the zones. The second rental's calm time had almost no seconding, so it does not show the gain.
 
 ## The size of the code
 

@@ -29,7 +29,7 @@ A first run, with 624,340 right values, had no readings, since the rig's scans l
 |---|---|---|
 | `repair` gained 2 threads and 10 open files a second while it could not act. | Each opening of a client bundle left a thread that asked the hosts for moves until the plan changed. | Mended. The thread ends with the last clone of its `Cluster`. |
 | A spare with a full disk passed for fit. This was found by reading. | The probe made an empty file. The test of that had been loosened. | Mended. A spare needs room for the history and 16 MiB, and the test has a nearly full disk again. |
-| `events` lists a stall of 3 s, while no saved gap is over 0.4 s. | A host that a `change` goes on without is back before the switch. It runs the old plan, and finds the others silent. | Open. It showed in two loads and in 1 of 2 aimed trials, and in 0 of 2 trials of 0.6.0. |
+| `events` lists a stall of 3 s, while no saved gap is over 0.4 s. | A host that a `change` goes on without is back before the switch. It runs the old plan, and finds the others silent. | [Mended since](operating-the-country.md#wrong-answers). It showed in two loads and in 1 of 2 aimed trials, and in 0 of 2 trials of 0.6.0. |
 
 The leak probably explains [the spare that waited a minute](repair-by-exchange.md#open). The crash test opens the bundle every 50 ms, so it left hundreds of threads. Each of them asked for the moved host every second, at the waiting spare's address, where each handshake fails. The service's knock there has one second.
 With the mend the test process has at most 27 threads, and the test passed with `STRIDE=1` in its one run. The earlier test program, against the mended product and beside a `chaos` trial, reached 615 threads and failed in just that way, in its one run. The six other tests that failed once share that process, and all passed after the mend. Their failures were not reproduced.

@@ -29,13 +29,27 @@ pub fn unpack<T: DeserializeOwned>(packed: &[u8], limit: usize) -> io::Result<T>
     let length = length
         .filter(|&it| it <= limit as u64)
         .ok_or_else(|| io::Error::other("it is too long, or has no length"))?;
-    let plain = zstd::bulk::decompress(packed, length as usize)?;
+    // A faulty sender may claim any length.
+    let mut plain = Vec::new();
+    plain.try_reserve_exact(length as usize)?;
+    zstd::bulk::Decompressor::new()?.decompress_to_buffer(packed, &mut plain)?;
     postcard::from_bytes(&plain).map_err(io::Error::other)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reply_that_claims_more_than_any_memory_is_refused() {
+        let head_with_a_long_length = [0x28, 0xb5, 0x2f, 0xfd, 0xe0];
+        let packed =
+            [&head_with_a_long_length[..], &(1u64 << 60).to_le_bytes(), &[1, 0, 0]].concat();
+        assert_eq!(
+            unpack::<()>(&packed, usize::MAX).unwrap_err().kind(),
+            io::ErrorKind::OutOfMemory
+        );
+    }
 
     #[tokio::test]
     async fn a_reply_comes_back_whole_and_one_that_unfolds_past_the_limit_is_refused() {

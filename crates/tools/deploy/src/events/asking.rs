@@ -2,7 +2,7 @@
 
 use super::{Excerpts, Lengths, Page, logbook};
 use crate::api;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -30,31 +30,45 @@ pub struct Index {
 /// By host.
 pub(super) type Answers = BTreeMap<u32, Result<Index, net::Error>>;
 
-pub(super) async fn indices(client: &net::Client, hosts: &BTreeMap<u32, net::Host>) -> Answers {
+/// It takes the others' pages while it waits for the hosts that their neighbours find silent.
+pub(super) async fn all(
+    client: &net::Client,
+    hosts: &BTreeMap<u32, net::Host>,
+    is_wanted: &impl Fn(Page, u64) -> bool,
+) -> (Answers, Excerpts) {
     let ask = async |&host: &u32| {
         (host, client.get_packed::<Index>(api::supervisor(host), api::LOGBOOK, LIMIT).await)
     };
     let mut open = FuturesUnordered::from_iter(hosts.keys().map(ask));
     let (mut answers, mut silent, began) = (Answers::new(), HashSet::new(), Instant::now());
-    loop {
-        let mut awaited = hosts.iter().filter(|it| !answers.contains_key(it.0));
-        let is_hopeless = awaited.all(|it| silent.contains(&it.1.name));
-        let deadline = match is_hopeless {
-            true => (began + SILENT_LIMIT).max(Instant::now() + SILENT_LIMIT / 5),
-            false => began + 2 * LIMIT,
-        };
-        let Ok(Some((host, answer))) = timeout_at(deadline, open.next()).await else { break };
+    while hosts.iter().any(|it| !answers.contains_key(it.0) && !silent.contains(&it.1.name))
+        && let Some((host, answer)) = open.next().await
+    {
         silent.extend(answer.iter().flat_map(|it| it.silent.iter().cloned()));
         answers.insert(host, answer);
     }
+    let late = async {
+        let mut late = Answers::new();
+        let deadline = || (began + SILENT_LIMIT).max(Instant::now() + SILENT_LIMIT / 5);
+        while let Ok(Some((host, answer))) = timeout_at(deadline(), open.next()).await {
+            late.insert(host, answer);
+        }
+        late
+    };
+    let (mut excerpts, mut late) = join(pages(client, &mut answers, is_wanted), late).await;
+    let sound = excerpts.iter().filter(|it| !late.is_empty() && logbook::is_sound(&it.1));
+    let had = Lengths::from_iter(sound.map(|it| (it.0, it.1.len() as u64)));
+    let is_news = |page, length| is_wanted(page, length) && had.get(&page) < Some(&length);
+    excerpts.extend(pages(client, &mut late, &is_news).await);
+    answers.append(&mut late);
     for &host in hosts.keys() {
         answers.entry(host).or_insert(Err(net::Error::TimedOut));
     }
-    answers
+    (answers, excerpts)
 }
 
 /// Takes the longest copy of each page that is wanted, and all copies where that fails or is damaged.
-pub(super) async fn pages(
+async fn pages(
     client: &net::Client,
     answers: &mut Answers,
     is_wanted: &impl Fn(Page, u64) -> bool,

@@ -73,8 +73,7 @@ impl Cluster {
     fn ask_hosts(&self, is_wanted: &impl Fn(Page, u64) -> bool) -> Result<Gathered, Error> {
         let (client, hosts) = (self.client()?, self.network.directory.all());
         let runtime = net::runtime_for(hosts.len()).map_err(|it| Error::Refused(it.to_string()))?;
-        let mut answers = runtime.block_on(asking::indices(&client, &hosts));
-        let excerpts = runtime.block_on(asking::pages(&client, &mut answers, is_wanted));
+        let (answers, excerpts) = runtime.block_on(asking::all(&client, &hosts, is_wanted));
         // A name look-up that hangs must not hold up the answer.
         runtime.shutdown_background();
         let mut all = Gathered { excerpts, ..Gathered::default() };
