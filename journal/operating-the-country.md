@@ -44,7 +44,7 @@ The columns were not timed in turn, and the machine was shared, so differences o
 A console on the same mock gave a frame in 0.3 to 0.5 s, the map in 0.66 s and a page of events in 0.5 to 1.0 s. `/v1/status` took 1.5 s for its 5 MB.
 `set` was not timed at this size. It asks at most five hosts, and loading the bundle takes 0.09 s.
 
-What stands in the way: with a silent host, `events` waits half a second before it fetches any page. Fetching during that wait should save 0.2 s. The rest is flat, and a third of it is the kernel's.
+With a silent host, `events` waited half a second before it fetched any page. It now fetches during that wait, which should save 0.2 s and has not been timed. The rest of the profile is flat, and a third of it is the kernel's.
 
 ## On 400 rented machines
 
@@ -86,6 +86,9 @@ A takeover or a change is named too. This shows what coincided, and proves no ca
 | A gap after a repair | The returning machine set its logbook aside. | Its new host takes that in. The gap is true while the machine is away. |
 | A stall put down to the wrong fault | A blind witness dated it 718 ms before the silence, and the window was 700. A test failed by that in 3 of 7 runs under load. | A leader's own host may fall silent up to 1.2 s later. |
 | Retries of a `set` empty the live list | It no longer shows, and has a test. | |
+
+Afterwards, 16 changes on three hosts each had one host frozen or killed, which came back at a random time. No stall and no gap was listed, the longest saved gap was 595 ms, and every value equalled the reference.
+We did not run that trial on the earlier code, so it may miss the moment that showed the false stall.
 
 Still open: a starved supervisor's last look may be a second before a freeze, and the stall is dated from there. `a_machine_that_stood_still_with_its_supervisor_has_a_stall_for_that_time` failed so in 3 of 16 copies that ran at once on four cores.
 
