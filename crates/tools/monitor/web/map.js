@@ -13,6 +13,8 @@ const BOW = 0.2;
 const MAX_LAMPS = 4;
 /** With more controllers, a lamp would hide its tile. With more services, only those at fault show. */
 const CROWD = { controllers: 2_000, services: 200 };
+/** How long the tiles wait for their colours. */
+const FIRST_FRAME_MS = 200;
 /** The lag, in ticks, at which the scale ends. */
 const FULL_LAG = 100;
 /** A rate over two seconds wanders by this share of the plan's, which is not worth a colour. */
@@ -34,6 +36,7 @@ export class ClusterMap {
   #chosen;
   /** @type {number[]} */
   #chain = [];
+  #size = "";
   #colouring = find("#colouring", HTMLSelectElement);
 
   /**
@@ -64,7 +67,7 @@ export class ClusterMap {
       if (role === "controller" && this.controllers.length > 50) button.tabIndex = -1;
       button.onclick = () => choose(number);
       // A standby shows on its controller's tile.
-      if (role !== "standby") byId(role === "controller" ? "tiles" : "services").append(button);
+      if (role !== "standby" && role !== "controller") byId("services").append(button);
       return button;
     });
     this.lamps = (isCrowd ? [] : layout.aspects).map(({ node }) => {
@@ -75,6 +78,14 @@ export class ClusterMap {
       tile.title = `${tile.ariaLabel}, with ${counted(more, "more aspect")} in its panel`;
     });
     new ResizeObserver(() => this.#arrange()).observe(byId("map"));
+    setTimeout(() => this.#showTiles(), FIRST_FRAME_MS);
+  }
+
+  /** Thousands of tiles take long to lay out, so they join the page with their places and their first colours. */
+  #showTiles() {
+    if (byId("tiles").hasChildNodes()) return;
+    this.#arrange();
+    byId("tiles").append(...this.buttons.slice(0, this.controllers.length));
   }
 
   /** @param {string[]} names */
@@ -118,6 +129,7 @@ export class ClusterMap {
       if (dataset.look !== look) dataset.look = look;
       if (style.getPropertyValue("--grade") !== percent) style.setProperty("--grade", percent);
     });
+    this.#showTiles();
   }
 
   /** @param {(string | null)[]} aspects */
@@ -145,6 +157,8 @@ export class ClusterMap {
   #arrange() {
     const map = byId("map");
     const { clientWidth: width, clientHeight: height } = map;
+    if (this.#size === `${width} ${height}`) return;
+    this.#size = `${width} ${height}`;
     const count = this.controllers.length;
     let [columns, pitch] = [1, 0];
     for (let tried = 1; tried <= count; tried++) {
