@@ -31,6 +31,8 @@ fn an_alarm_shows_with_its_start_through_a_hosts_absence_and_a_change() {
     let dir = "bundles/client";
     let boot = |name| site.spawn(&format!("host bundles/hosts/{name}"));
     let [_east, _north, west] = ["east", "north", "west"].map(boot);
+    let is_unread = |it: &Value| it["alarms"].to_string().contains("unread_alarms");
+    eventually("the alarms are unknown before any tick", || site.status_of(dir).filter(is_unread));
     site.ok("begin --bundles bundles");
     let set =
         |what: &str| site.ok(&format!("set --dir {dir} {what}")).trim().parse::<u64>().unwrap();

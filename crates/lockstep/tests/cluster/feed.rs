@@ -66,6 +66,19 @@ fn a_substitute_is_marked_and_is_a_change_although_its_value_is_the_same() {
 }
 
 #[test]
+fn a_client_of_changes_is_told_when_values_that_stay_the_same_are_old_and_fresh_again() {
+    let site = sandbox();
+    let run = site.start(MODEL);
+    site.await_saved(100);
+    let path = "GET /v1/values?streams=step&changes=true&from=0&max_age_ms=500&stall_ms=600000";
+    let (_, lines) = Console::of(&site, &run).send(path, "", "");
+    let lines =
+        lines.filter_map(|it| serde_json::from_str::<Value>(it.strip_prefix("data: ")?).ok());
+    let events = Vec::from_iter(lines.take(3).map(|it| it["event"].clone()));
+    assert_eq!(events, [json!("old"), Value::Null, json!("fresh")]);
+}
+
+#[test]
 fn one_id_resumes_many_signals_and_takes_in_those_that_a_change_has_added() {
     let site = Sandbox::new();
     let model = |width: usize, more: &str| {

@@ -17,7 +17,8 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 const PREFIX: &str = "lockstep";
 const STREAM_STATES: [&str; 6] =
     ["moving", "waiting", "held_back", "finished", "stopped", "unknown"];
-const ALARMS: [&str; 18] = [
+const ALARMS: [&str; 19] = [
+    "unread_alarms",
     crate::diagnosis::DECLARED,
     "redundancy_lost",
     "shadow_differs",

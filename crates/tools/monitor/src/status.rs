@@ -242,9 +242,13 @@ impl fmt::Display for Status<'_> {
         self.write_counts(out)?;
         self.write_versions(out)?;
         // Each declared alarm is a kind of its own.
-        let alarms = alarms
-            .iter()
-            .map(|it| ((it.kind, it.declared.as_ref().map(|it| &it.signal)), it.text.clone()));
+        let alarms = alarms.iter().map(|it| match &it.declared {
+            Some(own) => (
+                (it.kind, Some(&own.signal)),
+                format!("{} {}", crate::events::local_time(own.since_ms), it.text),
+            ),
+            None => ((it.kind, None), it.text.clone()),
+        });
         list(out, "ALARM", fold(alarms))?;
         let causes = causes.iter().map(|finding| {
             let detail = finding.cause.detail.as_ref().filter(|_| finding.cause.kind != "starting");

@@ -26,6 +26,8 @@ pub struct Line {
     pub uncompared: bool,
     pub moved: Instant,
     pub is_stalled: bool,
+    /// As the client was last told.
+    pub is_old: Option<bool>,
     pub is_named: bool,
     /// These three are of what has been given.
     pub place: Place,
@@ -65,6 +67,7 @@ impl Line {
             uncompared,
             moved: Instant::now(),
             is_stalled: false,
+            is_old: None,
             is_named: false,
             place,
             share: 0,

@@ -88,13 +88,15 @@ pub struct Request {
     /// Leaves out a value that equals the one before, unless only one of them is a substitute.
     pub changes: bool,
     pub stall_after: Duration,
+    /// With this, [`News::Aged`] comes before each signal's first value, and wherever the age crosses it.
+    pub max_age: Option<Duration>,
 }
 
 impl Default for Request {
     fn default() -> Self {
-        let (names, inputs, from, to, after, changes) = Default::default();
+        let (names, inputs, from, to, after, changes, max_age) = Default::default();
         let stall_after = watch::Options::default().stall_after;
-        Self { names, inputs, from, to, after, changes, stall_after }
+        Self { names, inputs, from, to, after, changes, stall_after, max_age }
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use trace::Kind;
 
-/// `signal` is a number for [`Subscription::signal`]. All but the last are as in [`crate::watch::Event`].
+/// `signal` is a number for [`Subscription::signal`]. All but the last two are as in [`crate::watch::Event`].
 #[derive(Clone)]
 pub enum News {
     Value {
@@ -34,6 +34,12 @@ pub enum News {
         tick: u64,
         to: u64,
     },
+    /// From this tick on, values are over the request's limit on their age, or within it.
+    Aged {
+        signal: u32,
+        tick: u64,
+        is_old: bool,
+    },
     /// Another plan has taken over. The subscription takes in those of its signals that the request names, unless
     /// it has had one in a type that does not go on. Values of the earlier plan may still follow.
     Model(Arc<Model>),
@@ -51,6 +57,7 @@ impl Subscription {
             News::Resumed { signal, tick, after } => (signal, tick, Remark::Resumed(after)),
             News::Stopped { signal, tick, ref cause } => (signal, tick, Remark::Stopped(cause)),
             News::Uncompared { signal, tick, to } => (signal, tick, Remark::Uncompared(to)),
+            News::Aged { signal, tick, is_old } => (signal, tick, Remark::Aged(is_old)),
             News::Model(_) => return,
         };
         remark.write(line, &self.signal(signal).column.name, tick, form);

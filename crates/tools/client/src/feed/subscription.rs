@@ -141,6 +141,13 @@ impl Subscription {
             return None;
         }
         loop {
+            if let Some(limit) = self.request.max_age
+                && let News::Value { signal, sample, .. } = self.queue.front()?.0
+                && let is_old = sample.age().is_none_or(|it| it > limit)
+                && self.lines[signal as usize].is_old.replace(is_old) != Some(is_old)
+            {
+                return Some(News::Aged { signal, tick: sample.tick, is_old });
+            }
             let (news, pedigree) = self.queue.pop_front()?;
             match &news {
                 News::Value { signal, kind, sample } => {

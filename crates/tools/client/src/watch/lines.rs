@@ -78,6 +78,8 @@ pub enum Remark<'a> {
     Resumed(Duration),
     Uncompared(u64),
     Stopped(&'a str),
+    /// Whether it is old.
+    Aged(bool),
 }
 
 impl Remark<'_> {
@@ -94,6 +96,10 @@ impl Remark<'_> {
                     "uncompared up to tick {to}: earlier ticks that the cursor covers are gone"
                 ),
             ),
+            Self::Aged(is_old) => {
+                let word = if is_old { "old" } else { "fresh" };
+                (json!({"event": word}), word.into())
+            }
             Self::Stopped(cause) => {
                 (json!({"event": "stopped", "cause": cause}), format!("stopped: {cause}"))
             }
@@ -125,11 +131,10 @@ pub fn value(
     line.extend([r#", "value": "#, quote]);
     kind.format_into(sample.bits, line);
     line.push_str(quote);
+    let age = sample.age().map_or("null", |age| digits.format(age.as_millis() as u64));
+    line.extend([r#", "age_ms": "#, age]);
     if side == Side::Inputs {
         line.extend([r#", "substitute": "#, if sample.is_substitute { "true" } else { "false" }]);
-    } else {
-        let age = sample.age().map_or("null", |age| digits.format(age.as_millis() as u64));
-        line.extend([r#", "age_ms": "#, age]);
     }
     if form.times {
         line.extend([r#", "time_ms": "#, saved_ms.map_or("null", |ms| digits.format(ms))]);

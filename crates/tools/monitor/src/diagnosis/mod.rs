@@ -374,6 +374,10 @@ impl<'a> Diagnosis<'a> {
                 raise("no_address", format!("host {} {text}", host.host.name));
             }
         }
+        if !survey.unread_alarms.is_empty() {
+            let names = first_and_more(&survey.unread_alarms);
+            raise("unread_alarms", format!("no host can tell whether the alarm {names} is on"));
+        }
         redundancy::alarms(survey, &self.chains.faults, &mut raise);
         // They come last, since any number of them must not hide a wrong value.
         let mut standing = survey.alarms.clone();

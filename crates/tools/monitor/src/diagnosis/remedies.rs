@@ -70,6 +70,7 @@ pub fn of(kind: &str) -> Option<&'static str> {
         "abandoned_area" => {
             "Stop any old machines of that area. Then `change` that area and this one."
         }
+        "unread_alarms" => "Wait, or bring back a host with one of that zone's recorders.",
         "low_disk" => "Free space on that disk, or keep less history with --keep.",
         _ => return None,
     })

@@ -107,6 +107,7 @@ pub(super) fn healthy() -> Survey {
         keep_ticks: None,
         links: Default::default(),
         has_fresh_falls: false,
+        unread_alarms: Vec::new(),
         recovered: Vec::new(),
         stopped: false,
         tick_limit: None,

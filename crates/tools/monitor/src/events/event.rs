@@ -62,9 +62,13 @@ impl Event {
     }
 
     pub(crate) fn local_time(&self) -> impl std::fmt::Display {
-        let time = jiff::Timestamp::from_millisecond(self.time_ms as i64).unwrap_or_default();
-        time.to_zoned_datetime(jiff::tz::TimeZone::system()).strftime("%F %T%.3f").to_string()
+        local_time(self.time_ms)
     }
+}
+
+pub(crate) fn local_time(unix_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or_default();
+    time.to_zoned_datetime(jiff::tz::TimeZone::system()).strftime("%F %T%.3f").to_string()
 }
 
 impl std::fmt::Display for Event {

@@ -34,6 +34,7 @@ mod timeline;
 mod words;
 
 pub(crate) use context::Context;
+pub(crate) use event::local_time;
 pub use event::{Event, Events};
 pub use groups::Grouping;
 pub(crate) use models::Models;

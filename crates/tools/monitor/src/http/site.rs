@@ -64,8 +64,13 @@ impl Site {
         &self.cluster.network.credentials.token
     }
 
+    /// A survey of many hosts is used for longer, but not so long that the page takes its values for old.
+    fn period(&self) -> Duration {
+        (PERIOD * self.cluster.manifest.hosts / 100).clamp(PERIOD, 2 * PERIOD)
+    }
+
     pub async fn survey(&self) -> Dated<Arc<Survey>> {
-        self.survey_for(Instant::now(), PERIOD).await
+        self.survey_for(Instant::now(), self.period()).await
     }
 
     /// A survey that begins after this call, and so counts no fewer ticks than anyone has been shown.
@@ -106,7 +111,7 @@ impl Site {
     pub async fn frame(&self) -> Dated<Arc<Frame>> {
         let asked = Instant::now();
         let (history, last) = &mut *self.frames.lock().await;
-        let (at, survey) = self.survey_for(asked, PERIOD).await;
+        let (at, survey) = self.survey_for(asked, self.period()).await;
         if let Some(frame) = last.as_ref().filter(|frame| frame.0 == at) {
             return frame.clone();
         }

@@ -34,6 +34,7 @@ pub struct Parameters {
     from: Option<u64>,
     to: Option<u64>,
     stall_ms: Option<NonZeroU64>,
+    max_age_ms: Option<u64>,
     #[serde(default)]
     changes: bool,
     #[serde(default)]
@@ -46,7 +47,7 @@ pub async fn follow(
     Query(parameters): Query<Parameters>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Refusal> {
-    let Parameters { streams, inputs, from, to, stall_ms, changes, times } = parameters;
+    let Parameters { streams, inputs, from, to, stall_ms, max_age_ms, changes, times } = parameters;
     if to.is_some() && from > to {
         return Err((StatusCode::BAD_REQUEST, "`from` is after `to`".into()));
     }
@@ -54,7 +55,8 @@ pub async fn follow(
     let after = id.filter(|it| !it.is_empty()).map(str::parse).transpose().map_err(refusal)?;
     let names = streams.iter().flat_map(|it| it.split(',')).map(Into::into).collect();
     let stall_after = Duration::from_millis(stall_ms.map_or(Options::STALL_AFTER_MS, Into::into));
-    let request = Request { names, inputs, from, to, after, changes, stall_after };
+    let max_age = max_age_ms.map(Duration::from_millis);
+    let request = Request { names, inputs, from, to, after, changes, stall_after, max_age };
     let unsent = guarded.sites.unsent.subscribe();
     let subscription = guarded.sites.feed.subscribe(request).await.map_err(refusal)?;
     let mut quiet = tokio::time::interval_at(tokio::time::Instant::now() + QUIET, QUIET);

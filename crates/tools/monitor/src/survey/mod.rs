@@ -54,6 +54,8 @@ pub struct Survey {
     pub(crate) events: Arc<Events>,
     /// The declared alarms that are on, as in [`Recent::alarms`].
     pub(crate) alarms: Vec<AlarmTurn>,
+    /// Those of which no host can tell.
+    pub(crate) unread_alarms: Vec<String>,
     /// Whether a lamp has fallen in the last [`FRESH_MS`].
     pub(crate) has_fresh_falls: bool,
     /// Whether the hosts have kept events that those lack.
@@ -287,6 +289,10 @@ impl Surveyor {
             media,
             saved,
             events,
+            unread_alarms: (self.cluster.settings.field.alarms.all())
+                .filter(|it| !stopped && !alarms.contains_key(it.0))
+                .map(|it| it.0.into())
+                .collect(),
             alarms: alarms.into_values().filter(|it| it.is_on).collect(),
             lacks_events: self.history.is_partial,
             checkers,
