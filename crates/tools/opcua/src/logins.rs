@@ -112,9 +112,10 @@ impl AuthManager for Logins {
 #[async_trait]
 impl NodeManager for Logins {
     fn namespaces_for_user(&self, context: &RequestContext) -> Vec<NamespaceMetadata> {
-        if let Some(line) = self.door.line(context.session.read().secure_channel_id()) {
-            lock(&line.tokens).insert(context.token.0.clone());
-        }
+        let line = self.door.line(context.session.read().secure_channel_id());
+        // No revocation could end a connection that has gone round the door. Unwinding makes the library end it now.
+        let line = line.unwrap_or_else(|| std::panic::resume_unwind(Box::new("it has no line")));
+        lock(&line.tokens).insert(context.token.0.clone());
         Vec::new()
     }
 

@@ -68,6 +68,22 @@ fn serve(site: &Sandbox, arguments: &str) -> Server {
     Server { url: process.line().expect("it prints its address"), process }
 }
 
+impl Server {
+    /// The address on which its library listens.
+    fn inner_url(&self) -> String {
+        let process = format!("/proc/{}", self.process.pid());
+        let files = std::fs::read_dir(format!("{process}/fd")).unwrap().flatten();
+        let files = Vec::from_iter(files.filter_map(|it| std::fs::read_link(it.path()).ok()));
+        let table = std::fs::read_to_string(format!("{process}/net/tcp")).unwrap();
+        let mut rows = table.lines().map(|it| Vec::from_iter(it.split_whitespace()));
+        let port = rows.find_map(|row| {
+            let is_own = row[3] == "0A" && files.contains(&format!("socket:[{}]", row[9]).into());
+            u16::from_str_radix(row[1].strip_prefix("0100007F:").filter(|_| is_own)?, 16).ok()
+        });
+        format!("opc.tcp://127.0.0.1:{}/", port.unwrap())
+    }
+}
+
 struct Desk(Background);
 
 impl Desk {
@@ -191,12 +207,17 @@ fn a_write_has_its_operators_rights_and_a_revocation_ends_its_connection() {
     let address = format!("{}.9", it.subnet());
     issue(&it, "desk", "--set route");
     issue(&it, "scada", &format!("--serve {address}"));
-    let server = serve(&it, &format!("--dir scada --listen {address} --port 0"));
+    let mut server = serve(&it, &format!("--dir scada --listen {address} --port 0"));
     let (certificate, denied) = ("scada/opcua/certificate.der", "BadUserAccessDenied");
     it.write("wrong", "secret");
     for files in [&["desk/token"][..], &["", certificate], &["wrong", certificate]] {
         assert_ne!(Desk::try_new(&it, &server, files).1, "Good", "{files:?}");
     }
+
+    let inner = server.inner_url();
+    let url = std::mem::replace(&mut server.url, inner);
+    assert_ne!(Desk::try_new(&it, &server, &["desk/token", certificate]).1, "Good");
+    server.url = url;
 
     let desk = Desk::new(&it, &server, &["desk/token", certificate]);
     assert_eq!(desk.ask("watch signal speed"), "Good");
