@@ -104,8 +104,8 @@ impl Running {
         self.engine.slips = log.ages.slips(Stamp::at(now));
         let mut rows_left = self.sample(port, &clock);
         self.engine.begin_trigger(log, count, now);
-        // In a replay, a cell holds more rows than a mirror does.
-        for _ in 0..MAX_REFILLS {
+        // In a replay, a cell holds more rows than a mirror does. Rows made after the log's end would be saved in a burst.
+        for _ in 0..if log.writer.has_ended() { 0 } else { MAX_REFILLS } {
             if !self.engine.advance(log) || !rows_left {
                 break;
             }

@@ -17,8 +17,8 @@ const UNECHOED: u8 = 12;
 const GETTING_USED: u8 = 50;
 /// For how many triggers a writer asks to be replaced. That outlasts an election on the slowest disks.
 const RESIGNING: u8 = 150;
-/// Once it is relieved, it appends nothing for so many triggers. It then goes on, since the election has failed.
-const ENDING: u8 = 8;
+/// Once it is relieved, it appends nothing for so many triggers. It then goes on, and can still make those up.
+const ENDING: u8 = 4;
 /// A new leader replays once its neighbours' rows have come, which is within so many triggers.
 const REPLAYING: u8 = 15;
 

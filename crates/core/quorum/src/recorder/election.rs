@@ -297,7 +297,8 @@ impl Election {
                 return Verdict::Gone;
             }
             Beat::Resign(_) | Beat::Last(_) => {
-                let is_over = self.alert.has_stood(PREPARATION + SETTLING - hosts.step());
+                let is_over =
+                    self.alert.has_stood(PREPARATION + SETTLING.saturating_sub(hosts.step()));
                 return if is_over { Verdict::Gone } else { Verdict::Overdue };
             }
             Beat::Replaying(_) if !self.detector.is_crash_looping() => Expecting::Replay,

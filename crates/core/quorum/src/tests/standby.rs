@@ -277,7 +277,7 @@ fn a_leader_that_has_ended_its_log_goes_on_if_no_election_follows() {
         zone.writer(HOME).room() == 0
     });
     assert!(has_ended && leads(&zone, HOME));
-    (0..8).for_each(|_| zone.trigger(HOME));
+    (0..4).for_each(|_| zone.trigger(HOME));
     assert!(zone.writer(HOME).room() > 0);
 }
 

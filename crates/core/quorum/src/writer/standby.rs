@@ -67,6 +67,12 @@ impl Writer {
         self.beats.resign();
     }
 
+    /// Whether it has ended its log for its successor, and so has no room.
+    #[inline]
+    pub fn has_ended(&self) -> bool {
+        self.beats.has_ended()
+    }
+
     /// For a controller whose replay may outlast the usual time-out. The recorders then give each of its starts longer.
     pub fn allow_for_slow_replays(&mut self) {
         self.beats.replays_slowly = true;
