@@ -67,6 +67,10 @@ In the fourth row, the steward had moved the leads before the long stop. A recor
 An election costs its gap and the overstated ages, so it pays only for a stall that would have lasted about 100 ms longer. Rented machines have those, and the traces hardly do.
 On a bad rental at three sites, `c12b43f0` had 12 and 43 elections in 45 s for 3, at the same rate, with saved gaps of 394 and 477 for 344. A host's cut left 328 ms there, and a site's 596. **So the targets of 200 and 300 ms are missed on such machines.** The later changes have not run there.
 
+The whole country then ran on a good rental, at 47.5 Hz with 5,074 falls in a minute. Of those, 4,233 came from one needless election of an interlocking, which was deposed again 0.64 s later. So a large controller now has 208 ms,
+and 800 for its first 2 s in place of 0.3. That adds 80 to 160 ms to its death's gap, a data centre's loss included. In that minute 157 leads also moved for a missing driver, and 24 at once filled their new host.
+So a note again gets the learnt time-out, which is 128 ms on small machines, and gives up the 40 ms above. Many of those moves came with late commits on the same host, so this may save few of them. **Neither change has run on rented machines.**
+
 ## One judgement of strain
 
 Three rules for gross, usual and full hosts became one sum: a host leaves once its excess over its partner has added up to the price of a handover. Readers wait for the stalls of every host that leads, so while both hosts lead, 1.25 times the partner's strain is enough. A relieved partner looks better than it is, and needs twice.

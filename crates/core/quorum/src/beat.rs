@@ -19,8 +19,8 @@ const GETTING_USED: u8 = 50;
 const RESIGNING: u8 = 150;
 /// Once it is relieved, it appends nothing for so many triggers. It then goes on, and can still make those up.
 const ENDING: u8 = 4;
-/// A new leader replays once its neighbours' rows have come, which is within so many triggers.
-const REPLAYING: u8 = 15;
+/// Within so many triggers a new leader has its neighbours' rows, has replayed, and has caught up.
+const REPLAYING: u8 = 100;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Beat {

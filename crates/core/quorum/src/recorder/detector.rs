@@ -24,7 +24,7 @@ const TIMES_THE_EXCESS: u32 = 4;
 /// The most that a late leader adds. A lamp must outlast the time-out and the takeover, which is as long again.
 /// A route's wait takes up to half of it, since the longest wait seldom meets a long stall.
 pub(super) const MOST_LEARNT: Duration = Duration::from_millis(80);
-/// What a leader gets in its place if both hosts are strained, since a takeover would then add work and gain little.
+/// What a leader gets in its place if a takeover would add much work and gain little.
 const FOR_STRAIN: Duration = Duration::from_millis(160);
 /// A leader has lasted once it has beaten for this long.
 const TRIAL: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ const CRASH_LOOP: u8 = 2;
 
 /// The longest that a writer which was running can be silent and not count as gone, if its beats
 /// come at most `gap` apart. Only a leader that has just taken over, or whose standby lacks some of
-/// its inputs, gets longer. So does one of two strained hosts.
+/// its inputs, gets longer. So do a large one, and one of two strained hosts.
 pub fn longest_time_out(gap: Duration) -> Duration {
     gap + MOST_LEARNT + GRACE
 }
@@ -56,12 +56,10 @@ pub(super) enum Expecting {
     Beat,
     /// The same from a host that may rest or stall.
     Rest,
-    /// The same, but its successor's host is no better.
+    /// The same, but its successor's host is no better, or its successor's replay is long.
     Indispensable,
     /// A round trip.
     Answer,
-    /// Its next trigger, in which it takes back a note. Its beats are on time.
-    Note,
     /// A round trip and its replay, or else there is reason to wait as long as for those.
     Start,
     /// A large controller's replay, which is one long trigger.
@@ -217,7 +215,6 @@ impl Detector {
             Expecting::Rest => (self.gap + self.cap(), self.cap() / 2),
             Expecting::Indispensable => (self.gap + FOR_STRAIN, FOR_STRAIN / 2),
             Expecting::Answer => (self.gap + self.cap().max(2 * step), early.max(self.cap() / 2)),
-            Expecting::Note => (self.gap, Duration::ZERO),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
             Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),
         };

@@ -76,6 +76,8 @@ pub(super) struct Election {
     is_racing: bool,
     /// Whether a leader that has resigned is to end its log.
     pub relieves: bool,
+    /// Whether either instance has said that it replays slowly. A takeover then costs more than most stalls.
+    is_large: bool,
     /// The highest epoch that is known to have won.
     winner: Epoch,
     /// The epoch of a leader that was deposed for its silence, and has not been heard since.
@@ -132,6 +134,7 @@ impl Election {
             has_had_echo: false,
             is_racing: false,
             relieves: false,
+            is_large: false,
             winner: Epoch::default(),
             deposed: None,
         }
@@ -202,6 +205,7 @@ impl Election {
         if epoch != self.promised {
             return false;
         }
+        self.is_large |= matches!(beat, Beat::Replaying(_));
         match (core::mem::replace(&mut self.beat, beat), beat) {
             (last, _) if last == beat => return false,
             (Beat::Count(_), Beat::Count(_)) => self.detector.hear_beat(hosts),
@@ -287,6 +291,7 @@ impl Election {
         };
         (self.is_silent, self.is_racing) = (!self.beat.resigns(), false);
         let usual = match (own.is_strained, others.is_strained) {
+            _ if self.is_large => Expecting::Indispensable,
             (true, true) => Expecting::Indispensable,
             (false, false) => Expecting::Beat,
             _ => Expecting::Rest,
@@ -308,8 +313,8 @@ impl Election {
             Beat::Late(..) if usual != Expecting::Indispensable => Expecting::Answer,
             Beat::Count(_) | Beat::Late(..) => usual,
         };
-        // A leader that lacks a driver has already waited for its lease, and now holds its readers up.
-        let doubt = if others.is_strained { Expecting::Rest } else { Expecting::Note };
+        // A leader that lacks a driver has already waited for its lease, so its own strain adds no time.
+        let doubt = if others.is_strained { Expecting::Rest } else { Expecting::Beat };
         let by_notes = self.detector.judge(hosts, self.outdone, doubt);
         let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;

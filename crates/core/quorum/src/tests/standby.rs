@@ -315,7 +315,7 @@ fn say(zone: &mut Zone, strained: &[usize], home_lacks: u16) {
 }
 
 #[test]
-fn a_strained_leader_may_rest_and_its_lack_must_last_only_if_its_standby_is_strained() {
+fn a_strained_leader_may_rest_and_its_lack_moves_the_lead_within_the_cap() {
     let steps = [&[HOME][..], &[STANDBY], &[HOME, STANDBY]].map(|strained| {
         let mut zone = running();
         for lacks in [1, 0] {
@@ -328,7 +328,7 @@ fn a_strained_leader_may_rest_and_its_lack_must_last_only_if_its_standby_is_stra
         say(&mut zone, strained, 1);
         zone.run_until(100, |zone| leads(zone, STANDBY))
     });
-    assert!(steps[0] <= 5 && steps[1..].iter().all(|it| (7..=9).contains(it)), "{steps:?}");
+    assert!(steps.iter().all(|it| (7..=9).contains(it)), "{steps:?}");
 }
 
 #[test]
@@ -531,7 +531,7 @@ fn a_last_entry_that_reached_one_recorder_is_settled_by_the_election() {
 
 #[test]
 fn a_new_leader_whose_replay_takes_400_ms_keeps_the_lead() {
-    for beats in 1..6 {
+    for beats in (1..6).chain([40, 90]) {
         let mut zone = running();
         zone.controllers[STANDBY].as_mut().unwrap().writer.allow_for_slow_replays();
         let home = zone.controllers[HOME].take();
@@ -542,6 +542,19 @@ fn a_new_leader_whose_replay_takes_400_ms_keeps_the_lead() {
         zone.run(20);
         assert_eq!(events(&zone, STANDBY), [Event::Started]);
     }
+}
+
+#[test]
+fn a_large_leader_may_stall_for_180_ms_and_its_death_still_moves_the_lead() {
+    let mut zone = running();
+    zone.boot_controller(HOME);
+    zone.controllers[HOME].as_mut().unwrap().writer.allow_for_slow_replays();
+    zone.run(120);
+    pause(&mut zone, HOME, 8);
+    zone.run(20);
+    assert_eq!(events(&zone, STANDBY), []);
+    zone.controllers[HOME] = None;
+    assert_eq!(zone.run_until(100, |zone| leads(zone, STANDBY)), 11);
 }
 
 /// Pauses whichever instance leads, in every other second. Returns how often the lead has moved.
