@@ -54,3 +54,16 @@ Most are within 25%, but not all. In `fan-in` and `wide`, some plain sections to
 - Its replay is as dear. A snapshot comes every 20 ticks and needs its commit, so a new leader runs up to about 30 ticks again, or 0.2 s of a core. A shorter interval would log more, and a standby that fired too would cost 7 ms a tick (both argued).
 - A host's CPU in `plan` still goes by the work, and counts 78 us for a controller and its log, where all roles take over 200.
 - The prediction too delays a controller's rows by its work, so ages through a large interlocking are 3 to 6 ms low (argued).
+
+## The kinds, at 120 controllers
+
+**The kinds have not been timed at 640.** A release build of `98ed67cb` ran every kind but `country` with 120 controllers on three hosts and five busy cores, for 5 s each. Every value equalled the reference.
+
+| Kinds | Hz | us a controller-tick |
+|---|---|---|
+| Seventeen of them | 49.4 to 49.8 | 233 to 366 |
+| `routes`, `regions` and `reconvergent` | 46.2, 46.4 and 48.0, and 49.7 each in a second run | 315 to 380 |
+| `clique` | **46.0, and 40.0 in a second run**, where `plan` says 49.9 | 727 |
+
+We kept no probes of the first runs, so the three low rates are not explained, and one lamp of `routes` fell. `clique` took 3.9 of the five cores, so it may only have lacked them. It is the worst kind, and nothing was done for it.
+`demo` with 200 controllers made 49.7 Hz in a development build.
