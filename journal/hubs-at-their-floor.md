@@ -14,7 +14,7 @@ They hold the five cores, and not the hubs. A core's host makes 50 visits a seco
 |---|---|
 | No recorder on a busy host | Argued. It would visit three recorders in place of two, and three other hosts would get a further peer. It saves the recorder's 6% of a core, and no visit. |
 | No standbys there | Counted. They cost 12 visits a second. |
-| Hubs on more hosts | Argued. Each is a further peer for every core. The 30 hubs already fill the fewest hosts. |
+| Hubs on more hosts | Argued. Each is a further peer for every core. The hubs already fill the fewest hosts. |
 
 ## Prices and periods
 

@@ -34,15 +34,30 @@ These landed together, and were not timed apart.
 
 | Change | Why |
 |---|---|
-| A zone ends at 2.5 MB of entries a second | All interlockings had shared the first zone. The whole country has 34 zones for 29. What its recorders really write has not been measured. |
+| A zone ends at 2.5 MB of entries a second | All interlockings had shared the first zone. The whole country has 34 zones for 29. The busiest recorder of a rented run then wrote 115 GB a day. |
 | Hosts without recorders fill zones in the file's order | Zones had mixed all regions, so each recorder would have sent copies to every interlocking. |
-| A hub counts as all of its host's room for recorders, and loses a tie | Every lamp waits for an interlocking's medium, which is one thread. One had a recorder for eleven hosts too. |
+| A hub counts as all of its host's room for recorders, and loses a tie | Every lamp waits for an interlocking's medium, which is one thread. One had a recorder for twelve hosts too. |
 | A small host visits its furthest recorder once a tick | The median host makes 381 visits a second, for 442. A commit takes about 5 ms longer while a nearer recorder is late. |
 | Cells of logs are not repeated under loss | Two recorders stand in for a third. With repeats, the copies' hops had twice the visits. |
 
 **The servers are no less busy.** The busiest sent 9,200 datagrams a second, for 8,100, before the rule about ties. An interlocking's own log is 2,700 of those.
 
 A recorder on the interlocking's own host would share the hop for rows, and save a lineside host a quarter of its visits. We did not build that, since it doubles the load of the one thread that all wait for.
+
+## Under stalls
+
+These are single simulated runs of the quarter, for 4 s of the recorded lean stalls at 0.1% loss. The later build also has [entries sent once](entries-sent-once.md), and new rules for moving leads and for the reserve.
+
+| Seed | Before: Hz, age median and p99, falls | After |
+|---|---|---|
+| 1 | 48.2, 286, 398, 0 | 47.5, 272, 473, 7 |
+| 2 | 49.0, 254, 372, 0 | 49.0, 241, 323, 0 |
+| 3 | did not finish | 47.2, 272, 460, 33 |
+
+**The median is 14 ms lower, but seed 1 is worse in rate and p99, and we do not know why.** Two leaders were deposed there, and none before. That happened with whole entries too.
+The copies and the slower third recorder have not been switched off by themselves, which is the next thing to do.
+
+On 400 rented machines, with all these changes, the median machine sent 780 packets a second for 1,368, and the busiest 10,570 for 10,930. The seeds and rentals differed.
 
 ## What went wrong
 
