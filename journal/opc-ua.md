@@ -60,6 +60,11 @@ So a country, with about eight times the signals, needs several servers that eac
 
 We guessed that the generated crates would be the cost in builds. At level 0, all 65 new crates take 89 s of compiler time in a clean build, of which the two generated ones take 27. The profile `opcua` builds the client's crates again, in 21 minutes of compiler time.
 
+## Under faults
+
+One run had three hosts with standbys, 50 signals with random inputs, a client by HTTP and one by OPC UA. In turn, a host was killed, paused and emptied; two and then all three were killed; the console was killed; both servers were paused for 5 s; and the plan was changed.
+Against `export`, the HTTP client had all 154,646 values once and in order, and the OPC UA client all 630 changes of its 34 signals.
+
 ## Not built
 
 `HistoryRead`, and alarms as conditions. The library also keeps a small entry for each item of a deleted subscription, so a server's memory grows with each reconnection, which we have read in its source and not measured.
