@@ -242,3 +242,7 @@ A script changed the controllers' policy on all machines every 6 s, eight times 
 | Ordinary, niceness -8 | 41.6 | 38, 43 | 498 | 46, 132, 91 | 232 |
 
 The guess was half right: the probes gained a third. But late controllers cost more than late datagrams, so the priorities stay.
+
+## With bounded stalls and cheap handovers
+
+What do those give at three sites, in turn with the release on fresh seeds?
