@@ -32,3 +32,20 @@ The same build ran each once at 640 controllers, on another idle machine of 32 c
 | `--changes 2` | 349 and 404 | 0 and 293 | 200, and no fall |
 
 After the repair, `events` said that its list had a gap. We did not look into whether that is only the dead host's share.
+
+## Again, at `b883124a`
+
+The method is the same, with 12 s and the seeds from 88120 on. Every value equalled the reference, and no lamp fell.
+
+| Build | Hz | Age p99 | Reaction p99: local, and through a shared stage | Saved gap and lamp gap at a death | CPU | Leaders, standbys, recorders, media, drivers | Packets a second | The busiest recorder, GB a day |
+|---|---|---|---|---|---|---|---|---|
+| `f04df5c6` | 49.83 | 129 | 31, 69 | 115, 132 | 377 | 131, 54, 73, 64, 49 | 61,200 | 90 |
+| `b883124a` | 49.83 | 132 | 33, 71 | 128, 156 | 257 | 92, 34, 46, 51, 26 | 56,700 | 86 |
+| `f04df5c6` | 49.58 | 161 | 30, 87 | 140, 163 | 367 | 125, 52, 72, 61, 50 | 59,400 | 95 |
+| `b883124a` | 49.83 | 153 | 31, 89 | 128, 164 | 231 | 82, 27, 45, 44, 26 | 49,300 | 86 |
+| `f04df5c6` | 49.83 | 125 | 30, 69 | 110, 148 | 354 | 124, 52, 65, 60, 47 | 60,000 | 89 |
+| `b883124a` | 49.83 | 129 | 32, 71 | 128, 150 | 249 | 91, 28, 45, 50, 28 | 55,400 | 85 |
+
+**A tick takes 68% of the release's CPU, which is no better than the 64% before.** Direct calls had saved 6% on five cores, and that does not show here. The recorders compress again, which costs 4 us and ends their extra writes. Reaction is 1 to 2 ms worse than the release's.
+
+With the code of `f41eb07a` and its trial priorities off, three changes of 640 controllers left 350 to 368 ms, and dropped one lamp in all. Each took 9.6 to 9.7 s. So changes are no quicker, and their lamps had only 25 to 57 ms to spare.

@@ -65,3 +65,15 @@ The price is that an alarm rests on one recorder's word, and that a host which r
   even on loopback. The same limit would have kept one client from the signals of 640 controllers, which are about 17 MB/s. A small trial could not show that.
 - With 5,000 controllers a lamp was as large as its tile, and hid a stall. Leaving lamps and labels out took the page from 16,865 elements to 6,884, and from 1,790-2,220 ms to 1,130-1,310.
   Without the pacing it took 900-1,130, and with the tiles laid out once 640-850. Those are five loads each, of a real country's map with a made-up healthy frame.
+
+## At 640 controllers
+
+`b883124a` ran on an idle machine of 32 cores, with two for the console and two for its clients. Each load lasted 15 s, once. The railway's values all equalled the reference.
+
+| Load | Slowest client, Hz | Delay p50 and p99, ms | The console's cores | The railway: Hz, age p99 |
+|---|---|---|---|---|
+| None, three times | | | | 49.6 to 49.7, 134 to 149 |
+| One client of all 3,493 signals | 49.7 | 15, **29** | 1.10 | 49.8, 143 |
+| 2,000 clients, each of a signal of its own | 49.8 | 24, **1,605** | 1.99 | 49.8, 143 |
+
+One client of everything meets the 50 ms. The crowd misses it, with both cores full and 8 stalls. We did not part its first second, in which all connect at once, from the rest. The console was idle within a second of each hang-up.

@@ -246,3 +246,28 @@ The guess was half right: the probes gained a third. But late controllers cost m
 ## With bounded stalls and cheap handovers
 
 What do those give at three sites, in turn with the release on fresh seeds?
+
+**On a bad rental `junctions` made 48.1 Hz for the release's 45.8, with 4% of its falls and 7% of its dark time.** The rate of 48.5 Hz is still missed, and elections are no fewer than the release's.
+The probes' p99.9 was 65 ms. *New* is `b883124a`. The seeds are from 225240 on, and every value equalled the reference. `junctions` ran for 60 s at a time, and `stations` for 45.
+
+| Run | Hz | Age p50 | Falls | Lamp-seconds dark | Needless substitutes | Elections | Handovers | Saved gap | us a controller-tick | Busy, % | Packets a second |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| New, seed 1 | 48.13 | 311 | 833 | 112 | 35 | 50 | 80 | 296 | 452 | 40 | 1,152 |
+| Release | 47.30 | 385 | 10,372 | 996 | 71 | 35 | 73 | 394 | 608 | 50 | 1,690 |
+| New, seed 2 | 47.63 | 319 | 1,248 | 98 | 83 | 56 | 110 | 295 | 465 | 39 | 1,280 |
+| Release | 45.77 | 424 | 20,743 | 1,457 | 84 | 73 | 31 | 338 | 640 | 51 | 1,649 |
+| New, seed 3 | 48.45 | 286 | 694 | 47 | 51 | 58 | 56 | 309 | 466 | 40 | 1,213 |
+| Release | 45.13 | 438 | 28,071 | 2,660 | 116 | 41 | 70 | 360 | 647 | 51 | 1,701 |
+| New, `stations` | 48.00 | 343 | 2,812 | 770 | 191 | 51 | 59 | 298 | 473 | 41 | 1,415 |
+
+The age's p99 was the limit in each. The longest gap is now about 300 ms in every run, although bare datagrams were up to 893 ms late. That is what the bounded time-out has bought with its elections.
+
+| `line`, once, with cuts of 8 s | Hz | Age p99 | Saved gap | Falls | Elections |
+|---|---|---|---|---|---|
+| Calm, 33 s | 48.45 | 392 | 268 | 18 | 26 |
+| A host is cut off | 48.0 | 332 | 250 | 0 | 20 |
+| It has returned | 49.0 | 285 | 160 | 0 | 0 |
+| A site is cut off | 48.0 | the limit | 344 | 23 | 225 |
+| It has returned | 49.0 | 311 | 204 | 0 | 5 |
+
+The targets of 200 and 300 ms are missed by about 50, on machines whose calm gap was 268. Neither return left a longer gap than that.
