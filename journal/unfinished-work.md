@@ -6,9 +6,16 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 |---|---|---|
 | `f25a1e58`, `999ddd07` | The simulator [traces each lamp's age](where-the-age-goes.md), and tries levers against it | The removal of its trial constants, the lints, and a test |
 | `d9bdfc24` | A recorder that catches up yields to its zone, and a small check of digests | Three tests of `quorum` fail, and [only narrow links need it](returning-site.md#on-full-machines) |
+| `e22d707e`, `f41eb07a` | Switches for [priorities on a large machine](crowded-machines.md#on-an-idle-machine-of-32-cores) | A cure. The best row made 22 Hz with 2,500 controllers. |
+| `2e262f36` | Trace points for [the gap at a change](switch-without-supervisor.md) | A build |
 
 ## Checks that are still owed
 
+- The longer time-out of large controllers, `d9533c18`, answers the country's worst spell, and has not run in the country. It adds 80 to 160 ms to an interlocking's death.
+- In the simulated quarter, two seeds of three are worse under recorded stalls since [proofs are made beside their readers](proofs-beside-readers.md). The cause is not separated from other changes. `chaos` has not covered those copies of receipts.
+- `overload_stops_every_stream` holds, but has 24 takeovers where it had none.
+- Nobody has installed the three programs from a package or a git URL, or timed the other kinds at 640 controllers. `clique` made 40 to 46 Hz with 120 on five cores.
+- Five changed tests of `events` have had no second reader. The console's tests changed one 404's wording, and no longer assert that several streams get no id. The test of the journal's budget for compression was rewritten.
 - The idle standby and resting hosts have been [tested from outside](outside-check-0.7.md) only with 12 controllers. The read-back of every journal record, `efc95643`, has had no second reader.
 - The reserve has been tested from outside only in the simulator, and the recorder's new elections not at all but on rented machines.
 - Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.
