@@ -10,7 +10,7 @@ All trials ran real processes of `aaa7de20` or of the fixes, on five to nine bus
 | A stale `--links` lowered a version unasked, since the area's own outputs stayed. | Green before an occupied section, on a live link. | Refused since `adbf4b23`. A row that is new to the output's area is compared with the reader's model. |
 | `bundle --area --from` checked no meaning, so an older model came back under today's version. | The same. | Refused since `adbf4b23`, and `bundle` has `--same-meaning`. |
 | A paused gateway kept its report locked. | `status` said healthy for 7 s with no write. | An alarm since `c91b63fc`. The gateway dates its report each second. |
-| An audit with no replay leaves an unreadable log out. | By reading only. | Open. `7490fc10` fails that zone, and [is not landed](unfinished-work.md). |
+| An audit with no replay leaves an unreadable log out. | By reading only. | Mended by `5650da24`, which fails that zone. |
 
 The first three were found by reading. Their scripts failed before the fixes and held after them. Their new tests pass, but were not run against the old code. The new test of a prospect's links fails without its fix.
 
@@ -18,7 +18,7 @@ The first three were found by reading. Their scripts failed before the fixes and
 
 | Condition | Verdict |
 |---|---|
-| The manual's wrong answers are only true limits. | It did not hold, for the two links above. The audit remains. The table of limits was read, and not tried. |
+| The manual's wrong answers are only true limits. | It did not hold, for the two links above. The audit was mended later. The table of limits was read, and not tried. |
 | The cases hold. | They do, but `podman-refuses-gateway` only with `idle_ms`. A direct route is still refused there, with that remedy. |
 | The cases that only print are tests. | `settings.rs`, `modbus/faults.rs` and `events.rs` of the field's tests assert them. |
 | Each fix has a test that fails without it. | The author's fixes were not taken out to see that. The [second](replaced-tests/modbus-one-write.md#second-reading) [readings](replaced-tests/links.md) found one test lost and two loosened. |
