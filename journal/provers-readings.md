@@ -55,3 +55,28 @@ programs that the 0.2 binary runs, it gave the same trace. It was [removed](prov
   `(-7) div x` and `(-7) / 2` were refused for nothing, and now run.
 - That a local name hiding a global constant would be the trouble. All three refuse that. Only an element's index can hide one.
 - That reading the source would be enough. Four kinds, the frozen index among them, came only from generated programs.
+
+## The texts that are refused as misread
+
+These are the rules of `check/disputes` at 0.7.0. The versions are those of Kind 2.
+
+| | Misread by |
+|---|---|
+| A block whose two sides choose between the same values under different conditions | v2, v3 |
+| Two branches of a lazy block that give a variable the same call of a node | v4 |
+| A name that is also another node's own constant, unless that node calls this one | v2 |
+| An element's index that hides a name, under `pre`, in `[...]`, in a clocked call or in a block | v2, v3 |
+| An index with a `->` or an unguarded `pre`, as in `a[0 -> pre i]` | v2, v3 |
+| A constant array under a field, a cast, `.%`, `with`, `merge` or a clocked call, or in a block's `a, b = e` | v2; v3 for a node's own constant |
+| An update whose index reads an array, or of a composite element; an updated array in a field, under `^`, `=` or `<>`, or in an element-wise equation | v2, v3 |
+| `e^n`, where `e` reads an element's index | v2, v3 |
+| `e^n`, where `e` reads anything named `i` | v3 |
+| `e^n` in a choice that is indexed, as a row of an array, in an element-wise record, or indexed for an array | v2 |
+| A call that gives an array, as in `a[i] = f(i)[0]` | v2, v3 |
+| `m[i][j] = f(j)`, where `j` has more values than `i`; `(a[i], b[i]) = f(...)` | v2 |
+| A list as one argument of a node that has a `const` parameter | Kind 2 |
+| `f(x) when c` in the clock of a `condact` | v3 |
+| A nested `condact` whose default varies, or whose argument calls a node with state | JKind |
+| With subranges, an unguarded `pre` of an array that is put together, or of an expression that reads an element's index | v2, v3 |
+| A negative constant `div` that may not be folded, as inside a `condact` | v2, v3 |
+| Code after a lone carriage return in a `--` comment | Kind 2 |
