@@ -49,3 +49,35 @@ The method is the same, with 12 s and the seeds from 88120 on. Every value equal
 **A tick takes 68% of the release's CPU, which is no better than the 64% before.** Direct calls had saved 6% on five cores, and that does not show here. The recorders compress again, which costs 4 us and ends their extra writes. Reaction is 1 to 2 ms worse than the release's.
 
 With the code of `f41eb07a` and its trial priorities off, three changes of 640 controllers left 350 to 368 ms, and dropped one lamp in all. Each took 9.6 to 9.7 s. So changes are no quicker, and their lamps had only 25 to 57 ms to spare.
+
+## Every kind at 640 controllers
+
+`lockstep-bench run KIND --seed 70411 --seconds 6 --warm-up 2` ran once for each kind and build, on an idle machine of 32 cores. The builds took turns by groups of seven kinds.
+Every value equalled the reference. In 6 s one tick is 0.17 Hz, so the rates are coarse. Each cell has `f04df5c6` and then `a113e8cc`.
+
+| Kind | Hz | Age p99, ms | Saved gap, ms | us a controller-tick | Share of the release's CPU, % |
+|---|---|---|---|---|---|
+| `line` | 49.67, 49.67 | 108, 110 | 50, 49 | 314, 224 | 71 |
+| `ring` | 49.33, 49.50 | 163, 170 | 66, 65 | 340, 225 | 66 |
+| `bunched-ring` | 49.17, 49.00 | 370, 391 | 100, 102 | 328, 239 | 73 |
+| `routes` | 49.67, 49.67 | 142, 143 | 65, 71 | 345, 233 | 68 |
+| `pairs` | 49.67, 49.67 | 122, 124 | 50, 54 | 336, 229 | 68 |
+| `reconvergent` | 49.33, 49.00 | 465, 476 | 70, 64 | 375, 216 | 58 |
+| `mesh` | 49.67, 49.67 | 133, 139 | 50, 50 | 507, 329 | 65 |
+| `regions` | 49.67, 49.83 | 117, 126 | 51, 51 | 374, 235 | 63 |
+| `clique` | 42.17, 42.00 | 260, 263 | 110, 100 | 898, 660 | 73 |
+| `fan-in` | 49.67, 49.67 | 113, 113 | 51, 50 | 396, 265 | 67 |
+| `wide` | 49.67, 48.83 | 107, 233 | 51, 180 | 321, 205 | 64 |
+| `table` | 49.67, 49.67 | 107, 114 | 60, 50 | 314, 194 | 62 |
+| `telemetry` | 49.67, 49.50 | 113, 118 | 60, 66 | 451, 321 | 71 |
+| `centre` | 49.50, 49.50 | 196, 199 | 85, 80 | 353, 227 | 64 |
+| `circles` | 49.67, 49.67 | 158, 152 | 70, 66 | 390, 208 | 53 |
+| `emergency` | 49.67, 49.67 | 108, 111 | 60, 64 | 375, 233 | 62 |
+| `irregular` | 49.50, 49.67 | 245, 238 | 80, 88 | 361, 245 | 68 |
+| `hubs` | 49.50, 49.67 | 200, 199 | 65, 64 | 388, 251 | 65 |
+| `slips` | 49.50, 49.33 | 241, 249 | 95, 88 | 337, 210 | 62 |
+
+- **`clique` alone misses 48.5 Hz, and is no faster than in the release.** `plan` foresees that: it said 42.2 and 39.8 Hz.
+- Both builds refused this seed of `stations`, since two lamps' values would get 502 ms old.
+- Three lamps of `reconvergent` fell with our build and none with the release. Its plan expects an age of 488 ms, so it has 12 to spare.
+- We did not find out what caused the one gap of 180 ms in `wide`.

@@ -200,3 +200,10 @@ The run took 5% over its limit of 20 ms a tick, and has no tail. Machines mostly
 - **One needless election caused 4,233 of the 5,074 falls.** An interlocking moved while no probe on its two hosts was over 85 ms late. Its new host was late while it replayed, so the lead moved back 640 ms later.
 - **The last two hosts were partners with 2 and 3% of stolen time.** All 24 leads left one of them at once, for a driver that was late. The other then ran flat out at real-time priority, its bare datagrams were 386 ms late, and it lost the leads again a second later.
 - Of 394 leads that moved in the calm minute, 157 lacked a driver, 110 were out of touch, 93 went home, 19 were silent and 15 were handed over for strain.
+
+## Before the release
+
+Two questions need 640 controllers at their full rate, and so all of a machine of 32 cores. Do all promises hold there under every fault of `chaos`? And what does the full-size simulator, on the stalls and stolen time
+that three sites recorded, say of leads that leave a host whose time is stolen? One rented machine answers both.
+
+The last build then runs at three sites and in the country, in turn with the release. Do its lamps stay lit for longer than a minute's run shows, beside clients too, and does the rule on stolen time, which no local machine can provoke, gain anything?
