@@ -6,7 +6,7 @@ use crate::cycle::{Action, Cycle, Event};
 use crate::faults::Report;
 use crate::image::Cells;
 use cells::punctual::Outbox;
-use field::since_boot;
+use field::{LEASE, since_boot};
 use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
@@ -50,26 +50,24 @@ impl Device {
         Ok(Self { cycle, cells, socket, server, report, outbox, address, is_second_try: false })
     }
 
-    /// Until the gateway ends, or a plan has the device otherwise.
-    pub async fn serve(mut self, stop: Arc<AtomicBool>) -> Result<(), Error> {
+    /// Until the gateway ends, or a plan has the device otherwise. Gives [`Cycle::lit_until`].
+    pub async fn serve(mut self, stop: Arc<AtomicBool>) -> Result<Duration, Error> {
         let (mut next_review, mut give_up) = (Duration::ZERO, Duration::MAX);
         loop {
             let (now, timing) = (since_boot(), self.cycle.timing());
             if now >= next_review {
                 next_review = now + timing.period;
                 if !self.cells.is_ending && self.review(&stop) {
-                    give_up = now
-                        + FAREWELL.max(
-                            2 * (timing.write_gap() + timing.under_way() + timing.connecting()),
-                        );
+                    let slowest = timing.write_gap() + timing.under_way() + timing.connecting();
+                    give_up = now + FAREWELL.max(2 * (slowest + LEASE) + timing.watchdog);
                 }
             }
             let now = self.catch_up().await;
             if self.cells.is_outdated && self.cycle.is_idle() {
-                return self.cells.into_error().map_or(Ok(()), Err);
+                break;
             }
             match self.cycle.poll(now, &mut self.cells) {
-                Action::End => return self.cells.into_error().map_or(Ok(()), Err),
+                Action::End => break,
                 _ if now >= give_up => {
                     self.cells.troubles.say(None, "its outputs were not left safe");
                     return Err(self.cells.into_error().unwrap_or(Error::NotLeftSafe));
@@ -116,6 +114,7 @@ impl Device {
                 }
             }
         }
+        self.cells.into_error().map_or(Ok(self.cycle.lit_until()), Err)
     }
 
     /// Returns whether the gateway has begun to end.

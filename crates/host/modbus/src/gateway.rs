@@ -4,7 +4,7 @@ use crate::Error;
 use crate::cycle::Cycle;
 use crate::device::Device;
 use crate::image::Cells;
-use field::{Driver, Instance};
+use field::{Driver, Instance, since_boot};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
@@ -34,7 +34,7 @@ pub struct Gateway {
     options: Options,
     /// The devices that it serves, as the catalogue had them. A task gives that text back when it ends.
     served: HashSet<String>,
-    tasks: JoinSet<(String, Result<(), Error>)>,
+    tasks: JoinSet<(String, Result<Duration, Error>)>,
     /// The start of the controllers whose devices it has all taken on.
     complete: Option<u64>,
     /// What it has said that it waits for.
@@ -54,8 +54,9 @@ impl Gateway {
 
     /// Serves until `stop` is set or a driver fails, and leaves the lamps safe.
     pub async fn run(mut self, stop: Arc<AtomicBool>) -> Result<(), Error> {
-        let mut outcome = Ok(());
-        while !stop.load(Relaxed) || !self.tasks.is_empty() {
+        // A device that a change has altered is given up with its lamps lit.
+        let (mut outcome, mut lit_until) = (Ok(()), Duration::ZERO);
+        while !stop.load(Relaxed) || !self.tasks.is_empty() || since_boot() < lit_until {
             let reviewed = if stop.load(Relaxed) { Ok(()) } else { self.review(&stop) };
             let next = async {
                 let Some(ended) = self.tasks.join_next().await else {
@@ -66,7 +67,7 @@ impl Gateway {
             let ended = tokio::time::timeout(REVIEW, next).await.map_or(Ok(()), |(text, ended)| {
                 self.served.remove(&text);
                 self.complete = None;
-                ended
+                ended.map(|until| lit_until = lit_until.max(until))
             });
             outcome = outcome.and(reviewed).and(ended);
             stop.fetch_or(outcome.is_err(), Relaxed);

@@ -26,8 +26,11 @@ pub struct Block {
     /// Whether a write has failed since the last that gave the unit what it should have.
     pub is_failing: bool,
     pub is_ending: bool,
-    /// When a write that lights a lamp was last sent, until a safe one is known to have been carried out after it.
-    lit: Option<Duration>,
+    /// When this gateway last sent a write that lights a lamp, or took over from one that may have. None once a safe
+    /// write is known to have been carried out after all those.
+    doubt: Option<Duration>,
+    /// When it last sent any write. Even one that is refused may feed the watchdog.
+    last_sent: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -67,29 +70,32 @@ impl Head {
 impl Block {
     /// Takes note of who leads, and returns whether the block is this gateway's to write.
     pub fn follow(&mut self, order: &Order, timing: &Timing, now: Duration) -> bool {
+        let has_lamps = order.heads.iter().any(|head| head.safe.is_some());
         if now >= order.leads_until {
             (self.leads, self.shown, self.is_failing) = (None, None, false);
             return false;
-        } else if self.leads.is_none() && now >= self.waits_until {
-            // Nobody can say when the last leader fed the watchdog.
-            self.waits_until = now + LONGEST_WAIT.min(timing.watchdog / 2);
+        } else if self.leads.is_none() {
+            (self.leads, self.doubt) = (Some(now), has_lamps.then_some(now));
+            if now >= self.waits_until {
+                // Nobody can say when the last leader fed the watchdog.
+                self.waits_until = now + LONGEST_WAIT.min(timing.watchdog / 2);
+            }
         }
-        let settled_from = *self.leads.get_or_insert(now) + settling(timing);
-        let is_left_safe = self.lit.is_none()
-            && !self.is_failing
-            && self.shown.as_ref().is_some_and(|&(_, sent)| sent >= settled_from);
-        !self.is_ending || !is_left_safe && order.heads.iter().any(|head| head.safe.is_some())
+        !self.is_ending || has_lamps && (self.doubt.is_some() || self.is_failing)
     }
 
-    /// An ending gateway whose lead has lapsed waits for the lead or for the watchdog, since no other may follow it.
-    pub fn may_be_lit(&self, now: Duration, timing: &Timing) -> bool {
-        self.lit.is_some_and(|sent| now < sent + timing.unattended())
+    /// Until when a write of this gateway may light a lamp or keep one lit, if it sends no other. The watchdog's time
+    /// counts from when the last is carried out, which may be as late as its time-out.
+    pub fn lit_until(&self, timing: &Timing) -> Duration {
+        let last = self.doubt.and(self.last_sent);
+        last.map_or(Duration::ZERO, |sent| sent + settling(timing) + timing.watchdog)
     }
 
     /// The device may carry it out, whatever becomes of its answer.
     pub fn note_sent(&mut self, write: &Write, now: Duration) {
+        self.last_sent = Some(now);
         if write.lights_a_lamp {
-            self.lit = Some(now);
+            self.doubt = Some(now);
         }
     }
 
@@ -171,7 +177,7 @@ impl Block {
         self.waits_until =
             sent + LONGEST_WAIT.min(timing.watchdog.saturating_sub(timing.next_chance()));
         self.shown = Some((write.clone(), sent));
-        self.lit.take_if(|lit| sent >= *lit + settling(timing));
+        self.doubt.take_if(|since| sent >= *since + settling(timing));
         self.is_refused = false;
         self.is_failing &= write.is_last_resort && !self.is_ending;
     }
@@ -183,55 +189,5 @@ impl Block {
         if write.is_last_resort && !self.is_ending {
             self.rests_until = now + timing.watchdog + timing.timeout;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::map::{Place, Table};
-
-    const fn ms(count: u64) -> Duration {
-        Duration::from_millis(count)
-    }
-
-    fn timing() -> Timing {
-        Timing { answer: ms(1), timeout: ms(250), watchdog: ms(900), ..Timing::default() }
-    }
-
-    /// Writes at `now` under a lead that lasts 100 ms more.
-    fn write(block: &mut Block, is_green: bool, now: Duration) -> Option<Write> {
-        let span = Span { first: Place { unit: 1, table: Table::Coil, address: 0 }, count: 1 };
-        let live = is_green.then(|| Live { words: vec![1], until: now + ms(5_000) });
-        let heads = vec![Head { span, live, safe: Some(vec![0]) }];
-        let write = block.decide(&Order { leads_until: now + ms(100), heads }, &timing(), now)?;
-        block.note_sent(&write, now);
-        Some(write)
-    }
-
-    #[test]
-    fn a_green_counts_as_lit_after_the_lead_has_lapsed_until_the_watchdog_trips() {
-        let mut block = Block::default();
-        let green = write(&mut block, true, ms(0)).unwrap();
-        block.note_acknowledged(&green, ms(0), &timing());
-        block.is_ending = true;
-        let lapsed = Order { leads_until: ms(100), heads: Vec::new() };
-        assert!(!block.follow(&lapsed, &timing(), ms(150)));
-        assert!(block.may_be_lit(ms(900), &timing()));
-        assert!(!block.may_be_lit(timing().unattended(), &timing()));
-    }
-
-    #[test]
-    fn an_ending_gateway_repeats_the_safe_values_after_an_unacknowledged_green() {
-        let mut block = Block::default();
-        write(&mut block, true, ms(0));
-        write(&mut block, true, ms(2_000)).unwrap();
-        block.is_ending = true;
-        for now in [ms(2_251), ms(3_000)] {
-            let red = write(&mut block, false, now).expect("the Green may still come");
-            block.note_acknowledged(&red, now, &timing());
-        }
-        assert!(write(&mut block, false, ms(3_020)).is_none());
-        assert!(!block.may_be_lit(ms(3_020), &timing()));
     }
 }

@@ -24,12 +24,11 @@ impl Cycle {
     ) -> Option<Action<'static>> {
         let link = self.link;
         Some(match link {
-            _ if self.is_ending && !self.is_needed(now, image) => {
-                match self.blocks.iter().any(|it| it.may_be_lit(now, &self.plan.timing)) {
-                    true => Action::Wait(now + self.plan.timing.answer),
-                    false => Action::End,
-                }
-            }
+            // If its lead has lapsed, it waits for the lead or for the watchdog, since no other gateway may follow it.
+            _ if self.is_ending && !self.is_needed(now, image) => match now < self.lit_until() {
+                true => Action::Wait(now + self.plan.timing.answer),
+                false => Action::End,
+            },
             Link::Closed { until } if now < until => Action::Wait(until),
             Link::Closed { .. } if self.is_needed(now, image) => {
                 let longer =

@@ -120,6 +120,11 @@ impl Cycle {
         self.plan.scans.clear();
     }
 
+    /// Until when a write that it has sent may light a lamp or keep one lit. No gateway ends well before then.
+    pub fn lit_until(&self) -> Duration {
+        self.blocks.iter().map(|it| it.lit_until(&self.plan.timing)).max().unwrap_or_default()
+    }
+
     /// Whether no request is under way.
     pub fn is_idle(&self) -> bool {
         self.asked.is_none()

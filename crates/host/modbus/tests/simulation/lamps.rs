@@ -160,6 +160,45 @@ fn a_first_green_that_is_lost_with_its_connection_is_put_out_by_a_gateway_that_e
 }
 
 #[test]
+fn no_lamp_is_lit_once_a_gateway_has_ended_however_late_its_writes_are_and_whenever_its_lead_lapses()
+ {
+    let map = Map { units: 2, reads: 0, timeout: 250, watchdog: Some(900), ..GATEWAY };
+    for fault in [Fault::Held(240), Fault::Dropped(240), Fault::Slow(240), Fault::Ignored] {
+        for (lapse, are_reds_lost) in (0..800).step_by(50).flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut world = World::new(map);
+            lose_a_green(&mut world, fault);
+            world.misbehave(move |_| are_reds_lost.then_some(Fault::Ignored));
+            world.cycle.end();
+            world.run(lapse);
+            world.field.leads = false;
+            world.run_until(|world| world.has_ended);
+            for _ in 0..map.timeout {
+                assert_eq!(world.shown(), [RED; 2], "{fault:?}, and the lead lasts for {lapse} ms");
+                world.run(1);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_gateway_whose_safe_writes_are_refused_until_its_lead_lapses_outwaits_the_watchdog_that_they_may_feed()
+ {
+    for is_restarted in [false, true] {
+        let mut world = World::new(DEVICE);
+        if is_restarted {
+            world.restart();
+        }
+        world.misbehave(|_| Some(Fault::Refused(4)));
+        world.cycle.end();
+        world.run(1_000);
+        world.field.leads = false;
+        world.run_until(|world| world.has_ended);
+        assert!(ms(world.field.now - world.sent.last().unwrap().at) > DEVICE.timing().watchdog);
+    }
+}
+
+#[test]
 fn a_unit_that_closes_the_connection_at_each_write_and_answers_reads_is_sent_only_safe_values() {
     for (units, idle) in [(1, None), (1, Some(150)), (2, None), (2, Some(150))] {
         let map = Map { units, idle, ..GATEWAY };

@@ -51,6 +51,21 @@ fn a_gateway_waits_for_a_map_and_follows_each_change_of_it_but_for_one_that_stra
 }
 
 #[test]
+fn a_gateway_that_ends_just_as_its_map_changes_leaves_no_lamp_lit() {
+    let map = format!("{HEADER}\nx[0],coil,0,1,150,4000");
+    let (site, _run) = hut(MODEL, "a x y", "x,false\ny,false", "--max-age-ms 6000", &map);
+    let (device, address) = device(watched(4_000));
+    let gateway = gateway(&site, address);
+    await_words(&device, RED, &[1]);
+    signal(gateway.pid(), Signal::STOP);
+    write_map(&site, &format!("{map}\ny[0],coil,1"));
+    site.ok(&format!("{CHANGE} --modbus map.csv"));
+    [Signal::TERM, Signal::CONT].into_iter().for_each(|it| signal(gateway.pid(), it));
+    gateway.expect(0, "");
+    assert_eq!(device.get(RED, 2), [0, 0]);
+}
+
+#[test]
 fn a_change_that_gives_one_controller_seventeen_units_is_refused() {
     let model = "node main(a: bool^16; b: bool) returns (x, y: bool); let x = a[0]; y = b; tel";
     let site = files(model, "a x b y", "a,true\nb,true");

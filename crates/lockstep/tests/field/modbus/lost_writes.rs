@@ -153,6 +153,20 @@ fn a_late_green_is_put_out_although_no_instance_leads_and_whichever_gateway_sent
     }
 }
 
+/// The watchdog's time counts from when the write is carried out, and not from when it was sent.
+#[test]
+fn a_gateway_that_has_lost_its_lead_ends_only_once_the_watchdog_has_put_its_late_green_out() {
+    let pair = Pair::of(&TOGETHER.replace("3000,3200", "1000,800"), watched(800));
+    let gateway = pair.gateway(0);
+    await_words(&pair.device, GREEN, &[1]);
+    lose(&pair.device, GREEN, Fault::Held(ms(500)));
+    pause(&pair.site, ["hut", "hut+standby"]);
+    signal(gateway.pid(), Signal::TERM);
+    gateway.expect(0, "");
+    await_late_writes(&pair.device);
+    assert_eq!(pair.device.get(GREEN, 1), [0]);
+}
+
 /// Loopback has no queue for ARP, but a write that the device has not read yet is in this host's kernel too.
 #[test]
 fn a_green_that_waits_in_this_hosts_kernel_is_spoilt_although_its_gateway_is_paused_or_killed() {
