@@ -49,6 +49,13 @@ Two gateways exited 0 on SIGTERM with a Green still lit, in one of three runs of
 that had gone unacknowledged, and one that was lost with its connection. The first fixes noted each way in which an answer can be lost, in three fields. Now one field is set when a lit write *leaves*, and cleared by
 an acknowledged write that left a lease, a time-out and a delivery later. No path of an answer can miss that. The cost is that a gateway with a lamp lit always repeats Red for that long before it ends, which is 160 ms with usual times.
 
+That was not all, and the same test failed once more. The first three causes had been found by reading, so this time we ran only the failing step, ten copies at once on four cores, with a trace of the device's writes.
+It failed in 1 of 112 runs. The unit held the last Green for 60 ms and gave no answer. The lead lapsed during that time-out, so no Red followed. The gateway waited for the watchdog, but counted from when it had *sent* the write,
+and was gone 11 ms or more before the trip. Asking what else feeds a watchdog, or ends a gateway, gave three more ways to exit 0 with a lamp lit: a refused Red, a predecessor's Green, and a SIGTERM just as the map changes.
+
+Now `Cycle::lit_until` is the one answer. While a block is in doubt, that is its last write of any kind, plus a lease, a time-out, a delivery and the watchdog. No gateway exits 0 before then, also for a device that it has given up.
+Two tests in the simulation and two on real processes fail without it. It costs a time-out and a lease more at an end with no lead. Such a head shows what the watchdog leaves, which is dark unless that is set to light Red.
+
 A write that is lost with its connection was sent again and counted as no failure, unless the connection before had failed too. With `idle_ms`, the read before each lit write was answered, and so cleared that count: the
 gateway sent Greens for ever to a device that carried each out late. Such a write now counts as failed, and one of a failing block is not repeated. The simulation has a test of that, and of the lost
 Green at an end. Both fail on the cycle from before these fixes.
