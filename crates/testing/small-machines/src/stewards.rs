@@ -40,7 +40,8 @@ impl Site {
                     let end_ms = 60_000 + ms - (ms + 97 * host as u64) % 736;
                     let at = |it: u64| (end_ms - 92 * it - 46) * 1_000_000;
                     let shares = (0..8).map(|it| stalls.leaves_ns(crate::Queue::Stolen, at(it)) - at(it));
-                    (shares.sum::<u64>() / 8_000_000) as u8
+                    let is_few = self.planned.plan.stages.hosts.hosts[host].cores <= 2.0;
+                    u8::from(is_few) * (shares.sum::<u64>() / 8_000_000) as u8
                 };
                 for medium in &mut media {
                     medium.strain.stolen = stolen(host);

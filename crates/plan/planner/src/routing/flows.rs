@@ -97,6 +97,7 @@ fn is_worth_copies(stages: &StageGraph, [from, to]: [u32; 2], conditions: &Condi
     let ms = |a, b| stages.network_between(a, b, conditions);
     let proved_ms = |at| second(seats.map(|seat| ms(from, seat) + ms(seat, at)));
     proved_ms(from) + ms(from, to) - proved_ms(to) >= LEAST_SAVED_MS
+        && std::env::var_os("NO_COPIES").is_none()
         && !seats.into_iter().chain([to]).chain(standbys[to as usize]).any(is_small)
 }
 

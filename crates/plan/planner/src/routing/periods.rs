@@ -21,7 +21,7 @@ pub fn choose(hops: &mut Hops, targets: &[f64], tolerated: f64, hosts: &[Host]) 
         let least_ms = ends.map(|it| hosts[hops.host_of[it as usize] as usize].least_period_ms());
         let least_ms = if hops.is_outside(ends) { least_ms[0].max(least_ms[1]) } else { 0.0 };
         // Receipts follow entries, so a longer period here saves visits both ways.
-        let is_slow = least_ms > 0.0 && hops.hops[&ends].is_to_third_recorder();
+        let is_slow = std::env::var_os("QUICK_THIRD").is_none() && least_ms > 0.0 && hops.hops[&ends].is_to_third_recorder();
         let least_ms = if is_slow { trace::TICK_MS } else { least_ms };
         hops.set_period(ends, least_ms.max(hops.refresh_ms));
     }
