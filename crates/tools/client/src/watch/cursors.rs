@@ -116,10 +116,10 @@ impl Cursors {
         }
     }
 
-    /// The same cursors, for another plan's streams.
-    pub fn renumbered(&mut self, number: impl Fn(u32) -> u32) -> Self {
-        let streams = std::mem::take(&mut self.streams).into_iter();
-        Self { streams: streams.map(|(stream, it)| (number(stream), it)).collect(), ..*self }
+    /// A copy for another plan's streams. This plan's followers may still look at the original.
+    pub fn renumbered(&self, number: impl Fn(u32) -> u32) -> Self {
+        let streams = self.streams.iter().map(|(&stream, it)| (number(stream), it.clone()));
+        Self { streams: streams.collect(), ..*self }
     }
 
     /// What a series leaves out, of the ticks that its stream must deliver.
@@ -263,6 +263,13 @@ mod tests {
             times_ms: vec![],
             substitutes: vec![],
         }
+    }
+
+    #[test]
+    fn the_cursors_of_a_plan_still_answer_once_the_next_has_taken_them_over() {
+        let old = Cursors::new([(7, Some(5))], 9, LIMIT, Instant::now());
+        let new = old.renumbered(|stream| stream + 1);
+        assert!(old.wants(7) && old.next(7) == 5 && new.next(8) == 5);
     }
 
     proptest! {

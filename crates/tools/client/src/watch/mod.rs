@@ -306,7 +306,7 @@ impl<'a> Watch<'a> {
             (self.cluster(), first),
             self.cluster.past.chapters.len(),
             last,
-            &mut lock(&self.cursors),
+            &lock(&self.cursors),
         )?;
         let successor = Arc::new(successor);
         let shower = successor.clone();

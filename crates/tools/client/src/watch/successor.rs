@@ -41,7 +41,7 @@ impl Successor {
         (old, first): (&Cluster, Legend),
         first_chapter: usize,
         last: Option<&Self>,
-        cursors: &mut Cursors,
+        cursors: &Cursors,
     ) -> Result<(Self, Cursors), Error> {
         let cluster = Cluster::open(&old.dir)?;
         let is_known = |plan| plan == old.manifest.run || old.past.plans().contains(&plan);
