@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Station } from "./station.js";
-import { awaitState, button, inject, open, search } from "./support.js";
+import { awaitState, button, eventually, inject, open, search } from "./support.js";
 
 /**
  * How many of these are wholly in the window, and in each box that scrolls them.
@@ -41,8 +41,9 @@ test("at 1280 by 800, a dead standby's next step and four events are in sight", 
   const steps = page.locator("#findings .remedy");
   await steps.filter({ hasText: "Restart that standby" }).first().waitFor();
   assert.doesNotMatch((await steps.allInnerTexts()).join(), /replace/);
-  assert.ok((await countInSight(steps.first())) === 1);
-  assert.ok((await countInSight(page.locator("#incidents li"))) > 3);
+  // News rebuilds a list, and the items that were being measured are then in no window.
+  await eventually(async () => (await countInSight(steps.first())) === 1);
+  await eventually(async () => (await countInSight(page.locator("#incidents li"))) > 3);
   assert.ok(await page.evaluate(() => document.documentElement.scrollHeight <= innerHeight));
   if (process.env.SHOTS) await page.screenshot({ path: `${process.env.SHOTS}/standby.png` });
 });
