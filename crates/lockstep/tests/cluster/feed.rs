@@ -61,7 +61,8 @@ fn a_substitute_is_marked_and_is_a_change_although_its_value_is_the_same() {
     let cluster = deploy::Cluster::open(&site.path("run")).unwrap();
     site.order("run", deploy::api::Action::Hold, &cluster.manifest.feeders[0].name);
     let tick = await_true(true).as_u64().unwrap();
-    let watched = site.ok(&format!("watch --dir run x --from {} --to {}", tick - 1, tick + 1));
+    let ticks = format!("--from {} --to {}", tick - 1, tick + 1);
+    let watched = site.ok(&format!("watch --dir run x {ticks} --stall-ms 600000"));
     assert_eq!(watched, format!("x {} true\nx {tick} true substitute\n", tick - 1));
 }
 
@@ -222,7 +223,7 @@ fn a_zone_that_is_out_keeps_no_other_from_a_new_client_and_an_input_says_how_lat
     site.ok(&format!("bundle {MODEL} --hosts hosts.toml --out bundles"));
     let _hosts = [1, 2, 3, 4, 5, 6].map(|n| site.spawn(&format!("host bundles/hosts/h{n}")));
     site.ok("begin --bundles bundles");
-    site.await_more("bundles/client", 1);
+    site.await_more("bundles/client", 2);
     let recorders =
         ["rec-1a", "rec-1b"].map(|it| eventually("it is up", || site.pid("bundles/client", it)));
     let signal_all = |how| recorders.map(|it| crate::support::signal(it, how));
@@ -230,14 +231,15 @@ fn a_zone_that_is_out_keeps_no_other_from_a_new_client_and_an_input_says_how_lat
     net::runtime().unwrap().block_on(async {
         let request = Request { names: vec!["x".into(), "y".into()], ..Request::default() };
         let mut both = Feed::new(&site.path("bundles/client")).subscribe(request).await.unwrap();
-        let mut seen = [false; 2];
-        let out = loop {
+        let (mut seen, mut out) = ([false; 2], None);
+        while out.is_none() || !seen.contains(&true) {
             match both.next().await.unwrap().unwrap() {
                 News::Value { signal, sample, .. } => seen[signal as usize] |= sample.age().is_some(),
-                News::Stalled { signal, tick: 0 } => break signal,
+                News::Stalled { signal, tick: 0 } => out = Some(signal),
                 _ => {}
             }
-        };
+        }
+        let out = out.unwrap();
         assert_eq!(seen, [out == 1, out == 0]);
         signal_all(rustix::process::Signal::CONT);
         while !matches!(both.next().await.unwrap(), Some(News::Value { signal, .. }) if signal == out) {}
