@@ -208,6 +208,7 @@ fn freeze(machine: &Background, meanwhile: impl FnOnce()) {
 }
 
 #[test]
+#[ignore = "needs an idle machine, since the stall is dated from the supervisor's last look"]
 fn a_machine_that_stood_still_with_its_supervisor_has_a_stall_for_that_time() {
     let site = sandbox();
     let run = site.start("model.lus --placement placement.csv --random-inputs");

@@ -37,14 +37,17 @@ pub fn copy(from: &Path, to: &Path) {
 
 /// Rows that were under way when a fault struck still arrive, and producers ride through, so a
 /// stream may wait, move and wait again. This gives the status once none has moved for a while.
+/// It waits out a standstill of the machine's own disk, and counts that come too late to be shown.
 pub fn await_standstill(site: &Sandbox) -> Value {
-    let counts = |status: &Value| -> Vec<Value> {
-        status["streams"].as_array().unwrap().iter().map(|it| it["saved"].clone()).collect()
+    let counts = |status: &Value| -> Option<Vec<u64>> {
+        let is_disk = |cause: &Value| cause["kind"] == "slow_disk" || cause["kind"] == "no_quorum";
+        (!status["causes"].as_array().unwrap().iter().any(is_disk)).then_some(())?;
+        status["streams"].as_array().unwrap().iter().map(|it| it["saved"].as_u64()).collect()
     };
     eventually("every stream stands still", || {
-        let before = site.status()?;
+        let before = counts(&site.status()?)?;
         std::thread::sleep(std::time::Duration::from_millis(600));
-        site.status().filter(|after| counts(after) == counts(&before))
+        site.status().filter(|after| counts(after).as_ref() == Some(&before))
     })
 }
 

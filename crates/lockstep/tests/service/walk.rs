@@ -7,6 +7,7 @@ use crate::support::{Sandbox, eventually, slow_way};
 use crate::{await_more, column};
 use deploy::Cluster;
 use deploy::api::Action;
+use deploy::events::unix_ms;
 use provision::{NextPlan, Planned, RunOptions};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -14,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpListener;
 use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 const STATIONS: [&str; 3] = ["x", "y", "z"];
 const LEAD: u64 = 250;
@@ -101,7 +102,7 @@ impl Walk {
             Walk { it: deploy(links), links, changes: Vec::new(), saved: Default::default() };
         for &step in steps {
             eprintln!("{step:?}");
-            let began_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+            let began_ms = unix_ms();
             let stopped = walk.take(step, random).inspect(|it| eprintln!("of {it}"));
             walk.assert_all_move();
             walk.assert_values();
@@ -188,13 +189,18 @@ impl Walk {
     }
 
     /// No station waits for as long as it is ahead of another: all move before any has gained such a lead.
+    /// The saved times tell, since all may have gained that much by the time that a slow `status` answers.
     fn assert_all_move(&self) {
         let ticks = || STATIONS.map(|station| await_more(&self.it, "client", station, 0));
-        let before = ticks();
-        let gains = eventually("all stations move", || {
-            let gains = Vec::from_iter(ticks().into_iter().zip(before).map(|it| it.0 - it.1));
-            gains.iter().all(|&it| it >= 60).then_some(gains)
+        let (before, since_ms) = (ticks(), unix_ms());
+        let times = eventually("all stations move", || {
+            ticks().into_iter().zip(before).all(|it| it.0 >= it.1 + 60).then_some(())?;
+            let mut times = STATIONS.map(|station| times_in(&self.it, "client", station));
+            times.iter_mut().for_each(|own| own.retain(|&it| it >= since_ms));
+            times.iter().all(|own| own.len() >= 60).then_some(times)
         });
+        let all_moved_ms = times.iter().map(|own| own[59]).fold(0, u64::max);
+        let gains = times.map(|own| own.iter().filter(|&&it| it <= all_moved_ms).count() as u64);
         assert!(gains.iter().all(|&it| it < 60 + LEAD), "{gains:?}");
     }
 

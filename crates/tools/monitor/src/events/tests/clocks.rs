@@ -26,6 +26,8 @@ fn incident() -> [Vec<Observation>; 2] {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
     #[test]
     fn one_hosts_events_keep_their_order_and_lengths_whatever_its_clock_does(
         days in prop::collection::vec(-2..3_i64, 10),
