@@ -1,7 +1,8 @@
 //! Where the time goes: how long each phase's ticks took on each host, and what the machines did meanwhile.
 
-use crate::record::{Cpu, Entry, MILESTONE_TICKS, Probe, Sample, select};
+use crate::record::{self, Cpu, Entry, MILESTONE_TICKS, Probe, Sample, select, worst_probe};
 use crate::trial::Setup;
+use anstream::println;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
@@ -112,9 +113,7 @@ impl<'a> Breakdown<'a> {
 
     fn machines(&self, seconds: &Range<u64>) -> BTreeMap<&'a str, Vec<&'a Sample>> {
         let mut machines = BTreeMap::<_, Vec<_>>::new();
-        for sample in
-            select!(self.entries, Entry::Machine(it) if seconds.contains(&it.second) => it)
-        {
+        for sample in record::samples(self.entries, seconds) {
             machines.entry(sample.name.as_str()).or_default().push(sample);
         }
         machines
@@ -166,9 +165,7 @@ impl<'a> Breakdown<'a> {
                 streams.iter().map(|it| f64::from(it[(second - self.first_second) as usize]));
             let lost = (1_000 / TICK_MS) as f64 - saved.sum::<f64>() / streams.len() as f64;
             let samples = machines.values().flatten().filter(|it| it.second == second);
-            let delays = samples
-                .flat_map(|it| Probe::ALL.map(|probe| (it.late_ms(probe), probe.name(), &it.name)));
-            let cause = match delays.max().filter(|it| it.0 > 2 * TICK_MS) {
+            let cause = match worst_probe(samples.copied()).filter(|it| it.0 > 2 * TICK_MS) {
                 Some((_, probe, machine)) => format!("the {probe} of {machine}"),
                 None => "no late probe".into(),
             };

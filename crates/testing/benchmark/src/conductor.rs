@@ -3,6 +3,7 @@
 use crate::program::{Process, output};
 use crate::record::{Entry, Record, await_multiple};
 use crate::trial::{Node, Status, Trial};
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use std::fs::{self, File};
 use std::process::{Command, Stdio};

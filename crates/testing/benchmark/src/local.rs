@@ -4,6 +4,7 @@ use crate::conductor::{Conductor, Load};
 use crate::deployment::{Addresses, Host};
 use crate::trial::{Recipe, Trial};
 use crate::{Place, audit, host, machine, report};
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustix::process::{Pid, Signal, kill_process};

@@ -22,6 +22,7 @@ mod spells;
 mod trial;
 mod usage;
 
+use anstream::eprintln;
 use anyhow::Result;
 use clap::Parser;
 use conductor::{Conductor, Load};
@@ -95,6 +96,7 @@ fn main() -> ExitCode {
 }
 
 fn take(step: Step) -> Result<()> {
+    program::end_children_at_sigterm()?;
     match step {
         Step::Run(args) => local::run(&args),
         Step::Prepare { recipe, out, addresses } => {

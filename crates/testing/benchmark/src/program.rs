@@ -1,7 +1,32 @@
 //! The `lockstep` binary that is measured.
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, getpid, kill_process};
+use signal_hook::low_level::{emulate_default_handler, pipe};
+use std::io::Read;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::RwLock;
+
+/// Read while a process starts, and written from SIGTERM on, so that none starts behind the last kill.
+static STARTS: RwLock<()> = RwLock::new(());
+
+/// A signal drops no [`Process`], and SIGTERM, unlike Ctrl-C, reaches only this program.
+pub fn end_children_at_sigterm() -> Result<()> {
+    let (mut signals, writer) = std::io::pipe()?;
+    pipe::register(Signal::TERM.as_raw(), writer)?;
+    std::thread::spawn(move || {
+        signals.read_exact(&mut [0])?;
+        let _no_more = STARTS.write();
+        let all = procfs::process::all_processes().into_iter().flatten();
+        let all = all.filter_map(|it| it.ok()?.stat().ok());
+        let children = all.filter(|it| Pid::from_raw(it.ppid) == Some(getpid()));
+        for child in children.filter_map(|it| Pid::from_raw(it.pid)) {
+            let _ = kill_process(child, Signal::KILL);
+        }
+        emulate_default_handler(Signal::TERM.as_raw())
+    });
+    Ok(())
+}
 
 /// Runs a command to its end, and returns what it printed.
 pub fn output(command: &mut Command) -> Result<Vec<u8>> {
@@ -23,6 +48,7 @@ pub struct Process {
 
 impl Process {
     pub fn spawn(command: &mut Command) -> Result<Self> {
+        let _starting = STARTS.read();
         let child = command.spawn().with_context(|| format!("cannot start {command:?}"))?;
         Ok(Self { child, verb: verb(command) })
     }

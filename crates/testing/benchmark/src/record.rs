@@ -286,6 +286,21 @@ macro_rules! select {
 }
 pub(crate) use select;
 
+/// The latest probe of these samples: its delay in milliseconds, its name, and its machine.
+pub fn worst_probe<'a>(
+    samples: impl Iterator<Item = &'a Sample>,
+) -> Option<(u64, &'static str, &'a str)> {
+    samples.flat_map(|it| Probe::ALL.map(|by| (it.late_ms(by), by.name(), &*it.name))).max()
+}
+
+pub fn samples<'a>(entries: &'a [Entry], seconds: &Range<u64>) -> impl Iterator<Item = &'a Sample> {
+    select!(entries, Entry::Machine(it) if seconds.contains(&it.second) => it)
+}
+
+pub fn events<'a>(entries: &'a [Entry], seconds: &Range<u64>) -> impl Iterator<Item = &'a Event> {
+    select!(entries, Entry::Event(it) if seconds.contains(&(it.time_ms / 1_000)) => it)
+}
+
 /// How much of each `amount` each host used in a millisecond, by its samples that lie wholly within these seconds.
 pub fn use_per_ms<'a, K: Ord>(
     entries: &'a [Entry],

@@ -6,6 +6,7 @@ use crate::lamps::{self, Break, Outcome};
 use crate::record::{self, Entry, Path, Probe, select};
 use crate::spells;
 use crate::trial::Setup;
+use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
@@ -147,11 +148,6 @@ impl Report<'_> {
         all
     }
 
-    fn events(&self, seconds: &Range<u64>) -> impl Iterator<Item = &record::Event> {
-        select!(self.entries, Entry::Event(it) => it)
-            .filter(|it| seconds.contains(&(it.time_ms / 1_000)))
-    }
-
     fn print_phases(&self, phases: &[Phase]) {
         println!(
             "phase           from s     Hz  age p99  saved gap  lamp gap  falls  blinks  takeovers  timer  fsync  network"
@@ -169,12 +165,11 @@ impl Report<'_> {
             let within = |(second, ms): (&u64, &u64)| seconds.contains(second).then_some(*ms);
             let gaps = select!(self.entries, Entry::Gap { second, ms } => (second, ms));
             let [timer, fsync, network] = Probe::ALL.map(|probe| {
-                let samples =
-                    select!(self.entries, Entry::Machine(it) if seconds.contains(&it.second) => it);
-                or_dash(samples.map(|it| it.late_ms(probe)).max())
+                or_dash(record::samples(self.entries, seconds).map(|it| it.late_ms(probe)).max())
             });
             let [elections, handovers] = [false, true].map(|is_handover| {
-                let takeovers = self.events(seconds).filter(|it| it.kind == "takeover");
+                let takeovers =
+                    record::events(self.entries, seconds).filter(|it| it.kind == "takeover");
                 takeovers
                     .filter(|it| it.is_handover() == is_handover)
                     .map(|it| it.controllers.len())
@@ -228,7 +223,7 @@ impl Report<'_> {
             println!("reaction {path}: {times}");
         }
         let mut kinds = BTreeMap::<_, u64>::new();
-        self.events(calm).for_each(|it| *kinds.entry(&it.kind).or_default() += 1);
+        record::events(self.entries, calm).for_each(|it| *kinds.entry(&it.kind).or_default() += 1);
         if !kinds.is_empty() {
             println!("events: {}", listed(kinds.iter().map(|(kind, n)| format!("{n} {kind}"))));
         }
@@ -252,8 +247,7 @@ impl Report<'_> {
         }
         for probe in Probe::ALL {
             let mut delays = Histogram::default();
-            let samples =
-                select!(self.entries, Entry::Machine(it) if calm.contains(&it.second) => it);
+            let samples = record::samples(self.entries, calm);
             samples.for_each(|it| delays.add(it.late_ms(probe)));
             println!("bare {}, the worst delay of each machine and second: {delays}", probe.name());
         }

@@ -1,8 +1,9 @@
 //! Groups falls into spells, since one stall drops many lamps, and says what happened beside each.
 
 use crate::lamps::{Break, Outcome};
-use crate::record::{Entry, Probe, select};
+use crate::record::{Entry, events, samples, worst_probe};
 use crate::trial::Setup;
+use anstream::println;
 use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::ops::Range;
@@ -36,13 +37,10 @@ pub fn print(entries: &[Entry], setup: &Setup, breaks: &[Break], window: &Range<
 
 /// The worst probe and the takeovers of these seconds.
 fn beside(entries: &[Entry], setup: &Setup, seconds: Range<u64>) -> String {
-    let samples = select!(entries, Entry::Machine(it) if seconds.contains(&it.second) => it);
-    let delays = samples.flat_map(|it| Probe::ALL.map(|by| (it.late_ms(by), by.name(), &it.name)));
-    let (ms, probe, machine) = delays.max().map_or((0, "", ""), |it| (it.0, it.1, it.2));
+    let (ms, probe, machine) = worst_probe(samples(entries, &seconds)).unwrap_or_default();
     let host = setup.hosts.iter().find(|it| it.address.as_deref() == Some(machine));
-    let moved = select!(entries, Entry::Event(it) if it.kind == "takeover" => it)
-        .filter(|it| seconds.contains(&(it.time_ms / 1_000)))
-        .map(|it| it.controllers.len());
+    let moved =
+        events(entries, &seconds).filter(|it| it.kind == "takeover").map(|it| it.controllers.len());
     let (place, moved) = (host.map_or(machine, |it| &it.name), moved.sum::<usize>());
     format!("the {probe} of {place} was {ms} ms late, and {moved} leads moved")
 }

@@ -3,6 +3,7 @@
 use crate::Place;
 use crate::deployment::{self, Addresses, Host};
 use crate::program::output;
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs;
