@@ -28,13 +28,13 @@ pub struct RoundTrips(Arc<Mutex<HashMap<String, Duration>>>);
 
 impl RoundTrips {
     pub fn note(&self, address: &str, time: Duration) {
-        let mut all = self.0.lock().expect("nothing panics with it");
+        let mut all = crate::lock(&self.0);
         all.entry(address.into()).and_modify(|it| *it = time.min(*it)).or_insert(time);
     }
 
     /// The round trip to the farthest machine that has been reached.
     pub fn longest(&self) -> Duration {
-        self.0.lock().expect("nothing panics with it").values().copied().max().unwrap_or_default()
+        crate::lock(&self.0).values().copied().max().unwrap_or_default()
     }
 }
 

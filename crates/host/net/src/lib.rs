@@ -52,6 +52,7 @@ pub use wardens::{Wardens, area_in};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
 
 /// What a process needs in order to serve and to call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,4 +140,10 @@ pub fn runtime_for(hosts: usize) -> std::io::Result<tokio::runtime::Runtime> {
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
         }
     }
+}
+
+/// Takes a mutex under which nothing panics. If something has, so does this, since the value may be half written.
+#[track_caller]
+pub fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("nothing panics while it holds a lock")
 }

@@ -91,7 +91,7 @@ impl Socket {
     }
 
     fn stream(&self) -> MutexGuard<'_, TcpStream> {
-        self.0.lock().expect("nothing panics with it")
+        crate::lock(&self.0)
     }
 }
 

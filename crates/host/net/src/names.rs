@@ -3,7 +3,7 @@
 //! An address is *proven* when the host has shown its certificate there. The last proven address of each name is
 //! kept in a file. Callers try it first, and media send to it.
 
-use crate::Directory;
+use crate::{Directory, lock};
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
@@ -34,7 +34,7 @@ struct Name {
 
 fn names() -> MutexGuard<'static, BTreeMap<String, Name>> {
     static NAMES: Mutex<BTreeMap<String, Name>> = Mutex::new(BTreeMap::new());
-    NAMES.lock().expect("nothing panics with it")
+    lock(&NAMES)
 }
 
 /// Begins a look-up unless one is under way. Each has a thread of its own, since it may hang.

@@ -36,7 +36,7 @@ static KNOWN: Mutex<BTreeMap<Owner, Entries>> = Mutex::new(BTreeMap::new());
 fn known<T>(network: &Network, work: impl FnOnce(&mut Entries) -> T) -> T {
     let certificate = network.credentials.certificate.as_deref().unwrap_or_default();
     let Key(authority) = crate::credentials::digest(certificate);
-    work(crate::warden::lock(&KNOWN).entry((dir(network), authority)).or_default())
+    work(crate::lock(&KNOWN).entry((dir(network), authority)).or_default())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

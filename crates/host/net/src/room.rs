@@ -6,8 +6,7 @@
 //!
 //! Each bundle also has a few spare places of its own, so no other can keep its short requests out.
 
-use crate::Badge;
-use crate::warden::lock;
+use crate::{Badge, lock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};

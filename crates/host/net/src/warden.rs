@@ -2,10 +2,10 @@
 
 use crate::operator::Ground;
 use crate::revocations::{self, Heard, LIMIT, TRUSTED_FOR};
-use crate::{Badge, Client, Denial, Endpoint, Key, Network, Operator};
+use crate::{Badge, Client, Denial, Endpoint, Key, Network, Operator, lock};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
@@ -247,8 +247,4 @@ impl Warden {
 
 fn checksum(network: &Network) -> Key {
     crate::credentials::digest(&serde_json::to_string(&network.credentials).unwrap_or_default())
-}
-
-pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("nothing panics while it holds this")
 }

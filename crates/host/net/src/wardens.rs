@@ -1,8 +1,8 @@
 //! A server's wardens, and which of them have a say in a request.
 
 use crate::guard::unnamed_bearer;
-use crate::warden::{UNSURE, Warden, Wish, lock};
-use crate::{Denial, Network, Operator};
+use crate::warden::{UNSURE, Warden, Wish};
+use crate::{Denial, Network, Operator, lock};
 use futures_util::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};

@@ -275,7 +275,7 @@ impl<T> Cache<T> {
     }
 
     fn get(&self, name: Digest) -> Option<Arc<T>> {
-        let halves = &mut *self.halves.lock().expect("nothing panics with it");
+        let halves = &mut *net::lock(&self.halves);
         if let Some((young, _)) = halves[0].0.get(&name) {
             return Some(young.clone());
         }
@@ -284,12 +284,7 @@ impl<T> Cache<T> {
     }
 
     fn put(&self, name: Digest, value: T, bytes: usize) -> Arc<T> {
-        self.keep(
-            &mut self.halves.lock().expect("nothing panics with it"),
-            name,
-            value.into(),
-            bytes,
-        )
+        self.keep(&mut net::lock(&self.halves), name, value.into(), bytes)
     }
 
     fn keep(&self, halves: &mut [Half<T>; 2], name: Digest, value: Arc<T>, bytes: usize) -> Arc<T> {

@@ -1,8 +1,9 @@
 //! The processes whose memory has been damaged. Each may end in any way, once.
 
+use net::lock;
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 use std::{fs, io};
 
 const BAD_CELL: &str = " found that a cell of its port is damaged";
@@ -15,10 +16,6 @@ pub struct Damaged {
     parts: Mutex<Vec<String>>,
     /// The nodes whose ports have been damaged.
     ports: Mutex<Vec<String>>,
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }
 
 impl Damaged {

@@ -330,7 +330,7 @@ impl Record {
 
     pub fn note(&self, event: &Event) -> Result<()> {
         let line = serde_json::to_string(event)? + "\n";
-        Ok(self.events.lock().expect("no writer panics").write_all(line.as_bytes())?)
+        Ok(net::lock(&self.events).write_all(line.as_bytes())?)
     }
 
     pub fn describe(&self, about: &About) -> Result<()> {

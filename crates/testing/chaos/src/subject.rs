@@ -124,7 +124,7 @@ impl Subject {
 
     /// Expects errors that contain this, or none any longer.
     pub fn excuse(&self, part: Option<&String>) {
-        let mut excused = self.excused.lock().expect("the log reader does not panic");
+        let mut excused = net::lock(&self.excused);
         match part {
             Some(part) => excused.push(part.clone()),
             None => excused.clear(),

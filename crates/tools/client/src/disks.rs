@@ -21,7 +21,7 @@ impl Configs {
     }
 
     fn lock(&self) -> MutexGuard<'_, Option<Vec<ZoneDisks>>> {
-        self.0.lock().expect("a read does not panic")
+        net::lock(&self.0)
     }
 }
 

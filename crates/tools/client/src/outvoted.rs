@@ -12,7 +12,7 @@ static NAMED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 /// Once for each recorder, writes a note to standard error, and gives the work of telling its host, for `events`.
 pub fn name(client: &net::Client, recorder: &Service) -> Option<impl Future<Output = ()> + use<>> {
     let Service { name, endpoint } = recorder.clone();
-    NAMED.lock().expect("nothing panics with it").insert(name.clone()).then_some(())?;
+    net::lock(&NAMED).insert(name.clone()).then_some(())?;
     let note = format!(
         "note: {name} has given other values than both of its peers, whose values are used"
     );

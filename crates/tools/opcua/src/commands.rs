@@ -1,6 +1,6 @@
 //! A write is a `set`. The hosts check the operator's rights, and write the command or its denial down.
 
-use crate::door::{Door, lock};
+use crate::door::Door;
 use crate::{logins::Logins, space, values};
 use client::feed::Feed;
 use client::{Error, Setter};
@@ -56,7 +56,7 @@ impl Commands {
         let text = values::text(&input.column.kind, write.value.value.as_ref());
         let text = text.ok_or(StatusCode::BadTypeMismatch)?;
 
-        let turns = lock(&line.turns).entry(input.controller).or_default().clone();
+        let turns = net::lock(&line.turns).entry(input.controller).or_default().clone();
         let (turn, end, door) =
             (turns.lock_owned().await, line.end.child_token(), self.door.clone());
         let _wanted = end.clone().drop_guard();

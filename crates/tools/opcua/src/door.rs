@@ -1,11 +1,12 @@
 //! Carries each client's bytes to the library's own port on loopback, and back. The library shows nobody its
 //! connections, so only here can a hang-up give a command up, and a revocation end a subscription.
 
+use net::lock;
 use socket2::{SockRef, TcpKeepalive};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -43,10 +44,6 @@ pub struct Line {
     pub tokens: Mutex<BTreeSet<String>>,
     /// Its commands to each controller go one after another.
     pub turns: Mutex<HashMap<u32, Arc<tokio::sync::Mutex<()>>>>,
-}
-
-pub fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("nothing panics with it")
 }
 
 /// Its connections inherit these options.

@@ -1,9 +1,9 @@
 //! Who may log in, and for how long. The password is a bundle's token, and `net` judges it as it does for HTTP.
 
-use crate::door::{Door, lock};
+use crate::door::Door;
 use async_trait::async_trait;
 use client::feed::Feed;
-use net::{Operator, Wardens};
+use net::{Operator, Wardens, lock};
 use opcua::nodes::DefaultTypeTree;
 use opcua::server::authenticator::{self, AuthManager, Password, UserToken};
 use opcua::server::diagnostics::NamespaceMetadata;

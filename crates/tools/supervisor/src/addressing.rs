@@ -17,7 +17,7 @@ pub struct Unreached(Mutex<BTreeMap<u32, String>>);
 
 impl Unreached {
     fn lock(&self) -> MutexGuard<'_, BTreeMap<u32, String>> {
-        self.0.lock().expect("a panic ends the process")
+        net::lock(&self.0)
     }
 
     pub fn texts(&self) -> Vec<String> {

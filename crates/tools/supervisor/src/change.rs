@@ -1,6 +1,5 @@
 //! The routes of [`deploy::change`], and the work on files and processes that a change needs of a host.
 
-use super::driver::lock;
 use super::events::hand_over;
 use super::{Host, Prestart, node_files};
 use anyhow::{Context, Result, ensure};
@@ -14,6 +13,7 @@ use control::host::{Chore, Event, Job, JobFailure, PlanStatus, Stores};
 use deploy::change::{self, Arrival, Files, LEASE, MAX_STEP_BYTES, Refusal, Step, Succession};
 use deploy::{HostBundle, Role, api, handover};
 use net::files::pin;
+use net::lock;
 use quorum::Setback;
 use std::net::{TcpListener, UdpSocket};
 use std::sync::{Arc, Mutex};

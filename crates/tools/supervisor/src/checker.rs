@@ -37,7 +37,7 @@ impl Reports {
     }
 
     fn lock(&self) -> MutexGuard<'_, (Checking, Instant)> {
-        self.0.lock().expect("a panic ends the process")
+        net::lock(&self.0)
     }
 
     fn new_alarms(&self, findings: &[Finding]) -> Vec<Finding> {

@@ -22,7 +22,7 @@ pub async fn keep_watching(host: Arc<Host>) -> anyhow::Result<()> {
         tokio::time::sleep(PAUSE).await;
         let Some(memory) = host.memory().as_ref().map(|it| it.path().to_owned()) else { continue };
         let [begun, ended] = watch.look(&memory, Instant::now());
-        *host.device_faults.lock().expect("a panic ends the process") = watch.faults();
+        *net::lock(&host.device_faults) = watch.faults();
         for (units, has_ended) in [(begun, false), (ended, true)] {
             if !units.is_empty() {
                 host.events.note(Fact::Notice(Notice::Unwritten { units, has_ended }));

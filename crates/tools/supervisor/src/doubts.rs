@@ -105,7 +105,7 @@ fn check(host: &Host, Doubt { attempt, feeders, command }: &Doubt) -> Result<(),
 
 impl Open {
     fn all(&self) -> MutexGuard<'_, BTreeMap<u64, Attempt>> {
-        self.0.lock().expect("a panic ends the process")
+        net::lock(&self.0)
     }
 
     /// Says whether it is new.

@@ -11,6 +11,7 @@ use control::host::{Action, End, Event, Hold, Notice, Origin, PlanStatus};
 use deploy::api::Welcome;
 use deploy::change::{Refusal, Step};
 use deploy::{Error, HostBundle, Role};
+use net::lock;
 use node::hold::Lease;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -30,10 +31,6 @@ pub struct Driver {
     pub status: watch::Sender<PlanStatus>,
     pub client: net::Client,
     pub staging: Staging,
-}
-
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
 }
 
 /// By the clock that the controllers read their holds with.

@@ -12,6 +12,7 @@ use deploy::faults::{Difference, Fault, FaultRecord, Found};
 use deploy::share::Job;
 use deploy::{HostBundle, api};
 use futures_util::future::join_all;
+use net::lock;
 use node::mark::Mark;
 use port::NodeId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -52,11 +53,11 @@ impl Faults {
     }
 
     pub fn record(&self) -> MutexGuard<'_, FaultRecord> {
-        self.record.lock().expect("a panic ends the process")
+        lock(&self.record)
     }
 
     fn open(&self) -> MutexGuard<'_, Vec<Found>> {
-        self.open.lock().expect("a panic ends the process")
+        lock(&self.open)
     }
 
     fn for_disk(&self) -> FaultRecord {
@@ -72,7 +73,7 @@ impl Faults {
 
     /// Notes a difference, and says whether the other instance has had it too.
     fn compare(&self, difference: Difference) -> bool {
-        let mut all = self.differences.lock().expect("a panic ends the process");
+        let mut all = lock(&self.differences);
         if !all.contains(&difference) {
             all.truncate(KEPT_DIFFERENCES - 1);
             all.push_front(difference);
@@ -96,7 +97,7 @@ async fn note_outvoted(State(host): State<Arc<Host>>, node: String) -> StatusCod
     if !host.bundle.recorders().any(|(it, _)| it.name == node) {
         return StatusCode::NOT_FOUND;
     }
-    let mut named = host.faults.outvoted.lock().expect("a panic ends the process");
+    let mut named = lock(&host.faults.outvoted);
     if named.get(&node).is_none_or(|at| at.elapsed() >= OUTVOTED_PAUSE) {
         named.insert(node.clone(), Instant::now());
         host.events.note(Fact::Notice(Notice::Outvoted { node }));

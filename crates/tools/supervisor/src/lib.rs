@@ -48,6 +48,7 @@ use driver::Driver;
 use events::EventLog;
 use instruments::Instruments;
 use memory::Memory;
+use net::lock;
 use node_files::{Catalogue, NodeFiles};
 use prestart::Prestart;
 pub use processes::Policy;
@@ -229,11 +230,11 @@ struct Host {
 
 impl Host {
     fn processes(&self) -> MutexGuard<'_, Processes> {
-        self.processes.lock().expect("a panic ends the process")
+        lock(&self.processes)
     }
 
     fn instruments(&self) -> MutexGuard<'_, Instruments> {
-        self.instruments.lock().expect("a panic ends the process")
+        lock(&self.instruments)
     }
 
     /// Samples the controllers' health, and writes down what is new in it.
@@ -261,11 +262,11 @@ impl Host {
     }
 
     fn memory(&self) -> MutexGuard<'_, Option<Memory>> {
-        self.memory.lock().expect("a panic ends the process")
+        lock(&self.memory)
     }
 
     fn catalogue(&self) -> MutexGuard<'_, Catalogue> {
-        self.catalogue.lock().expect("a panic ends the process")
+        lock(&self.catalogue)
     }
 
     /// Gives every node its files and its port, in a new directory or in one that was made ahead.
@@ -419,7 +420,7 @@ impl Supervisor {
     }
 
     fn into_successor(self, origin: Origin) -> Launch {
-        let bundle = driver::lock(&self.host.driver.staging.bundle).take();
+        let bundle = lock(&self.host.driver.staging.bundle).take();
         let mut prestart = std::mem::take(&mut self.host.processes().prestart);
         prestart.keep(self.host.clone());
         self.host.is_succeeded.store(true, Relaxed);

@@ -38,7 +38,7 @@ pub fn abandoned() -> Option<String> {
 
 fn last_beat() -> MutexGuard<'static, String> {
     static TEXT: Mutex<String> = Mutex::new(String::new());
-    TEXT.lock().expect("nothing panics with it")
+    net::lock(&TEXT)
 }
 
 /// The host's keys go by a pipe, since all drivers read the catalogue.

@@ -16,7 +16,7 @@ impl Quota {
     }
 
     pub fn admit(&self, operator: &str, now: Instant) -> bool {
-        let mut used = self.used.lock().expect("a panic ends the process");
+        let mut used = net::lock(&self.used);
         used.retain(|_, it| now - it.0 < Duration::from_secs(60));
         let (_, count) = used.entry(operator.into()).or_insert((now, 0));
         *count = count.saturating_add(1);

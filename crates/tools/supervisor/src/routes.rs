@@ -11,7 +11,7 @@ use deploy::api::{
 };
 use deploy::events::{Command, Fact, Mishap, Recent};
 use futures_util::stream;
-use net::{Operator, Packed};
+use net::{Operator, Packed, lock};
 use node::medium::Cut;
 use rustix::process::Signal;
 use std::convert::Infallible;
@@ -49,7 +49,7 @@ async fn nodes(host: Shared) -> Json<HostStatus> {
     let faults = host.faults.record().clone();
     let (pid, build) = (std::process::id(), deploy::upgrade::Build::running().clone());
     let abandoned = crate::linker::abandoned();
-    let devices = host.device_faults.lock().expect("a panic ends the process").clone();
+    let devices = lock(&host.device_faults).clone();
     Json(HostStatus {
         host: host.bundle.host().clone(),
         pid,

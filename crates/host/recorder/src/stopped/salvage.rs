@@ -30,7 +30,7 @@ impl Salvaged {
     /// A lost volume may have had the only link to sound ones, which are then found on the shelves.
     pub fn read_before(&self, error: &Error, request: &Read) -> Option<Batch> {
         let &Error::Volume(volumes::Error::Lost(lost)) = error else { return None };
-        let mut known = self.before_loss.lock().expect("a read does not panic");
+        let mut known = net::lock(&self.before_loss);
         let earlier =
             known.entry(lost.reach).or_insert_with(|| remains(&self.zone, Some(lost.reach)).0);
         let answer = earlier.read(request);

@@ -30,14 +30,14 @@ impl Clock {
     }
 
     pub fn reading(&self, now: Duration) -> Reading {
-        let leads = self.leads.lock().expect("a panic ends the process");
+        let leads = net::lock(&self.leads);
         let slips = leads.values().map(|it| it.slips).collect();
         Reading { code: self.at(now), now: Stamp::at(now), slips }
     }
 
     /// That boot of another recorder had read `theirs` before this clock read `now`.
     pub fn hear(&self, other: Address, (boot, theirs): (u64, Duration), now: Duration) {
-        let mut leads = self.leads.lock().expect("a panic ends the process");
+        let mut leads = net::lock(&self.leads);
         let lead = leads.entry(other).or_default();
         if lead.has_leapt(Dial::new(boot).at(theirs), now, || now) {
             self.nonce.store(rand::random(), Relaxed);

@@ -74,7 +74,7 @@ impl CheckpointFile {
             file.sync_all().and_then(|()| file.metadata())
         };
         let written = written().at(&draft)?;
-        let mut stamp = self.stamp.lock().expect("nothing panics with it");
+        let mut stamp = net::lock(&self.stamp);
         self.is_as(*stamp)?;
         fs::rename(&draft, &self.path).at(&self.path)?;
         *stamp = Some(written.into());

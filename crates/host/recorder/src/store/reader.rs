@@ -142,7 +142,7 @@ impl Reader {
     }
 
     pub(super) fn prune_mark(&self) -> MutexGuard<'_, Doubled> {
-        self.pruned.lock().expect("nothing panics with it")
+        net::lock(&self.pruned)
     }
 
     /// The same tick once it serves, which shows that it is of its zone's history.
@@ -173,7 +173,7 @@ impl Reader {
 
     /// The mirror, up to date.
     pub(super) fn mirror(&self) -> MutexGuard<'_, Mirror> {
-        let mut mirror = self.mirror.lock().expect("no thread panics with the mirror");
+        let mut mirror = net::lock(&self.mirror);
         mirror.refresh();
         mirror
     }

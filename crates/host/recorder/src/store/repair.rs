@@ -59,7 +59,7 @@ impl Repair {
     }
 
     fn needs(&self) -> MutexGuard<'_, Needs> {
-        self.needs.lock().expect("nothing panics with it")
+        net::lock(&self.needs)
     }
 
     fn note(&self, note: impl FnOnce(&mut Needs)) {

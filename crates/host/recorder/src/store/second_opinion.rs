@@ -174,7 +174,7 @@ impl Reader {
 
     fn judge_logs(&self, summary: &Summary) -> Vec<Verdict> {
         let (logs, homes) = (self.layout.origins.len(), &self.layout.homes);
-        let last_agreed = || self.jury.last_agreed.lock().expect("nothing panics with it");
+        let last_agreed = || net::lock(&self.jury.last_agreed);
         if (summary.cuts.len(), summary.columns.len()) != (logs, homes.len())
             || summary.columns.iter().any(|it| !homes.contains_key(&it.extent.column))
         {

@@ -47,7 +47,7 @@ impl Stopwatch {
     }
 
     fn with<T>(&self, visit: impl FnOnce(&mut Times) -> T) -> T {
-        visit(&mut self.0.lock().expect("nothing panics while it holds the times"))
+        visit(&mut net::lock(&self.0))
     }
 }
 

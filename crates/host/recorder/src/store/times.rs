@@ -175,7 +175,7 @@ impl Reader {
     /// Corrects the times of all that it has counted. It waits for the peers only after a jump.
     pub fn check_times(&self) -> Result<()> {
         let Some(ask) = self.witnesses.ask.get() else { return Ok(()) };
-        let mut unanswered = self.witnesses.unanswered.lock().expect("nothing panics with it");
+        let mut unanswered = net::lock(&self.witnesses.unanswered);
         let revisions = self.mirror().revisions;
         let has_all = self.compare_times(ask);
         if self.mirror().revisions != revisions {

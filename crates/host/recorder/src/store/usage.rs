@@ -27,7 +27,7 @@ struct Known {
 
 impl Usage {
     fn with<T>(&self, change: impl FnOnce(&mut Known) -> T) -> T {
-        change(&mut self.0.lock().expect("nothing panics with it"))
+        change(&mut net::lock(&self.0))
     }
 
     /// It looks at every file.

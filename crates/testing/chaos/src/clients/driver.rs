@@ -35,9 +35,9 @@ pub fn run(clients: &Clients, seed: u64) -> Result<()> {
         let mut command = clients.program.command("field", &lamps);
         let mut child = command.stdin(Stdio::piped()).spawn()?;
         writeln!(out, "+")?;
-        *super::lock(&clients.drivers) = vec![Some(child.id())];
+        *net::lock(&clients.drivers) = vec![Some(child.id())];
         let outcome = converse(clients, &mut child, &mut sensors, &mut out);
-        super::lock(&clients.drivers).clear();
+        net::lock(&clients.drivers).clear();
         child.kill()?;
         let ended = child.wait_with_output()?;
         outcome?;

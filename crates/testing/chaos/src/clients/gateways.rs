@@ -1,11 +1,12 @@
 //! Wires the driven inputs and their lamps to Modbus devices, keeps a `lockstep modbus` running
 //! for each instance, and records what the devices see of them.
 
+use super::Clients;
 use super::trains::Trains;
-use super::{Clients, lock};
 use crate::Result;
 use crate::record::{self, Event, Time, TrackEvent};
 use crate::wiring::{self, TIMEOUT_MS, Wiring};
+use net::lock;
 use remote_io::{Access, Device, Limits, Table, WATCHDOG};
 use std::collections::BTreeMap;
 use std::fs::File;

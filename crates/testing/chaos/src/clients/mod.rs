@@ -15,9 +15,10 @@ use crate::record::{Event, Record, Time};
 use crate::wait::await_some;
 use crate::{Driven, Error, Result, vitals};
 use deploy::{Cluster, InputMode, Manifest};
+use net::lock;
 use std::process::Child;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -280,8 +281,4 @@ impl<'a> Clients<'a> {
         let Error::Command { .. } = error else { return Err(error) };
         self.record.note(&Event::Unanswered { at: self.record.now(), message: error.to_string() })
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no client panics")
 }

@@ -4,7 +4,7 @@
 //! the input is committed well past the end of its train. So the check knows in which ticks a train
 //! must show, whatever has stalled, and needs no time of any latch.
 
-use super::{Clients, lock};
+use super::Clients;
 use crate::Result;
 use crate::record::{Record, Spell, Time, TrackEvent};
 use rand::prelude::*;
@@ -39,7 +39,7 @@ pub fn count(clients: &Clients) -> Result<()> {
         match program.committed_from(&names, from) {
             Ok(counts) => {
                 ticks.iter_mut().zip(counts).for_each(|(known, count)| *known = count.max(*known));
-                *lock(&clients.committed) = Committed { asked, ticks: ticks.clone() };
+                *net::lock(&clients.committed) = Committed { asked, ticks: ticks.clone() };
             }
             Err(error) => clients.excuse(error)?,
         }

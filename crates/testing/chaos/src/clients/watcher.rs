@@ -1,6 +1,6 @@
 //! Records `lockstep watch` of every stream, and starts another whenever it ends.
 
-use super::{Clients, STOPPED, lock};
+use super::{Clients, STOPPED};
 use crate::Result;
 use crate::record::{self, Event, Time, WatchLine};
 use std::collections::HashMap;
@@ -28,7 +28,7 @@ pub fn run(clients: &Clients) -> Result<()> {
         let mut child = clients.program.command("watch", &arguments).spawn()?;
         let mut lines =
             BufReader::with_capacity(1 << 16, child.stdout.take().expect("it is piped"));
-        *lock(&clients.watch) = Some(child);
+        *net::lock(&clients.watch) = Some(child);
         let (mut text, mut now) = (String::new(), 0);
         loop {
             text.clear();
@@ -54,7 +54,7 @@ pub fn run(clients: &Clients) -> Result<()> {
                 arrivals[stream] = now;
             }
         }
-        let child = lock(&clients.watch).take().expect("only this thread takes it");
+        let child = net::lock(&clients.watch).take().expect("only this thread takes it");
         let Output { status, stderr, .. } = child.wait_with_output()?;
         // It is read first, since an announcement clears it last.
         let is_excused = clients.may_end.load(SeqCst);

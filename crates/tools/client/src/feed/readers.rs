@@ -66,7 +66,7 @@ impl Demand {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("nothing panics with the demand")
+        net::lock(&self.state)
     }
 
     /// The directory holds another run.

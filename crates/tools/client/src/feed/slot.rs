@@ -54,7 +54,7 @@ impl Slot {
     }
 
     pub fn ring(&self) -> MutexGuard<'_, Ring> {
-        self.ring.lock().expect("nothing panics with a ring")
+        net::lock(&self.ring)
     }
 
     /// Changes it, unless it has ended, and wakes its readers.

@@ -98,7 +98,7 @@ impl<'a> Setter<'a> {
     fn command(&self, wanted: (&str, &str, bool), limit: Duration) -> Result<u64, Error> {
         let deadline = self.asked_at.unwrap_or_else(Instant::now) + limit;
         loop {
-            let later = self.later.lock().expect("nothing panics with it").clone();
+            let later = net::lock(&self.later).clone();
             let (cluster, client) =
                 later.as_ref().map_or((self.cluster, &self.client), |it| (&it.0, &it.1));
             if let Some(tick) = self.command_in((cluster, client), wanted, deadline)? {
@@ -107,7 +107,7 @@ impl<'a> Setter<'a> {
             let mut cluster = Cluster::open(&cluster.dir)?;
             cluster.network.credentials.acts_for = client.network().credentials.acts_for.clone();
             let client = cluster.client()?;
-            *self.later.lock().expect("nothing panics with it") = Some((cluster, client).into());
+            *net::lock(&self.later) = Some((cluster, client).into());
         }
     }
 

@@ -10,9 +10,9 @@ use crate::ending::{Farewells, Word};
 use crate::{Error, signal};
 use deploy::Cluster;
 use deploy::api::{ENDING, supervisor};
-use net::Client;
+use net::{Client, lock};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -43,10 +43,6 @@ impl Heard {
         let over = self.hosts.is_over().then(|| Instant::now() + wait);
         self.over = over.map(|at| self.over.map_or(at, |known| known.min(at)));
     }
-}
-
-fn lock(heard: &Mutex<Heard>) -> MutexGuard<'_, Heard> {
-    heard.lock().expect("nothing panics while it holds this")
 }
 
 impl Endings {
@@ -101,7 +97,7 @@ impl Endings {
             net::runtime()?.block_on(async { JoinSet::from_iter(asked).join_all().await });
         let running = Vec::from_iter(answers.into_iter().flatten());
         running.iter().for_each(|&host| lock(&self.heard).hosts.hear(host, Word::Running));
-        if running.is_empty() { Ok(()) } else { self.turn_to(cluster, &super::lock(cursors)) }
+        if running.is_empty() { Ok(()) } else { self.turn_to(cluster, &lock(cursors)) }
     }
 
     pub fn run_is_over(&self, cluster: &Cluster) -> bool {

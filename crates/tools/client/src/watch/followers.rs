@@ -7,7 +7,7 @@ use super::ages::{self, Ages};
 use super::cursors::Cursors;
 use crate::{Error, signal};
 use deploy::{Cluster, Service};
-use net::Client;
+use net::{Client, lock};
 use protocol::age::{Echo, RECENT_MS};
 use recorder::agreement::{Ballot, shared_end};
 use recorder::api::{self, Batch, Column, Read, Series, Span};
@@ -80,7 +80,7 @@ impl Followers {
         (to, times): (Option<u64>, bool),
         chosen: impl Fn(u32) -> bool,
     ) {
-        let open = Vec::from_iter(super::lock(cursors).open());
+        let open = Vec::from_iter(lock(cursors).open());
         let mut zones: BTreeMap<u32, Vec<(u32, Column, u64)>> = BTreeMap::new();
         for &(stream, from) in open.iter().filter(|it| chosen(it.0) && self.followed.insert(it.0)) {
             let (column, zone) = signal::place(&cluster.manifest, stream).expect("it is present");
@@ -188,7 +188,7 @@ impl Follower {
     /// Passes on one connection's batches. Why it ends makes no difference to what comes next.
     async fn follow(&self) -> Option<()> {
         let spans = {
-            let cursors = super::lock(&self.cursors);
+            let cursors = lock(&self.cursors);
             let open = self.columns.iter().filter(|it| cursors.wants(it.0));
             let span = |&(stream, column)| Span { column, from: cursors.next(stream), to: self.to };
             Vec::from_iter(open.map(span))
@@ -243,7 +243,7 @@ impl Follower {
     }
 
     fn votes(&self) -> MutexGuard<'_, FxHashMap<Column, Vote>> {
-        self.votes.lock().expect("nothing panics with the votes")
+        lock(&self.votes)
     }
 
     /// Returns what a batch has decided, and how many values of its streams still wait.

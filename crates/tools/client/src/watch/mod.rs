@@ -37,12 +37,13 @@ use cursors::{Cursors, Gap};
 use deploy::Cluster;
 use followers::Followers;
 use lanes::{Lanes, Turn};
+use net::lock;
 use recorder::api::{Series, Stop};
 use recount::{Claim, Recount};
 use rereading::Rereading;
 use rest::Rest;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 use successor::Successor;
 use trace::Kind;
@@ -521,8 +522,4 @@ fn start_at_latest<'s>(
         }
     }
     Ok(())
-}
-
-fn lock(cursors: &Mutex<Cursors>) -> MutexGuard<'_, Cursors> {
-    cursors.lock().expect("nothing panics while it holds the cursors")
 }

@@ -3,9 +3,9 @@
 //! Opening the disks of a run that crashed takes seconds. So it has a thread of its own, and the
 //! watch goes on reporting stalls.
 
+use super::POLL;
 use super::cursors::Cursors;
 use super::endings::Endings;
-use super::{POLL, lock};
 use crate::{Archive, Detail, Error, rows, signal};
 use deploy::Cluster;
 use recorder::api::{Column, Progress, Series, Span};
@@ -75,7 +75,7 @@ impl Reader<'_> {
     fn open(&self) -> Vec<(Column, u64)> {
         let column =
             |(stream, next)| Some((signal::place(&self.cluster.manifest, stream)?.0, next));
-        lock(&self.cursors).open().filter_map(column).collect()
+        net::lock(&self.cursors).open().filter_map(column).collect()
     }
 
     /// Where each open stream ends. A run that is cut short may leave values on a disk that become

@@ -3,8 +3,9 @@
 use super::site::PERIOD;
 use client::ending::{Farewells, Word};
 use deploy::{Cluster, api};
+use net::lock;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -27,10 +28,6 @@ struct State {
     page_seen: Option<Instant>,
     /// By host: when the last survey began that it has answered.
     surveyed: BTreeMap<u32, Instant>,
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics while it holds this")
 }
 
 impl Ending {

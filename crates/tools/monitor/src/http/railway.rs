@@ -88,7 +88,7 @@ impl RailwayConsole {
 impl Railway {
     /// Those that its directory has now.
     fn areas(&self) -> BTreeMap<String, Arc<Area>> {
-        let mut known = self.areas.lock().expect("nothing panics with it");
+        let mut known = net::lock(&self.areas);
         if let Ok(listed) = deploy::areas::list(&self.dir) {
             let area = |(name, dir)| {
                 let area = known
@@ -164,13 +164,12 @@ impl Area {
             let area = self.clone();
             tokio::spawn(async move {
                 let found = area.survey().await;
-                *area.latest.lock().expect("nothing panics with it") =
-                    Some((Instant::now(), found));
+                *net::lock(&area.latest) = Some((Instant::now(), found));
                 drop(busy);
             });
         }
         let _ = timeout(patience, self.busy.lock()).await;
-        let latest = self.latest.lock().expect("nothing panics with it").clone();
+        let latest = net::lock(&self.latest).clone();
         latest.filter(|it| it.0.elapsed() < USABLE).map_or_else(|| Err(LATE.into()), |it| it.1)
     }
 }

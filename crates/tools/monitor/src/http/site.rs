@@ -89,7 +89,7 @@ impl Site {
 
     /// If it began at most `age` before someone `asked`.
     fn last_survey(&self, asked: Instant, age: Duration) -> Option<Dated<Arc<Survey>>> {
-        self.survey.lock().expect("nothing panics with it").clone().filter(|(at, survey)| {
+        net::lock(&self.survey).clone().filter(|(at, survey)| {
             let unchanging = survey.stopped && self.cluster.is_stopped();
             asked.duration_since(*at) <= if unchanging { STOPPED_PERIOD } else { age }
         })
@@ -105,7 +105,7 @@ impl Site {
         let hosts = self.cluster.network.directory.all().into_keys().zip(&survey.hosts);
         let answering = Vec::from_iter(hosts.filter(|it| it.1.answer.is_ok()).map(|it| it.0));
         survey.stopped |= self.ending.has_come(at, &answering);
-        self.survey.lock().expect("nothing panics with it").insert((at, Arc::new(survey))).clone()
+        net::lock(&self.survey).insert((at, Arc::new(survey))).clone()
     }
 
     pub async fn frame(&self) -> Dated<Arc<Frame>> {

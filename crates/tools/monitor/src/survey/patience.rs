@@ -4,6 +4,7 @@
 //! Once they stop, the rest are asked again: TCP takes 200 ms or more to repeat a lost packet.
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use net::lock;
 use std::collections::HashSet;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -66,11 +67,11 @@ impl Patience {
 
     /// No answer that has come is younger.
     pub fn last_heard(&self) -> Instant {
-        self.heard.lock().expect("nothing panics while it holds the time").unwrap_or(self.began)
+        lock(&self.heard).unwrap_or(self.began)
     }
 
     pub fn give_little_to(&self, hosts: impl Iterator<Item = u32>) {
-        self.silent.lock().expect("nothing panics with it").extend(hosts)
+        lock(&self.silent).extend(hosts)
     }
 
     /// `ask` may be called several times, so it must change nothing.
@@ -79,7 +80,7 @@ impl Patience {
         host: u32,
         mut ask: impl FnMut() -> F,
     ) -> Result<T, net::Error> {
-        let heard = || self.heard.lock().expect("nothing panics while it holds the time");
+        let heard = || lock(&self.heard);
         let (mut open, mut asked) = (FuturesUnordered::from_iter([ask()]), Instant::now());
         let ask_again = ASK_AGAIN * self.factor;
         loop {
@@ -88,9 +89,7 @@ impl Patience {
             let least = (self.least * self.factor).max(3 * self.round_trips.longest() + LULL);
             let latest = last.unwrap_or(self.began);
             let lull = match latest > self.began + LATE * self.factor {
-                _ if self.silent.lock().expect("nothing panics with it").contains(&host) => {
-                    LULL / 4
-                }
+                _ if lock(&self.silent).contains(&host) => LULL / 4,
                 true => LULL / 2,
                 false => LULL,
             };

@@ -1,7 +1,7 @@
 //! Dates a host's observations, and tells how far its wall clock is from *zone time*: the median of the wall clocks
 //! of the hosts with its zone's recorders. No clock is set. Readers use the difference to order different hosts' events.
 
-use super::{Host, lock};
+use super::Host;
 use deploy::api;
 use deploy::events::{Fact, unix_ms};
 use futures_util::future::join_all;
@@ -85,7 +85,7 @@ fn median(offsets: &[Option<i64>]) -> Option<i64> {
 pub async fn compare(host: &Host, keepers: &BTreeSet<u32>) -> Option<()> {
     let log = host.events;
     let is_due = {
-        let author = lock(&log.author);
+        let author = net::lock(&log.author);
         author.compared < author.sequence
     };
     let client = is_due.then_some(&host.driver.client)?;
@@ -102,7 +102,7 @@ pub async fn compare(host: &Host, keepers: &BTreeSet<u32>) -> Option<()> {
     };
     let mut offsets = join_all(keepers.iter().copied().map(offset)).await;
     offsets.extend(host.bundle.share.has_recorders().then(|| Some(Reading::now().offset)));
-    let (zone, author) = (median(&offsets)?, &mut *lock(&log.author));
+    let (zone, author) = (median(&offsets)?, &mut *net::lock(&log.author));
     let now = log.read_clock(author);
     if zone.abs_diff(author.clock.zone) >= AGREEMENT_MS {
         let Clock { wall, .. } = author.clock;

@@ -3,7 +3,7 @@
 //! Keepers do so too, which fills a keeper that has lost its disk. Nothing is sent while nothing happens.
 
 use super::ages::Ages;
-use super::{EventLog, Host, clock, lock};
+use super::{EventLog, Host, clock};
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::{Json, http::StatusCode};
@@ -11,6 +11,7 @@ use deploy::events::{Excerpts, Lengths, Logbook, Observation, Page};
 use deploy::{Error, api};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use net::lock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};

@@ -35,10 +35,11 @@ use deploy::events::{
 use deploy::share::{Job, Member};
 use latest::Latest;
 use lookout::Lookout;
+use net::lock;
 use scribe::Scribe;
 use silences::Silences;
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::task::spawn_blocking;
 pub use witness::keep_witnessing;
@@ -79,10 +80,6 @@ struct Author {
 /// On the clock that the host's controllers read.
 fn now_ms() -> u64 {
     node::clock::since_boot().as_millis() as u64
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
 }
 
 impl EventLog {

@@ -2,7 +2,6 @@
 //! memory, so none waits for the disk.
 
 use super::copies::Copies;
-use super::lock;
 use deploy::events::{Excerpts, Logbook, Page};
 use std::sync::Mutex;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -26,7 +25,7 @@ impl Scribe {
     }
 
     pub fn write(&self, page: Page, line: Vec<u8>) {
-        let mut unwritten = lock(&self.unwritten);
+        let mut unwritten = net::lock(&self.unwritten);
         let waiting: usize = unwritten.iter().map(|it| it.1.len()).sum();
         match unwritten.last_mut() {
             // The missing sequence numbers show as a gap.
@@ -39,7 +38,7 @@ impl Scribe {
 
     /// Each line is either here, or in the logbook afterwards.
     pub fn unwritten(&self) -> Excerpts {
-        lock(&self.unwritten).clone()
+        net::lock(&self.unwritten).clone()
     }
 
     /// Waits for an attempt to write all.
@@ -62,7 +61,7 @@ impl Scribe {
                 }
                 marked = Some(*page);
                 logbook.append(*page, lines)?;
-                let mut unwritten = lock(&self.unwritten);
+                let mut unwritten = net::lock(&self.unwritten);
                 unwritten[0].1.drain(..lines.len());
                 unwritten.retain(|it| !it.1.is_empty());
                 Ok::<_, deploy::Error>(())

@@ -3,12 +3,12 @@
 //! It asks its own recorder, and the two others only while its own does not show that all streams move.
 
 use super::flow::{Counts, Flow, Turn};
-use super::{Host, PERIOD, lock, now_ms};
+use super::{Host, PERIOD, now_ms};
 use deploy::Instance;
 use deploy::events::{Fact, Notice, Part, Standing};
 use deploy::share::Job;
 use futures_util::future::join_all;
-use net::Endpoint;
+use net::{Endpoint, lock};
 use quorum::Epoch;
 use recorder::api::{Column, FOR_HOSTS, PACKED_STATUS, Phase, Status};
 use std::collections::BTreeSet;

@@ -72,7 +72,7 @@ impl Wired {
     }
 
     fn before(&self) -> MutexGuard<'_, Before> {
-        self.before.lock().expect("a panic ends the process")
+        net::lock(&self.before)
     }
 
     /// For the next process.
