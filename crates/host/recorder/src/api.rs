@@ -126,9 +126,9 @@ pub struct Series {
     /// How many ticks of the column are committed, as in [`Progress::next`].
     pub next: Option<u64>,
     pub stop: Option<Stop>,
-    /// For the last of an output's values, the most time since their readings were taken. That of
-    /// the others is unknown. In a follow stream with times, an input's count from when they were stored.
-    pub ages_ms: Vec<Option<u32>>,
+    /// Only for the last values. An output's is its age: the most time since its readings were taken.
+    /// An input's, in a follow stream with times, is the wall-clock time since it was stored, which bounds no age.
+    pub since_ms: Vec<Option<u32>>,
     /// Of an output's ticks before `first`, if it has values. A follow stream has it only with the first.
     pub pedigree: Option<Pedigree>,
 }
@@ -159,8 +159,8 @@ impl Pedigree {
 
 impl Series {
     pub fn empty(column: Column, first: u64) -> Self {
-        let (values, times_ms, substitutes, next, stop, ages_ms, pedigree) = Default::default();
-        Self { column, first, values, times_ms, substitutes, next, stop, ages_ms, pedigree }
+        let (values, times_ms, substitutes, next, stop, since_ms, pedigree) = Default::default();
+        Self { column, first, values, times_ms, substitutes, next, stop, since_ms, pedigree }
     }
 
     /// Adds a later answer's values, unless it has some and they leave a gap.
@@ -168,11 +168,11 @@ impl Series {
         if self.values.is_empty() {
             *self = more;
         } else if more.first == self.end() {
-            if !self.ages_ms.is_empty() {
-                let ageless = more.values.len().saturating_sub(more.ages_ms.len());
-                self.ages_ms.extend(std::iter::repeat_n(None, ageless));
+            if !self.since_ms.is_empty() {
+                let ageless = more.values.len().saturating_sub(more.since_ms.len());
+                self.since_ms.extend(std::iter::repeat_n(None, ageless));
             }
-            self.ages_ms.extend(more.ages_ms);
+            self.since_ms.extend(more.since_ms);
             self.values.extend(more.values);
             self.times_ms.extend(more.times_ms);
             self.substitutes.extend(more.substitutes);

@@ -208,18 +208,18 @@ async fn follow(
     Ok(Body::from_stream(futures_util::stream::poll_fn(move |context| queue.poll_recv(context))))
 }
 
-/// Gives an input's last values the time since they were stored as their age, so that a client can tell that one is late.
-fn date_inputs(batch: &mut Batch, reader: &Reader) {
+/// Gives an input's last values the wall-clock time since they were stored, so that a client can tell that one is late.
+fn tell_time_since_stored(batch: &mut Batch, reader: &Reader) {
     const DATED: usize = 64;
     let has_dated_input =
         batch.series.iter().any(|it| it.column.is_input() && !it.times_ms.is_empty());
-    if has_dated_input && batch.series.iter().all(|it| it.ages_ms.is_empty()) {
+    if has_dated_input && batch.series.iter().all(|it| it.since_ms.is_empty()) {
         batch.clock = reader.clock();
     }
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     for series in batch.series.iter_mut().filter(|it| it.column.is_input()) {
         let last = &series.times_ms[series.times_ms.len().saturating_sub(DATED)..];
-        series.ages_ms = last.iter().map(|&it| now_ms.checked_sub(it)?.try_into().ok()).collect();
+        series.since_ms = last.iter().map(|&it| now_ms.checked_sub(it)?.try_into().ok()).collect();
     }
 }
 
@@ -256,7 +256,7 @@ async fn send_frames(
         } else {
             shared.reader.finish(draft)?
         };
-        date_inputs(&mut batch, &shared.reader);
+        tell_time_since_stored(&mut batch, &shared.reader);
         let firsts = batch.series.iter().zip(&mut lacks_pedigree);
         let firsts = Vec::from_iter(
             firsts.map(|(it, lacks)| !it.values.is_empty() && std::mem::take(lacks)),

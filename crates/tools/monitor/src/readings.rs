@@ -141,7 +141,7 @@ fn end_of(column: Column, saved: u64) -> Span {
 }
 
 fn age_ms(series: &Series) -> Option<u32> {
-    *series.ages_ms.last()?
+    *series.since_ms.last()?
 }
 
 /// By the rule that drivers follow.

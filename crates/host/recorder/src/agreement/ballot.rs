@@ -25,7 +25,7 @@ struct Testimony {
     substitutes: Vec<u64>,
     times_ms: VecDeque<u64>,
     /// Of the last values, each with the time on the client's clock at which it was true.
-    ages_ms: VecDeque<Option<(u32, Code)>>,
+    since_ms: VecDeque<Option<(u32, Code)>>,
     /// Of the ticks before `first`.
     pedigree: Option<Pedigree>,
     saved: Option<u64>,
@@ -45,7 +45,7 @@ impl Testimony {
         self.values.drain(..count);
         self.substitutes.retain(|&tick| tick >= self.first);
         self.times_ms.drain(..count.min(self.times_ms.len()));
-        self.ages_ms.drain(..self.ages_ms.len().saturating_sub(self.values.len()));
+        self.since_ms.drain(..self.since_ms.len().saturating_sub(self.values.len()));
     }
 
     fn is_substitute(&self, place: usize) -> bool {
@@ -54,7 +54,7 @@ impl Testimony {
 
     fn age_ms(&self, place: usize, now: Code) -> Option<u32> {
         let (age_ms, at) =
-            self.ages_ms[(place + self.ages_ms.len()).checked_sub(self.values.len())?]?;
+            self.since_ms[(place + self.since_ms.len()).checked_sub(self.values.len())?]?;
         age_ms.checked_add(if at == now { 0 } else { elapsed_ms(at, now)? })
     }
 
@@ -95,7 +95,7 @@ impl Ballot {
         self.stop = self.stop.or_else(|| PAIRS.iter().find_map(shared_stop));
         let next = shared_end(heard().filter_map(|it| it.saved));
         let mut agreed = Series { next, stop: self.stop, ..Series::empty(self.column, self.next) };
-        let times = heard().filter_map(|it| Some((*it.ages_ms.back()?)?.1));
+        let times = heard().filter_map(|it| Some((*it.since_ms.back()?)?.1));
         let now = times.fold(at, Code::max);
         while self.count(&mut agreed, now) {}
         (before != (self.next, self.stop)).then_some((agreed, now))
@@ -103,10 +103,10 @@ impl Ballot {
 
     /// None if the series makes no sense.
     fn hear(&mut self, voter: usize, series: Series, at: Code) -> Option<()> {
-        let Series { first, values, times_ms, substitutes, next, stop, ages_ms, pedigree, .. } =
+        let Series { first, values, times_ms, substitutes, next, stop, since_ms, pedigree, .. } =
             series;
         first.checked_add(values.len() as u64 + 1)?;
-        let ageless = values.len().checked_sub(ages_ms.len())?;
+        let ageless = values.len().checked_sub(since_ms.len())?;
         let known =
             self.voters[voter].take().filter(|it| it.first + it.values.len() as u64 == first);
         let known =
@@ -114,10 +114,10 @@ impl Ballot {
         if known.values.is_empty() {
             known.pedigree = pedigree.or(known.pedigree);
         }
-        if !known.ages_ms.is_empty() {
-            known.ages_ms.extend(std::iter::repeat_n(None, ageless));
+        if !known.since_ms.is_empty() {
+            known.since_ms.extend(std::iter::repeat_n(None, ageless));
         }
-        known.ages_ms.extend(ages_ms.into_iter().map(|age_ms| Some((age_ms?, at))));
+        known.since_ms.extend(since_ms.into_iter().map(|age_ms| Some((age_ms?, at))));
         known.values.extend(values);
         known.substitutes.extend(substitutes);
         known.times_ms.extend(times_ms);
@@ -150,8 +150,8 @@ impl Ballot {
             agreed.substitutes.extend(one.is_substitute(place).then_some(tick));
             let age_ms =
                 one.age_ms(place, now).zip(other.age_ms(place, now)).map(|(a, b)| a.max(b));
-            if age_ms.is_some() || !agreed.ages_ms.is_empty() {
-                agreed.ages_ms.push(age_ms);
+            if age_ms.is_some() || !agreed.since_ms.is_empty() {
+                agreed.since_ms.push(age_ms);
             }
         }
         let dissents = |it: &Testimony| it.common(one) < count.min(it.values.len());
@@ -218,7 +218,7 @@ mod tests {
             5 => series.stop = Some(Stop { tick: series.end(), cause: StopCause::Differs }),
             6 => series.pedigree.iter_mut().for_each(|it| it.sum.total ^= 1),
             7 => series.pedigree.iter_mut().for_each(|it| it.plan = wild),
-            8 => series.ages_ms = vec![Some(0); 3],
+            8 => series.since_ms = vec![Some(0); 3],
             _ => {}
         }
     }
@@ -271,10 +271,10 @@ mod tests {
     fn a_value_is_as_old_as_the_older_of_its_two_ages() {
         let agreed = |[one, other]: [(Option<u32>, Code); 2]| {
             let (mut ballot, aged) =
-                (Ballot::new(COLUMN, 0), |age| Series { ages_ms: vec![age], ..truth(0..1) });
+                (Ballot::new(COLUMN, 0), |age| Series { since_ms: vec![age], ..truth(0..1) });
             ballot.add(0, aged(one.0), one.1);
             let (series, at) = ballot.add(1, aged(other.0), other.1).unwrap();
-            (series.ages_ms.last().copied().flatten(), at)
+            (series.since_ms.last().copied().flatten(), at)
         };
         assert_eq!(
             agreed([(Some(40), 100), (Some(0), 110)]),

@@ -230,8 +230,8 @@ impl Reader {
                 draft.old.extend((first < split).then_some((number, (span.column, first..split))));
                 let places = split.saturating_sub(base) as usize..end.saturating_sub(base) as usize;
                 series.values.extend(recent.range(places));
-                series.ages_ms = view.ages.of(slot, first..end, extent.next, &latest);
-                if !series.ages_ms.is_empty() {
+                series.since_ms = view.ages.of(slot, first..end, extent.next, &latest);
+                if !series.since_ms.is_empty() {
                     draft.batch.clock = clock;
                 }
                 if request.times && split < end {

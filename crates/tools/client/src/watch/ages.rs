@@ -22,7 +22,7 @@ pub struct Ages {
 impl Ages {
     /// Takes the ages out of a series for which they were true at the time `at`.
     pub(super) fn take(series: &mut Series, at: Code) -> Self {
-        let ages_ms = std::mem::take(&mut series.ages_ms);
+        let ages_ms = std::mem::take(&mut series.since_ms);
         let first = series.end().saturating_sub(ages_ms.len() as u64);
         Self { first, ages_ms, at }
     }

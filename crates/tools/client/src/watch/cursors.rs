@@ -240,7 +240,7 @@ mod tests {
             values,
             times_ms: vec![],
             substitutes: vec![],
-            ages_ms: vec![],
+            since_ms: vec![],
             next: Some(ticks.end),
             stop: None,
             pedigree: None,
