@@ -15,6 +15,7 @@ extern crate self as quorum;
 #[macro_use]
 mod rules;
 
+mod address;
 mod beat;
 mod chain;
 mod checksum;
@@ -40,6 +41,7 @@ mod tests;
 mod wiring;
 mod writer;
 
+pub use address::Address;
 pub use chain::{Digest, Prefix};
 pub use checksum::checksum;
 pub use claim::Claim;
@@ -50,7 +52,7 @@ pub use era::ending::{Setback, settle_ending};
 pub use era::reason::{Cause, Reason, Sign};
 pub use lineage::{Ending, Lineage};
 pub use memory::{DiskFault, MemoryStore};
-pub use message::{Address, MAX_MESSAGE, Reply, Request};
+pub use message::{MAX_MESSAGE, Reply, Request};
 pub use note::{Lacks, Lamps, Note, Timing, Unheard};
 pub use proof::{Position, Proof, Receipt, Tip, TipName};
 pub use recorder::{ABSENCE, Done, Job, Recorder, RecorderPhase, Tuning, longest_time_out};

@@ -1,6 +1,7 @@
 //! What recorders ask each other. The process carries these unread, and need not retry: a message
 //! may be lost, late or repeated.
 
+use crate::address::Address;
 use crate::chain::{Digest, Prefix};
 use crate::entry::Entry;
 use crate::epoch::{Epoch, Starts};
@@ -18,13 +19,6 @@ use serde::{Deserialize, Serialize};
 /// No request is longer in postcard form, with up to 1,000 logs in a zone. Nor is a reply, with the
 /// default tuning, but for what an audit asks for and the first entries after an archive.
 pub const MAX_MESSAGE: usize = 1 << 20;
-
-/// Names a recorder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Address {
-    pub zone: u32,
-    pub seat: u8,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {

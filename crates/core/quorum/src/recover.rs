@@ -5,13 +5,14 @@
 //! any other, with no cells: it opens an era, which audits the logs and commits them.
 
 use crate::SEATS;
+use crate::address::Address;
 use crate::claim::Claim;
 use crate::epoch::Epoch;
 use crate::era::audit::{Memo, Motion, Objection, audit};
 use crate::era::auditor::Audit;
 use crate::era::reason::{Cause, Reason};
 use crate::era::report::Testimony;
-use crate::message::{Address, Answer};
+use crate::message::Answer;
 use crate::recorder::{Recorder, RecorderPhase, Tuning};
 use crate::store::Store;
 use crate::wiring::{Link, PeerLink, RecorderWiring};

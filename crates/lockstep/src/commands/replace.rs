@@ -1,4 +1,4 @@
-use provision::bundles::{self, OldMachine, Parting};
+use provision::{OldMachine, Parting};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let old = OldMachine { is_wiped: args.wiped, is_distrusted: args.now };
     let (written, revocation) =
-        bundles::replace(&args.bundles, &args.host, args.address, args.base_port, old)?;
+        provision::replace(&args.bundles, &args.host, args.address, args.base_port, old)?;
     writeln!(io::stdout(), "{written}")?;
     if let Parting::Barred(why) = &revocation.parting {
         eprintln!("{why}; the new machine's recorder will wait for a `replace` with --wiped");

@@ -15,7 +15,7 @@ const RECORD: &str = "testing/messages/protocol.txt";
 const NUMBER_FILE: &str = "core/port/src/lib.rs";
 const NUMBER_LINE: &str = "pub const PROTOCOL: u32 = ";
 /// All that one process writes for another to read, in cells, datagrams, requests or files.
-const SOURCES: [&str; 18] = [
+const SOURCES: [&str; 20] = [
     "core",
     "host",
     "model/trace/src/column.rs",
@@ -27,6 +27,8 @@ const SOURCES: [&str; 18] = [
     "plan/planner",
     "tools/provision/src/arrangement.rs",
     "tools/provision/src/begin.rs",
+    "tools/provision/src/charter.rs",
+    "tools/provision/src/layout.rs",
     "tools/provision/src/operators.rs",
     "tools/provision/src/recipe.rs",
     "tools/client",

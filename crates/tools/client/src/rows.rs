@@ -5,7 +5,7 @@
 
 use crate::timeline::{Timeline, Track};
 use crate::{Detail, Error};
-use recorder::api::{Progress, Series};
+use recorder::api::Series;
 use std::ops::Range;
 use std::sync::mpsc::sync_channel;
 use std::thread;
@@ -74,11 +74,6 @@ fn pieces(ticks: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
 /// How many ticks of this many columns make a page.
 pub fn page_ticks(columns: usize) -> u64 {
     (VALUES_A_PAGE / columns.max(1) as u64).max(16)
-}
-
-/// How many ticks of a column are committed.
-pub fn length(progress: &Progress) -> u64 {
-    progress.next.expect("the archive gives only progress that is vouched for")
 }
 
 /// Visits each of `ticks` in order, with each column's values as far as its track has them.

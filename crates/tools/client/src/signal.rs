@@ -2,11 +2,16 @@
 
 use crate::Error;
 use crate::columns::unknown;
-use crate::timeline::Side;
 use deploy::Manifest;
 use deploy::past::{Chapter, Kept};
 use recorder::api::Column;
 use std::collections::{HashMap, HashSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub enum Side {
+    Inputs,
+    Streams,
+}
 
 /// An input or an output of some model.
 #[derive(Clone, Debug, PartialEq, Eq)]

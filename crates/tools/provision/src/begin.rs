@@ -6,10 +6,10 @@
 //! remember nothing of that, and so invites nobody unless it is said to be the only one.
 
 use crate::bundles;
+use crate::charter::{Roll, check_original};
 use deploy::api::{self, DiskStatus, Invitation};
-use deploy::{Birth, DirLock, DiskStanding, Error, names, stored};
-use net::{Authority, Client};
-use serde::{Deserialize, Serialize};
+use deploy::{DirLock, DiskStanding, Error, names, stored};
+use net::Client;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -21,43 +21,6 @@ const POLL: Duration = Duration::from_millis(100);
 const REMINDERS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(60)];
 /// How many hosts a reminder names.
 const NAMED: usize = 3;
-
-#[derive(Serialize, Deserialize)]
-enum Roll {
-    New,
-    /// The disks that may count as first ones, by host.
-    Inviting(BTreeMap<u32, u64>),
-    Begun,
-}
-
-/// The authority's file, which is written once. Release 0.4.0 gave it no birth, and wrote no roll ahead.
-#[derive(Serialize, Deserialize)]
-struct Charter<T> {
-    #[serde(flatten)]
-    authority: T,
-    birth: Option<Birth>,
-}
-
-/// Writes what a new deployment keeps beside its bundles.
-pub(crate) fn prepare(out: &Path, authority: &Authority) -> Result<(), Error> {
-    let charter = |birth| stored::json(&Charter { authority, birth: Some(birth) });
-    Birth::write(&out.join(names::AUTHORITY), charter)?;
-    stored::write_json(&out.join(names::ROLL), &Roll::New)
-}
-
-/// Refuses a directory that would not know of an earlier beginning.
-fn check_original(out: &Path) -> Result<(), Error> {
-    let (path, roll) = (out.join(names::AUTHORITY), out.join(names::ROLL));
-    let Charter::<Authority> { birth, .. } = stored::read_json(&path)?;
-    let doubt = match birth {
-        Some(birth) if !birth.is_of(&path) => format!("{} is a copy", out.display()),
-        Some(_) if !roll.exists() => format!("{} is missing", roll.display()),
-        _ => return Ok(()),
-    };
-    Err(Error::Refused(format!(
-        "{doubt}, so the deployment may have begun before its hosts were wiped; use the directory that `bundle` wrote, or add --moved if the deployment has never begun"
-    )))
-}
 
 /// Returns once no host waits to begin, and says whether the deployment had begun before. It may
 /// be cut short and run again. `remind` hears now and then whom it waits for.

@@ -4,8 +4,6 @@
 //! a blank machine any number of times. `control::Host` decides what such a start counts as.
 
 use crate::blueprint::Blueprint;
-pub use crate::replacement::replace;
-pub use crate::revocation::{OldMachine, Parting};
 use crate::{Deployment, Planned, RunOptions, feed};
 use deploy::change::Files;
 use deploy::moves::{self, Whom};
@@ -111,7 +109,7 @@ pub fn write(
         bundles.into_par_iter().zip(keys).try_for_each(|((dir, share), keys)| {
             write_host(dir, share, &settings, keys, &directory)
         })?;
-        crate::begin::prepare(draft, &authority)?;
+        crate::charter::prepare(draft, &authority)?;
         let mut files = client_files(&manifest, planned, &settings);
         if let Some((handover, ended)) = handover {
             if let (Some(file), InputMode::File { checksum, .. }) =

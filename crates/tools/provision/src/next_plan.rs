@@ -2,7 +2,7 @@
 
 use crate::blueprint::Blueprint;
 use crate::bundles::{self, check_ports, host_dir};
-use crate::recipe::Layout;
+use crate::layout::Layout;
 use crate::{Deployment, Planned, Roster, RunOptions, feed};
 use deploy::change::{Arrival, Files, Succession, write_client};
 use deploy::share::Share;

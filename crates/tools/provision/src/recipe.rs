@@ -1,5 +1,6 @@
 //! All that a plan is made from, so that a second machine can make it again.
 
+use crate::layout::Layout;
 use crate::{Blueprint, Deployment, NextPlan, Planned, Roster};
 use deploy::change::crosscheck::digest;
 use deploy::{Cluster, ModelText, names, stored};
@@ -17,16 +18,6 @@ pub struct Recipe {
     link_depths: Vec<(usize, u32)>,
     options: Options,
     layout: Layout,
-}
-
-/// What a plan runs on.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Layout {
-    OneMachine {
-        has_standbys: bool,
-    },
-    /// With the number of each host.
-    Deployment(Box<Hosts>, Vec<u32>),
 }
 
 impl Recipe {

@@ -86,7 +86,7 @@ pub async fn greet(host: Arc<Host>, neighbour: u32, mut hello: Box<Hello>) -> Ev
         Err(error) if error.to_string().contains("retired") => Answer::Retired,
         Err(error) => {
             if error.to_string().contains(net::RELIEVED) {
-                super::relief::note(&host.bundle);
+                note_relief(&host.bundle);
             }
             Answer::Replaced
         }
@@ -122,7 +122,7 @@ pub fn check_links(host: &Host) -> Event {
     let latest = bundle.network.directory.find(bundle.number());
     if latest.as_ref() != Some(bundle.host()) {
         if latest.is_some_and(|it| it.tenure().is_by_repair()) {
-            super::relief::note(bundle);
+            note_relief(bundle);
         }
         return Event::Replaced;
     }
@@ -172,5 +172,12 @@ pub fn explain(host: &Host, wait: &Wait) -> String {
             host.bundle.disk_of(disk).display()
         ),
         Wait::MissedChange => "this host has missed the change that gave it recorders, so they wait to hear from the two other hosts of their zone: start any that is down, or `replace --wiped` it".into(),
+    }
+}
+
+/// For a host that is about to end, since a repair has replaced it.
+fn note_relief(bundle: &deploy::HostBundle) {
+    if let Err(cause) = bundle.note_relief() {
+        tracing::warn!("this machine cannot wait to become a spare: {cause}");
     }
 }

@@ -71,13 +71,6 @@ async fn relieve(
     Ok(Json(false))
 }
 
-/// For a host that is about to end, since a repair has replaced it.
-pub(crate) fn note(bundle: &HostBundle) {
-    if let Err(cause) = bundle.note_relief() {
-        tracing::warn!("this machine cannot wait to become a spare: {cause}");
-    }
-}
-
 /// Serves a relieved machine under the keys of the bundle `first`, with which it was started. Once it has a post, the
 /// process starts again as that host, after `flush`. Returns on Ctrl-C or SIGTERM.
 pub fn await_post(

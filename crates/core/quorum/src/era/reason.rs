@@ -1,6 +1,6 @@
 //! Why an era is opened. Every era stops all linked zones, so none opens without a reason (rule 13).
 
-use crate::message::Address;
+use crate::address::Address;
 use alloc::format;
 use alloc::string::String;
 use serde::{Deserialize, Serialize};

@@ -5,8 +5,8 @@
 //! since the one recorder that raises it may be the only one that was not put back.
 
 use super::ledger::Ledger;
+use crate::address::Address;
 use crate::epoch::Starts;
-use crate::message::Address;
 use core::time::Duration;
 
 /// So many alarms in a row are heeded from one recorder.

@@ -2,11 +2,11 @@
 
 use super::guarded::Guarded;
 use super::replica::Replica;
+use crate::address::Address;
 use crate::chain::Prefix;
 use crate::claim::{Claim, Claims};
 use crate::epoch::{Epoch, Vote};
 use crate::lineage::{Fate, Lineage};
-use crate::message::Address;
 use crate::standing::{Machine, Standing};
 use crate::store::{Batch, DiskMeta, LogMeta, Store};
 use crate::wiring::RecorderWiring;

@@ -34,11 +34,12 @@ pub use jobs::{Done, Job};
 pub use phase::RecorderPhase;
 pub use tuning::Tuning;
 
+use crate::address::Address;
 use crate::claim::Claim;
 use crate::epoch::{Epoch, Instance};
 use crate::era::auditor::Audit;
 use crate::era::reason::Sign;
-use crate::message::{Address, Question, Reply, Request, Route, Stage};
+use crate::message::{Question, Reply, Request, Route, Stage};
 use crate::standing::Machine;
 use crate::store::Store;
 use crate::wiring::RecorderWiring;

@@ -3,7 +3,7 @@
 //! The lowest address goes first. It may be one that cannot reach a quorum although others can, so an
 //! opener whose canvass gets no further goes to the back of the queue.
 
-use crate::message::Address;
+use crate::address::Address;
 use core::time::Duration;
 
 /// The lesser goes first.

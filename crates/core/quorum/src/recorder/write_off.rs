@@ -8,7 +8,8 @@
 //! remembers the other's until the third has served again, and no new machine takes that seat meanwhile (rule 23).
 
 use super::{Ledger, Recorder, Tuning};
-use crate::message::{Address, EraStatus, Stage};
+use crate::address::Address;
+use crate::message::{EraStatus, Stage};
 use crate::standing::Standing;
 use crate::store::DiskMeta;
 use core::time::Duration;

@@ -6,19 +6,10 @@
 use super::Checker;
 use super::body::Value;
 use super::names::Bound;
-use super::outlying::Gate;
+use super::outlying::{Built, Gate};
 use crate::diagnostic::{Failure, Result};
 use crate::syntax::tree::{Guard, Id};
-use crate::{ExprId, Form, Reading, Span, Type};
-
-/// Values that have just been built, with the expressions from `start` on.
-pub struct Built {
-    pub values: Vec<Value>,
-    pub start: ExprId,
-    is_stateful: bool,
-    /// The longest chain of calls among those expressions.
-    pub call_depth: u32,
-}
+use crate::{Form, Reading, Span, Type};
 
 type Arm<'f, 'a> = &'f mut dyn FnMut(&mut Checker<'a>, usize) -> Result<Vec<Value>>;
 

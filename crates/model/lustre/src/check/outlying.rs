@@ -6,11 +6,19 @@
 
 use super::Checker;
 use super::body::{Leaves, Value};
-use super::branches::Built;
 use super::names::{Local, Role};
 use crate::diagnostic::Result;
 use crate::{Equation, Expr, ExprId, Form, Node, NodeId, Span, Type, Var, VarId};
 use rustc_hash::FxHashMap;
+
+/// Values that have just been built, with the expressions from `start` on.
+pub struct Built {
+    pub values: Vec<Value>,
+    pub start: ExprId,
+    pub is_stateful: bool,
+    /// The longest chain of calls among those expressions.
+    pub call_depth: u32,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Gate {

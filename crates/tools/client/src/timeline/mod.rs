@@ -4,10 +4,11 @@
 mod pulses;
 mod track;
 
+pub use crate::signal::Side;
 pub use track::{Piece, Track};
 
 use crate::columns::{look_up, merge};
-use crate::{Archive, Detail, Error, Libraries, Signal, at_once, rows};
+use crate::{Archive, Detail, Error, Libraries, Signal, at_once};
 use deploy::Cluster;
 use deploy::outline::Prunes;
 use deploy::past::{Base, Chapter, Ended, Kept, Past};
@@ -19,12 +20,6 @@ use std::sync::Arc;
 use trace::Kind;
 use track::Source;
 use volumes::{Library, Name, Run, Shelf};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub enum Side {
-    Inputs,
-    Streams,
-}
 
 pub struct Timeline<'a> {
     pub cluster: &'a Cluster,
@@ -244,7 +239,7 @@ impl<'a> Timeline<'a> {
         for (track, progress) in live.into_iter().zip(all) {
             let Progress { column, first, stop, .. } = progress;
             let from = cluster.past.first_tick_of(&track.column.name);
-            let ticks = first..rows::length(&progress);
+            let ticks = first..length(&progress);
             let is_dropped = first <= latest.max(floor);
             let first = if is_dropped { first.min(track.origin(from)) } else { first };
             let (kind, source) = (
@@ -288,7 +283,7 @@ impl<'a> Timeline<'a> {
         });
         let (pieces, columns): (Vec<_>, Vec<_>) = live.unzip();
         for (piece, progress) in pieces.into_iter().zip(self.archive.sure_progress(&columns, to)?) {
-            (piece.ticks.end, piece.stop) = (rows::length(&progress), progress.stop);
+            (piece.ticks.end, piece.stop) = (length(&progress), progress.stop);
         }
         Ok(())
     }
@@ -452,4 +447,9 @@ fn present(cluster: &Cluster, side: Side) -> impl Iterator<Item = &trace::Column
     let inputs = cluster.manifest.inputs.iter().map(|input| &input.column);
     let streams = cluster.manifest.streams.iter().map(|stream| &stream.column);
     inputs.take(side.of(usize::MAX, 0)).chain(streams.take(side.of(0, usize::MAX)))
+}
+
+/// How many ticks of a column are committed.
+pub(crate) fn length(progress: &Progress) -> u64 {
+    progress.next.expect("the archive gives only progress that is vouched for")
 }

@@ -6,6 +6,7 @@
 use super::POLL;
 use super::cursors::Cursors;
 use super::endings::Endings;
+use crate::timeline::length;
 use crate::{Archive, Detail, Error, rows, signal};
 use deploy::Cluster;
 use recorder::api::{Column, Progress, Series, Span};
@@ -86,7 +87,7 @@ impl Reader<'_> {
         if cluster.manifest.local && !cluster.is_stopped() {
             if let Some(limit) = cluster.settings.tick_limit
                 && let Ok(ends) = self.archive.progress(&open)
-                && ends.iter().all(|end| end.stop.is_some() || rows::length(end) >= limit)
+                && ends.iter().all(|end| end.stop.is_some() || length(end) >= limit)
             {
                 return Ok(ends);
             }
@@ -124,7 +125,7 @@ impl Reader<'_> {
             Some(Span {
                 column: end.column,
                 from,
-                to: Some(rows::length(end).min(from.saturating_add(page)).max(from)),
+                to: Some(length(end).min(from.saturating_add(page)).max(from)),
             })
         };
         let spans: Vec<_> = open.iter().filter_map(span).collect();
@@ -132,7 +133,7 @@ impl Reader<'_> {
         for series in &mut all {
             let end = ends[&series.column];
             (series.next, series.stop) = (end.next, end.stop);
-            if series.end() >= rows::length(&end) {
+            if series.end() >= length(&end) {
                 ends.remove(&series.column);
             }
         }

@@ -34,7 +34,7 @@ pub struct Past {
     pub placements: BTreeMap<usize, Option<String>>,
     /// Likewise by chapter. [`crate::outline`] stores it after the rest, from format 9 on.
     #[serde(skip)]
-    pub safety: BTreeMap<usize, crate::periods::PlanSafety>,
+    pub safety: BTreeMap<usize, crate::safety::PlanSafety>,
     /// Of the file that it was read from.
     #[serde(skip)]
     pub stamp: Option<[u8; 12]>,

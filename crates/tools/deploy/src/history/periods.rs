@@ -2,16 +2,8 @@
 
 use crate::Cluster;
 use crate::past::{Chapter, Past};
-use crate::safety::{Alteration, Columns, Safety, Superseded, alterations};
-use serde::{Deserialize, Serialize};
+use crate::safety::{Alteration, Columns, PlanSafety, Safety, Superseded, alterations};
 use std::borrow::Cow;
-
-/// All that one plan has had.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlanSafety {
-    superseded: Vec<Superseded>,
-    last: Safety,
-}
 
 /// From one plan's first tick, or from a start that altered its settings, until the next.
 pub struct Period<'a> {

@@ -1,6 +1,6 @@
 //! The boolean outputs that the user has declared to be alarms.
 
-use super::field::{unknown, unmatched};
+use super::patterns::{unknown, unmatched};
 use crate::Error;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -2,6 +2,7 @@
 //!
 //! Signals are named by patterns, as the user gave them, so the settings hold for any plan.
 
+use super::patterns::{unknown, unmatched};
 use crate::alarms::Alarms;
 use crate::error::{At, Error};
 use crate::links::Links;
@@ -14,7 +15,7 @@ use protocol::field::{Declared, FieldImage, FieldInput, Shape, Trunk, feeder_lea
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use trace::{Column, Hint, Kind, Row};
+use trace::{Column, Kind, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldSettings {
@@ -232,22 +233,6 @@ impl FieldSettings {
         }
         Ok(())
     }
-}
-
-pub(super) fn unmatched<'a>(
-    patterns: impl Iterator<Item = &'a String>,
-    columns: &[&Column],
-) -> Option<&'a String> {
-    let mut patterns = patterns.peekable();
-    patterns.peek()?;
-    let known: HashSet<_> = columns.iter().flat_map(|it| trace::patterns_of(&it.name)).collect();
-    patterns.find(|&pattern| !known.contains(pattern))
-}
-
-pub(super) fn unknown(what: &str, pattern: &str, columns: &[&Column]) -> String {
-    let pattern = trace::excerpt(pattern);
-    let hint = Hint::new(&pattern, columns.iter().map(|column| column.name.as_str()));
-    format!("the model has no {what} `{pattern}`{hint}")
 }
 
 /// The port that an instance of a controller shares with its drivers.

@@ -7,6 +7,7 @@ pub mod links;
 pub mod manifest;
 pub mod model_text;
 pub mod opening;
+mod patterns;
 pub mod plan_info;
 pub mod safety;
 pub mod settings;

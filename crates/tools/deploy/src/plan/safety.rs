@@ -242,6 +242,13 @@ impl std::fmt::Display for Alteration {
     }
 }
 
+/// All that one plan has had.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanSafety {
+    pub(crate) superseded: Vec<Superseded>,
+    pub(crate) last: Safety,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

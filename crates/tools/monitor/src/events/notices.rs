@@ -24,7 +24,7 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
         Notice::InDoubt(attempt) => command(attempt, ", in doubt"),
         Notice::Settled { attempt, tick: None } => command(attempt, ", never latched"),
         Notice::Settled { attempt, tick: Some(tick) } => Event {
-            latch: Some(super::sets::key(&attempt.what, *tick)),
+            latch: Some(key(&attempt.what, *tick)),
             ..command(attempt, &format!(" at tick {tick}"))
         },
         Notice::Revoked(net::Badge { name, .. }) => Event {
@@ -111,4 +111,11 @@ pub(super) fn subject(notice: &Notice) -> Option<String> {
         | Notice::SensorsDisagreed { .. }
         | Notice::TrainsDropped { .. } => None,
     }
+}
+
+/// What a latched command is known by, such as "track_2 to true" and its tick.
+pub(super) type Key = (String, u64);
+
+pub(super) fn key(what: &str, tick: u64) -> Key {
+    (what.split_once(' ').map_or(what, |it| it.1).into(), tick)
 }

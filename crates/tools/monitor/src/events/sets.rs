@@ -5,18 +5,11 @@
 
 use super::event::Event;
 use super::models::Models;
-use super::notices;
+use super::notices::{self, Key, key};
 use super::timeline::Timeline;
 use client::Latched;
 use deploy::events::{Attempt, Fact, Notice, Observation};
 use std::collections::{BTreeSet, HashMap, HashSet};
-
-/// What a latched command is known by, such as "track_2 to true" and its tick.
-pub(super) type Key = (String, u64);
-
-pub(super) fn key(what: &str, tick: u64) -> Key {
-    (what.split_once(' ').map_or(what, |it| it.1).into(), tick)
-}
 
 fn key_of(Latched { input, latch }: &Latched) -> Key {
     (format!("{} to {}", input.name, input.kind.format(latch.bits)), latch.command.tick)

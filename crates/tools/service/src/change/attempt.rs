@@ -1,9 +1,10 @@
 //! Does the tasks that a change's coordinator gives, and tries again after any failure that may pass.
 
 use super::closing::{Remains, connect};
-use super::crosscheck::{Crosscheck, Digests, Order};
+use super::crosscheck::Crosscheck;
 use super::hosts::{Hosts, hosts_of};
 use super::ledgers::Ledgers;
+use super::questions::{Digests, Order};
 use super::standstill::await_movement;
 use super::{Change, Course, PATIENCE, is_gone};
 use crate::ends::Ends;

@@ -2,9 +2,9 @@
 //! and reads the logs itself.
 
 use super::closing::Remains;
-use super::crosscheck::{Digests, Ended, Finding, Order, Question, digest_of_past};
 use super::present::Present;
 use super::properties::Judge;
+use super::questions::{Digests, Ended, Finding, Order, Question, digest_of_past};
 use super::{Change, Course, ask_eras, catch_up, keeps_state, outrun_floor, read};
 use crate::ends::Ends;
 use crate::sweep::Sweep;

@@ -1,8 +1,8 @@
 //! Whether a change would leave a stream with no value, at which that stream ends for good.
 
+use super::present::are_set;
 use crate::Error;
 use crate::ends::Ends;
-use crate::rehearsal::are_set;
 use carry::Carry;
 use deploy::Cluster;
 use lustre::Model;

@@ -4,8 +4,8 @@
 //! order which it has followed.
 
 use super::Change;
-use super::crosscheck::{Question, candidates, encode};
 use super::hosts::{Network, Reply};
+use super::questions::{Question, candidates, encode};
 use crate::Error;
 use deploy::Cluster;
 use deploy::change::crosscheck::{Request, machine};

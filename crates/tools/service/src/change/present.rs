@@ -181,3 +181,10 @@ impl Ticks {
         Ok(states)
     }
 }
+
+/// Whether each input holds its value until it is `set` again.
+pub(crate) fn are_set(cluster: &deploy::Cluster) -> Vec<bool> {
+    let (settings, inputs) = (&cluster.settings, cluster.manifest.inputs.iter());
+    let is_manual = settings.inputs == deploy::InputMode::Manual;
+    inputs.map(|it| is_manual && !settings.field.is_field(&it.column.name)).collect()
+}

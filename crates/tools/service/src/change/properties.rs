@@ -1,8 +1,8 @@
 //! Evaluates the new model's properties on the state that is carried into it.
 
 use super::is_gone;
+use super::present::are_set;
 use crate::Error;
-use crate::rehearsal::are_set;
 use carry::Carry;
 use client::replay::Replay;
 use client::timeline::Timeline;

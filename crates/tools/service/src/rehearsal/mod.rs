@@ -3,14 +3,14 @@
 mod stretches;
 
 use crate::change::partition::{Joins, Partition};
-use crate::change::present::Present;
+use crate::change::present::{Present, are_set};
 use crate::ends::Ends;
 use crate::{Error, Tell};
 use carry::{Draft, Migration, Rehearsal, Rehearsed};
 use client::replay::Replay;
 use client::rows;
 use client::timeline::Timeline;
-use deploy::{Cluster, InputMode};
+use deploy::Cluster;
 use lustre::Model;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -117,11 +117,4 @@ fn for_each_row(
         (from..).zip(&rows).for_each(|(step, row)| visit(step, row));
     }
     Ok(())
-}
-
-/// Whether each input holds its value until it is `set` again.
-pub(crate) fn are_set(cluster: &Cluster) -> Vec<bool> {
-    let (settings, inputs) = (&cluster.settings, cluster.manifest.inputs.iter());
-    let is_manual = settings.inputs == InputMode::Manual;
-    inputs.map(|it| is_manual && !settings.field.is_field(&it.column.name)).collect()
 }

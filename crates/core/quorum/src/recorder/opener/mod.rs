@@ -17,6 +17,7 @@ pub(super) use auditing::Audited;
 
 use super::tuning::Tuning;
 use crate::SEATS;
+use crate::address::Address;
 use crate::epoch::Epoch;
 use crate::era::audit::Opening;
 use crate::era::auditor::Audit;
@@ -24,7 +25,7 @@ use crate::era::ending::{Proposal, Setback, pending};
 use crate::era::reason::{Cause, Reason};
 use crate::era::report::Testimony;
 use crate::lineage::Ending;
-use crate::message::{Address, Answer, Hindrance, Stage};
+use crate::message::{Answer, Hindrance, Stage};
 use crate::standing::pairs;
 use alloc::sync::Arc;
 use alloc::vec;

@@ -3,8 +3,9 @@
 use super::member::{Member, standings};
 use super::{Need, Opener, Round};
 use crate::SEATS;
+use crate::address::Address;
 use crate::era::audit::Opening;
-use crate::message::{Address, EraStatus, Question, Stage};
+use crate::message::{EraStatus, Question, Stage};
 use crate::recorder::Tuning;
 use crate::standing::{Standing, is_quorum, pairs};
 use alloc::vec::Vec;
