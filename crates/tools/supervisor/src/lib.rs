@@ -18,6 +18,7 @@ mod faults;
 mod former;
 mod greetings;
 mod instruments;
+mod interrupts;
 mod leads;
 mod linker;
 pub mod memory;
@@ -36,6 +37,7 @@ mod shortcomings;
 pub mod spawn;
 mod storage;
 pub mod upgrade;
+mod upkeep;
 mod watchdog;
 mod witness;
 mod worker;
@@ -47,6 +49,7 @@ use deploy::{HostBundle, Role, api};
 use driver::Driver;
 use events::EventLog;
 use instruments::Instruments;
+use interrupts::{INTERRUPTS, interrupted, interrupts};
 use memory::Memory;
 use net::lock;
 use node_files::{Catalogue, NodeFiles};
@@ -55,7 +58,7 @@ pub use processes::Policy;
 use processes::Processes;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -65,9 +68,6 @@ use witness::WitnessWriter;
 /// Long enough for what the controllers last showed to be committed.
 const SETTLING: Duration = Duration::from_millis(60);
 
-/// Between two looks at the files that a driver needs in order to join.
-const ROUND: Duration = Duration::from_secs(2);
-
 /// For its last events to reach other hosts.
 const PARTING: Duration = Duration::from_secs(1);
 /// The same before an upgrade, after which the host is back at once.
@@ -76,7 +76,6 @@ const UPGRADING: Duration = Duration::from_millis(250);
 /// For the answer to an order that ends the host.
 const ANSWERING: Duration = Duration::from_millis(20);
 
-const INTERRUPTS: [SignalKind; 2] = [SignalKind::interrupt(), SignalKind::terminate()];
 /// For the runtime to pass on a signal that has come.
 const DELIVERY: Duration = Duration::from_millis(1);
 
@@ -362,7 +361,7 @@ impl Supervisor {
         let mut tasks = JoinSet::new();
         tasks.spawn(async { Ok(server.serve(routes).await?) });
         seat.map(|seat| tasks.spawn(checker::keep_running(host.clone(), seat)));
-        tasks.spawn(keep_running(host.clone(), deaths));
+        tasks.spawn(upkeep::keep_running(host.clone(), deaths));
         tasks.spawn(events::keep_observing(host.clone()));
         tasks.spawn(events::keep_witnessing(host.clone()));
         tasks.spawn(events::keep_following_alarms(host.clone()));
@@ -503,53 +502,4 @@ pub fn discard(value: impl Send + 'static) {
 async fn part(host: &Host, limit: Duration) {
     host.close_logbook();
     let _ = tokio::time::timeout(limit, events::copy(host)).await;
-}
-
-fn interrupts() -> std::io::Result<[Signal; 2]> {
-    Ok([signal(INTERRUPTS[0])?, signal(INTERRUPTS[1])?])
-}
-
-async fn interrupted([interrupt, terminate]: &mut [Signal; 2]) {
-    tokio::select! {
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
-    }
-}
-
-async fn keep_running(host: Arc<Host>, mut deaths: Signal) -> anyhow::Result<()> {
-    let (mut round, mut is_round, mut was_lost) = (Instant::now() + ROUND, false, false);
-    loop {
-        let is_lost = host.memory().as_mut().is_some_and(|it| was_lost || it.has_lost_a_file());
-        // Unless a node may have to start, whoever is deleting them gets a round to finish.
-        was_lost = is_lost && is_round && (!was_lost || host.processes().is_halted());
-        if is_lost && !was_lost {
-            tracing::warn!("the ports were deleted; restarting every node on new ones");
-            // Their drivers are about to leave them, which they would take for a failure.
-            host.processes().signal_controllers(rustix::process::Signal::KILL);
-            host.create_ports(None)?;
-        }
-        if is_round {
-            round = Instant::now() + ROUND;
-            if host.memory().is_some() {
-                // On a full disk, the next round tries again.
-                let _ = host.bundle.mend_field(host.catalogue().text()?);
-                let _ = host.mend_hold();
-            }
-        }
-        let next_due = host.processes().step(|fact| host.events.note(fact))?;
-        let due = async {
-            match next_due {
-                // A timer would round each of a thousand starts up to a millisecond.
-                Some(due) if due <= Instant::now() => tokio::task::yield_now().await,
-                Some(due) => tokio::time::sleep_until(due.into()).await,
-                None => std::future::pending().await,
-            }
-        };
-        is_round = tokio::select! {
-            () = due => false,
-            () = host.due.notified() => false,
-            _ = deaths.recv() => false,
-            () = tokio::time::sleep_until(round.into()) => true,
-        };
-    }
 }
