@@ -38,9 +38,4 @@ impl Span {
     pub fn of<T>(self, table: &[T]) -> &[T] {
         &table[self.range()]
     }
-
-    #[inline(always)]
-    pub fn of_mut<T>(self, table: &mut [T]) -> &mut [T] {
-        &mut table[self.range()]
-    }
 }

@@ -1,12 +1,10 @@
 //! A port that checks and makes [seals](Seals) as it copies each cell.
 
-use crate::cache::warm;
 use crate::{Cells, Layout, MAX_SAMPLE, Port, Seals, put_sample};
 use alloc::boxed::Box;
 use alloc::vec;
 
 const THOROUGH_EVERY: usize = 64;
-const USUAL_SAMPLE: usize = 128;
 
 /// Turns raw [`Cells`] into a [`Port`].
 #[derive(Clone, Debug)]
@@ -41,13 +39,6 @@ impl<C: Cells> Sealed<C> {
         if let Some(cell) = cell.filter(|&it| self.seals.is_shown(it)) {
             assert!(self.recall(cell).is_some(), "a cell of this node's port is damaged");
         }
-    }
-
-    /// Asks the cache for what sampling and showing use.
-    #[inline]
-    pub fn warm(&self) {
-        self.seals.warm();
-        warm(&self.scratch[..USUAL_SAMPLE]);
     }
 }
 

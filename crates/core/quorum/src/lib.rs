@@ -58,7 +58,7 @@ pub use proof::{Position, Proof, Receipt, Tip, TipName};
 pub use recorder::{ABSENCE, Done, Job, Recorder, RecorderPhase, Tuning, longest_time_out};
 pub use recover::{RecoverError, StoppedZone, recover, recover_linked};
 pub use standing::{Machine, Standing, is_written_off, write_off_holders};
-pub use store::{Batch, Change, DiskMeta, LogMeta, Store, create, elect_standbys, founding};
+pub use store::{Batch, Change, DiskMeta, LogMeta, Store, elect_standbys, founding};
 pub use wiring::{
     CONTROL_BYTES, Limits, Link, PeerLink, RECEIPTS_BYTES, RUN_BYTES, RecorderWiring, STATUS_BYTES,
     StandbyLink, WriterWiring, receipt_cells,

@@ -202,12 +202,6 @@ pub struct Change {
     pub meta: LogMeta,
 }
 
-/// Marks an empty disk as whole. Call it when the run is created, and never for a replacement.
-pub fn create<S: Store>(store: &mut S) -> Result<(), S::Error> {
-    let disk = DiskMeta { whole: true, ..store.disk()? };
-    store.commit(&Batch { disk: Some(disk), ..Batch::default() })
-}
-
 /// What makes an empty disk that of a new plan, as if its first era had just opened. `plan` must be new.
 /// A seat that is `absent` from the change is written off from the beginning, among these machines.
 pub fn founding(logs: usize, plan: u64, absent: Option<(u8, [u32; SEATS])>) -> Batch {

@@ -49,11 +49,6 @@ use std::io;
 use std::path::PathBuf;
 use trace::Hint;
 
-/// Whether this process has so few cores that each of its wake-ups is likely to hold up a node.
-pub fn is_small_machine() -> bool {
-    std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= 2)
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(

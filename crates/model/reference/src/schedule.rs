@@ -20,7 +20,7 @@ pub struct Schedule {
 }
 
 pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
-    let order = all.order_with_properties(model)?;
+    let order = all.order(model)?;
     let (mut constants, mut constant_slots) = (Vec::new(), BTreeMap::new());
     let mut slots = vec![0; all.rules.len()];
     for (slot, rule) in slots.iter_mut().zip(&all.rules) {
@@ -71,14 +71,9 @@ pub fn schedule(model: &Model, mut all: Unfolded) -> Result<Schedule, Error> {
 }
 
 impl Unfolded {
-    /// Every leaf, after those that it reads within a tick. Refuses a same-tick cycle.
-    pub fn order(&self, model: &Model) -> Result<Vec<Leaf>, Error> {
-        self.search(|leaves| Err(cycle(model, self, leaves)))
-    }
-
-    /// The same, but a cycle in a node that only properties call is made undefined. The model that runs
-    /// does not have that cycle, and must not be refused for it.
-    pub fn order_with_properties(&mut self, model: &Model) -> Result<Vec<Leaf>, Error> {
+    /// Every leaf, after those that it reads within a tick. Refuses a same-tick cycle, but one in a node that only
+    /// properties call is made undefined. The model that runs does not have that cycle, and must not be refused for it.
+    pub fn order(&mut self, model: &Model) -> Result<Vec<Leaf>, Error> {
         let running = std::cell::LazyCell::new(|| {
             let instances = (0..).zip(&self.instances).filter(|(number, it)| it.owner == *number);
             let vars = instances

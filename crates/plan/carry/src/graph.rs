@@ -66,7 +66,7 @@ impl Graph {
     /// Refuses a same-tick cycle.
     pub fn new(model: &Model, renames: &Renames) -> Result<Self, lustre::Error> {
         let mut all = Unfolded::with_distinct_variables(model);
-        let order = all.order_with_properties(model)?;
+        let order = all.order(model)?;
         let renamed = |Column { name, kind }| Column { name, kind: rename(kind, renames) };
 
         let mut columns = model.variables().into_iter().map(renamed).zip(all.variables(model));

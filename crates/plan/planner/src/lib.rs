@@ -45,8 +45,6 @@ use topology::{Adjacency, Topology};
 pub struct Plan {
     /// One for each of `Placement::controllers`.
     pub programs: Vec<Program>,
-    /// For each controller, a name for each buffer, taken from the blocks in it.
-    pub labels: Vec<Vec<String>>,
     /// Delays over hops on the placed model's worst cycle, and at most 1.
     pub cycle_ratio: f64,
     /// The cycle ratio times the slowest clock that the conditions allow.
@@ -81,22 +79,9 @@ pub fn plan_for(
     let (netlist, stages, homes, emit::Emitted { programs, contents }) = plan?;
 
     let names = names(graph, &netlist, &stages);
-    let label = |&stage: &StageId| names[stages.stage(stage).home as usize].clone();
-    let labels = contents.iter().map(|buffers| buffers.iter().map(label).collect()).collect();
     let cycle_ratio = bound::ratio(cycles.first());
     let bound_hz = bound::hertz(cycle_ratio, &options.conditions);
-    Ok(Plan {
-        programs,
-        labels,
-        cycle_ratio,
-        bound_hz,
-        cycles,
-        netlist,
-        stages,
-        homes,
-        contents,
-        names,
-    })
+    Ok(Plan { programs, cycle_ratio, bound_hz, cycles, netlist, stages, homes, contents, names })
 }
 
 fn passes(

@@ -19,19 +19,6 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
-    /// Those of a deployment that has no input file, for a next plan that keeps them all.
-    pub fn of(settings: &Settings, conditions: Conditions) -> Self {
-        Self {
-            random: settings.inputs == InputMode::Random,
-            ticks: settings.tick_limit,
-            seed: settings.seed,
-            conditions,
-            field: settings.field.clone(),
-            keep_seconds: settings.keep_seconds,
-            ..Self::default()
-        }
-    }
-
     /// Whether it has an input file that these inputs did not come from.
     pub fn has_other_file(&self, inputs: InputMode) -> Result<bool, deploy::Error> {
         let Some(given) = self.file.as_deref().map(crate::feed::checksum).transpose()? else {

@@ -173,9 +173,7 @@ impl Assertions {
         substitutes: &Substitutes,
     ) -> Result<Option<Found>, lustre::Error> {
         let mut ranks = vec![0; self.all.rules.len()];
-        (0..)
-            .zip(self.all.order_with_properties(model)?)
-            .for_each(|(rank, leaf)| ranks[leaf as usize] = rank);
+        (0..).zip(self.all.order(model)?).for_each(|(rank, leaf)| ranks[leaf as usize] = rank);
         let mut groups: BTreeMap<Leaf, Vec<usize>> = BTreeMap::new();
         self.groups
             .iter()

@@ -27,7 +27,7 @@ pub fn lustre_from(model: &Model, state: &Checkpoint) -> Result<String, lustre::
     interpreter.restore(&state.convert(running, model));
     let (state, mut all) = (interpreter.state(), Unfolded::new(model));
     drop(interpreter);
-    let mut order = all.order_with_properties(model)?;
+    let mut order = all.order(model)?;
     let variables = Vec::from_iter(all.variables(model).zip(model.variables()));
     let sorts = sorts::infer(&all, &variables);
     drop_first_ticks(&mut all, &order, &state);

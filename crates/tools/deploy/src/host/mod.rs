@@ -229,11 +229,6 @@ impl HostBundle {
         self.share.run
     }
 
-    /// Its own, and all before it.
-    pub fn plans(&self) -> BTreeSet<u64> {
-        self.opening.earlier_plans.iter().copied().chain([self.plan()]).collect()
-    }
-
     /// Whether it is a run on one machine, whose directory is a client's too.
     pub fn is_local(&self) -> bool {
         self.network.credentials.certificate.is_none()
