@@ -286,12 +286,7 @@ pub fn map<T: Send>(
     work: impl Fn(&str, &Path) -> T + Sync,
 ) -> Result<Vec<(String, T)>> {
     let areas = deploy::areas::list(railway)?;
-    Ok(std::thread::scope(|scope| {
-        let threads = Vec::from_iter(
-            areas.iter().map(|(name, dir)| scope.spawn(|| (name.clone(), work(name, dir)))),
-        );
-        threads.into_iter().map(|it| it.join().expect("a panic ends the process")).collect()
-    }))
+    Ok(net::at_once(&areas, |(name, dir)| (name.clone(), work(name, dir))))
 }
 
 /// Gives each area an order, or else the whole railway. The order gets what to call that, and its directory.

@@ -3,7 +3,6 @@
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-use std::time::SystemTime;
 
 /// The low bits of a serial number are random, and the rest is the time in milliseconds.
 const RANDOM_BITS: u32 = 20;
@@ -35,7 +34,7 @@ impl Tenure {
     /// A serial number that is greater than those of earlier times. Any order would be safe. This one lets the later
     /// `replace` win.
     pub fn draw_serial() -> u64 {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now_ms = crate::unix_ms();
         (now_ms << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS)) & !Self::BY_REPAIR
     }
 

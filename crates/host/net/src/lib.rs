@@ -12,6 +12,7 @@
 //! A wrong token is always refused, so a client never reads another run by mistake.
 
 mod authority;
+mod basics;
 mod client;
 mod connector;
 mod credentials;
@@ -34,6 +35,7 @@ mod warden;
 mod wardens;
 
 pub use authority::Authority;
+pub use basics::{at_once, lock, unix_ms};
 pub use bytes::Bytes;
 pub use client::{Client, Reply};
 pub use credentials::{Credentials, Key, Member};
@@ -52,7 +54,6 @@ pub use wardens::{Wardens, area_in};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
 
 /// What a process needs in order to serve and to call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,10 +141,4 @@ pub fn runtime_for(hosts: usize) -> std::io::Result<tokio::runtime::Runtime> {
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
         }
     }
-}
-
-/// Takes a mutex under which nothing panics. If something has, so does this, since the value may be half written.
-#[track_caller]
-pub fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("nothing panics while it holds a lock")
 }

@@ -216,7 +216,7 @@ fn tell_time_since_stored(batch: &mut Batch, reader: &Reader) {
     if has_dated_input && batch.series.iter().all(|it| it.since_ms.is_empty()) {
         batch.clock = reader.clock();
     }
-    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let now_ms = net::unix_ms();
     for series in batch.series.iter_mut().filter(|it| it.column.is_input()) {
         let last = &series.times_ms[series.times_ms.len().saturating_sub(DATED)..];
         series.since_ms = last.iter().map(|&it| now_ms.checked_sub(it)?.try_into().ok()).collect();

@@ -178,10 +178,6 @@ pub fn columns(log: &protocol::LogColumns) -> impl Iterator<Item = Column> {
     inputs.chain(log.outputs.iter().copied().map(Column::Output))
 }
 
-fn unix_ms() -> u64 {
-    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
-
 /// Makes a recorder's disk for a plan that has never run. It counts as whole, so this is never for a
 /// disk that replaces a lost one. A peer on a host that is `absent` from the change is written off. The controllers
 /// that begin `away` are led by their standbys.

@@ -55,7 +55,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let core = config.image.among(core, segment_of);
     let mut core = core
         .on(config.machine())
-        .auditing(config.image.audit(), crate::unix_ms())
+        .auditing(config.image.audit(), net::unix_ms())
         .expecting(&config.committed)
         .with_helper();
     if store.follow_footprint(&config.port)? {

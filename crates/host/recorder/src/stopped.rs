@@ -8,6 +8,7 @@ use crate::Config;
 use crate::api::{Batch, Column, History, Progress, Read, Status};
 use crate::error::{Error, Result};
 use crate::store::{Reach, Reader, Readiness, Settings, Stamp, StandIn, Store, SureLengths};
+use net::at_once;
 use quorum::{Audit, Claim, RecoverError, SEATS, StoppedZone, Store as _};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -70,17 +71,6 @@ impl Zone {
     }
 }
 
-/// For work that mostly waits for disks.
-fn each<T: Send, U: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> U + Sync,
-) -> Vec<U> {
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| work(item))));
-        threads.into_iter().map(|it| it.join().expect("opening a store does not panic")).collect()
-    })
-}
-
 impl Stopped {
     /// Brings one zone's disks to agree on what was saved. One may be missing, old or damaged.
     /// Fails with [`Error::InUse`] while a recorder or another reader has one of them.
@@ -91,7 +81,7 @@ impl Stopped {
     /// The same for every zone of a run, in rising order. Those that are linked are audited together.
     pub fn open_all(zones: &[[Config; SEATS]]) -> Result<Vec<Self>> {
         let mut all = Vec::new();
-        for group in each(linked(zones), |group| recover(&group)) {
+        for group in at_once(linked(zones), |group| recover(&group)) {
             all.extend(group?);
         }
         all.sort_by_key(|it| it.number);
@@ -100,7 +90,7 @@ impl Stopped {
 
     /// Fails as [`Self::open_all`] does, but not for a full disk.
     pub fn audit(zones: &[[Config; SEATS]]) -> Result<()> {
-        each(linked(zones), |group| to_read(group).map(drop)).into_iter().collect()
+        at_once(linked(zones), |group| to_read(group).map(drop)).into_iter().collect()
     }
 
     /// Opens bare stores. They are refused below `committed`, which goes by log.
@@ -122,7 +112,7 @@ impl Stopped {
     /// settled by this.
     pub fn successor(zones: &[[Config; SEATS]]) -> Result<Option<Vec<u8>>> {
         zones.iter().flatten().try_for_each(|it| crate::require_owner(&it.data_dir))?;
-        let opened = each(zones, |configs| open(&configs.each_ref().map(Config::settings)));
+        let opened = at_once(zones, |configs| open(&configs.each_ref().map(Config::settings)));
         let mut opened = opened.into_iter().collect::<Result<Vec<_>>>()?;
         let ending =
             quorum::settle_ending(&mut Vec::from_iter(opened.iter_mut().map(|it| it.each_mut())))?;
@@ -203,7 +193,7 @@ fn in_stand_ins(mut linked: Vec<Zone>) -> Result<Vec<Stopped>> {
 fn open(settings: &[Settings; SEATS]) -> Result<[Store; SEATS]> {
     // In order, or readers that each hold some of the three would keep each other out.
     let locked = settings.iter().map(Store::lock).collect::<Result<Vec<_>>>()?;
-    let mut opened = each(locked, read_in);
+    let mut opened = at_once(locked, read_in);
     let (mut whole, mut causes) = (0, String::new());
     for (store, seat) in opened.iter_mut().zip(settings) {
         match store {
@@ -256,7 +246,7 @@ fn recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
 }
 
 fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
-    let opened = each(linked, |it| {
+    let opened = at_once(linked, |it| {
         let mut stores = open(&it.settings)?;
         mend(&mut stores, it)?;
         let sure = it.may_be_copies.then(|| SureLengths::note(&mut stores, &it.committed));
@@ -270,7 +260,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
         audit: zone.audit.clone(),
     });
     let outcome =
-        quorum::recover_linked(&mut Vec::from_iter(zones), rand::random(), crate::unix_ms());
+        quorum::recover_linked(&mut Vec::from_iter(zones), rand::random(), net::unix_ms());
     let names = |zones: &[u32]| {
         let named = linked.iter().filter(|it| zones.contains(&it.number()));
         Vec::from_iter(named.map(|it| &*it.name)).join(" and ")
@@ -306,7 +296,7 @@ fn try_recover(linked: &[Zone]) -> Result<Vec<Stopped>> {
         sure,
         salvaged: None,
     };
-    Ok(each(opened.into_iter().zip(linked), close))
+    Ok(at_once(opened.into_iter().zip(linked), close))
 }
 
 impl History for Stopped {

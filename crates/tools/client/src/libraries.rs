@@ -34,7 +34,7 @@ impl Libraries {
             roots.into_iter().for_each(|root| volumes::walk(root, &mut read));
             outcome
         };
-        at_once(past.inherited(self.0.len()), of_zone).into_iter().collect()
+        net::at_once(past.inherited(self.0.len()), of_zone).into_iter().collect()
     }
 
     /// For a salvage: the last sound volume before a lost volume in one zone's chain of a chapter. The lost volume
@@ -84,15 +84,4 @@ impl Libraries {
         let copy = self.0.iter().find_map(|library| library.sources().volume(name).ok());
         copy.is_some_and(|it| it.pruned_outputs().next().is_some())
     }
-}
-
-/// For work that mostly waits for hosts.
-pub fn at_once<T: Send, U: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> U + Sync,
-) -> Vec<U> {
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| work(item))));
-        threads.into_iter().map(|it| it.join().expect("a read does not panic")).collect()
-    })
 }

@@ -17,7 +17,7 @@ pub use register::{Register, Standing};
 /// For the next incarnation or retirement. The date keeps the order where `last` is from an old copy of the bundles,
 /// and the count where the clock is wrong.
 pub fn number_after(last: u64) -> u64 {
-    let now_ms = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let now_ms = crate::unix_ms();
     now_ms.max(last + 1)
 }
 

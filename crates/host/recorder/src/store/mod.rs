@@ -495,8 +495,7 @@ impl quorum::Store for Store {
             self.reader.repair.ask_scrub();
         }
         let form = if self.journal.is_of_earlier_format() { Form::Full } else { Form::Short };
-        let (record, before) =
-            (self.state.record(batch, crate::unix_ms(), form), self.state.digest);
+        let (record, before) = (self.state.record(batch, net::unix_ms(), form), self.state.digest);
         // A record that could not be replayed must not reach the disk.
         self.state.stage(&record).map_err(|error| match error {
             Error::Faulty(_) => error,

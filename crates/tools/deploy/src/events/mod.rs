@@ -14,18 +14,14 @@ pub use fact::{
 };
 pub use gather::Gathered;
 pub use logbook::{Excerpts, Lengths, Logbook, Page};
+pub use net::unix_ms;
 pub use notice::{AlarmTurn, Attempt, Notice};
 pub use protocol::health::Failing;
 
 use serde::{Deserialize, Serialize};
-use std::time::SystemTime;
 
 /// A shorter standstill is no stall.
 pub const STALL_MS: u64 = protocol::health::STALL.as_millis() as u64;
-
-pub fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
 
 /// A host's part of a survey.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

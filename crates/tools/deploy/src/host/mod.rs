@@ -345,8 +345,5 @@ pub fn in_parallel<T: Send>(
     items: impl Iterator<Item = T>,
     work: impl Fn(T) -> Result<(), Error> + Sync,
 ) -> Result<(), Error> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items.map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
-    })
+    net::at_once(items, work).into_iter().collect()
 }

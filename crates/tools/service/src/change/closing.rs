@@ -18,7 +18,7 @@ use deploy::{At, Cluster, Handover};
 use protocol::field::Ledger;
 use provision::Planned;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use volumes::{Shelf, Volume};
 
 /// Longer than a commit takes. If it was not, the recorders refuse the ending, and it is tried again.
@@ -208,7 +208,7 @@ impl Change<'_> {
         let state = self.judge.as_ref().and_then(Judge::state_with_properties).unwrap_or(state);
 
         self.close(&mut past, &remains.rests, closing);
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let time_ms = net::unix_ms();
         let state = match first_ticks.zip(self.groups.as_ref()) {
             Some((ticks, groups)) => {
                 FirstState::ByRegionFrom(state, ticks, groups.last_memories(&self.old))
