@@ -33,7 +33,7 @@ fn start_feeder(network: &Network, dir: &Path) -> Endpoint {
     let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let period = Duration::from_millis(20);
     let config = Config {
-        image: wire(vec![program], &[0], &[0]).feeders.remove(0),
+        image: wire(vec![program], &[0], &[0], &Default::default()).feeders.remove(0),
         run: 1,
         port: dir.join("port"),
         clock: Clock { period, drift_ppm: 0.0, jitter: Duration::ZERO, seed: 1 },

@@ -60,13 +60,9 @@ pub struct Rehearsed {
 }
 
 impl Rehearsal {
-    /// `state` is the old model's before the first tick to rehearse. At tick 0 there is none, and the
-    /// new model begins in its initial state. `is_set` is as for [`Carry::last_inputs`].
-    pub fn new(carry: Carry, state: Option<&Checkpoint>, is_set: &[bool]) -> Result<Self, Refusal> {
-        Self::of_regions(carry, state, (&[], None), is_set)
-    }
-
-    /// The same if `state` is in `groups`, as for [`Carry::apply_in_groups`]. With a `scope`, steps count from 0.
+    /// `state` is the old model's before the first tick to rehearse, in `groups` as for [`Carry::apply_in_groups`]. At tick 0
+    /// there is none, and the new model begins in its initial state. With a `scope`, steps count from 0. `is_set` is as for
+    /// [`Carry::last_inputs`].
     pub fn of_regions(
         carry: Carry,
         state: Option<&Checkpoint>,

@@ -16,7 +16,7 @@ use planner::Conditions;
 use port::{Layout, NodeId, Sealed};
 use protocol::age::Dial;
 use protocol::entry::Births;
-use protocol::wiring::{Standby, Wiring, wire_with_standbys};
+use protocol::wiring::{Standby, Wiring, wire};
 use protocol::{Claim, Controller, ControllerImage, Feeder, RecorderImage, Witnessed};
 use quorum::{MemoryStore, Recorder, Reply, Request, SEATS, Tuning, WriterPhase};
 use rand::rngs::SmallRng;
@@ -126,7 +126,7 @@ impl Cluster {
         let of_zone = |zone| Standby { feeder: zones + zone, route_wait: Duration::ZERO };
         let standbys = (0..).zip(zone_of.iter().map(of_zone));
         let standbys = standbys.filter(|it| has_standby(it.0)).collect();
-        let wiring = wire_with_standbys(programs, &zone_of, &zone_of, &standbys);
+        let wiring = wire(programs, &zone_of, &zone_of, &standbys);
         Self::wired(wiring, setup, None)
     }
 

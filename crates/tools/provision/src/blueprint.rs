@@ -10,7 +10,7 @@ use planner::routing::Table;
 use planner::topology::{Adjacency, Topology};
 use planner::{Hosts, Options, Placement, Plan};
 use port::NodeId;
-use protocol::wiring::{Standby, Wiring, wire_with_standbys};
+use protocol::wiring::{Standby, Wiring, wire};
 use quorum::SEATS;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -109,7 +109,7 @@ impl Blueprint {
         let standby_feeders = BTreeMap::from_iter(standby_feeders);
         let zone_of: Vec<u32> =
             (0..plan.programs.len() as u32).map(|it| topology.zone_of(it)).collect();
-        let Wiring { controllers, standbys, recorders, feeders } = wire_with_standbys(
+        let Wiring { controllers, standbys, recorders, feeders } = wire(
             plan.programs.par_iter().cloned().collect(),
             &zone_of,
             &feeder_of,

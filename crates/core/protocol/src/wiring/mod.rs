@@ -41,13 +41,9 @@ pub struct Standby {
     pub route_wait: Duration,
 }
 
-/// `zone_of` and `feeder_of` have a number for each controller, counted from 0.
-pub fn wire(programs: Vec<Program>, zone_of: &[u32], feeder_of: &[u32]) -> Wiring {
-    wire_with_standbys(programs, zone_of, feeder_of, &BTreeMap::new())
-}
-
-/// `standbys` has the controllers that get a second instance.
-pub fn wire_with_standbys(
+/// `zone_of` and `feeder_of` have a number for each controller, counted from 0. `standbys` has the
+/// controllers that get a second instance.
+pub fn wire(
     mut programs: Vec<Program>,
     zone_of: &[u32],
     feeder_of: &[u32],

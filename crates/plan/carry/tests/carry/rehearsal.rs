@@ -15,7 +15,8 @@ fn rehearse(new: &str, rows: &str, from: u64) -> Rehearsed {
     (0..from).for_each(|tick| _ = interpreter.step(&[Some(tick)]));
     let state = interpreter.checkpoint(&old, vec![None]).unwrap();
     let carry = Carry::drafted(&old, &new, &plain(rows).unwrap(), &state).unwrap().0;
-    let mut rehearsal = Rehearsal::new(carry, (from > 0).then_some(&state), &[false]).unwrap();
+    let mut rehearsal =
+        Rehearsal::of_regions(carry, (from > 0).then_some(&state), (&[], None), &[false]).unwrap();
     (from..10).for_each(|tick| {
         rehearsal.step(tick, &[Some(tick)], interpreter.step(&[Some(tick)]).outputs)
     });
@@ -73,7 +74,8 @@ fn a_row_gives_a_set_input_its_value_until_that_is_set_again() {
     let state = interpreter.checkpoint(&model, vec![Some(1)]).unwrap();
     let differences = |is_set| {
         let carry = Carry::new(&model, &model, &plain("v,40").unwrap(), &state).unwrap();
-        let mut rehearsal = Rehearsal::new(carry, Some(&state), &[is_set]).unwrap();
+        let mut rehearsal =
+            Rehearsal::of_regions(carry, Some(&state), (&[], None), &[is_set]).unwrap();
         (1..).zip([1, 1, 2, 1]).for_each(|(tick, v)| rehearsal.step(tick, &[Some(v)], &[Ok(v)]));
         rehearsal.finish().differences
     };
