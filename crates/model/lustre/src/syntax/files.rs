@@ -88,9 +88,9 @@ pub fn read(
             token::part_type_arguments(phrase, |it| generic.contains(sources.text(it.span)));
         }
     }
-    let callees = callees(&tokens, sources);
     let ends_at_semicolon = |phrase: &&Vec<Token>| phrase[0].kind == T::Annotation;
-    if dialect.rules > Rules::V04 {
+    if dialect.rules > Rules::V04 && !annotations.is_empty() {
+        let callees = callees(&tokens, sources);
         let mut phrases = annotations.iter().filter(ends_at_semicolon);
         phrases.try_for_each(|it| refuse_run_on(it, sources, &callees))?;
     }
@@ -140,26 +140,19 @@ impl Reader<'_> {
             ));
         }
         let file = self.sources.add(path.to_string_lossy().into_owned(), text);
-        let mut own = token::tokenize(
-            (&file.text, file.base),
-            &mut self.room,
-            &mut self.annotations,
-            self.dialect,
-        )?
-        .into_iter()
-        .peekable();
-        while let Some(token) = own.next() {
-            match own.next_if(|next| token.kind == T::Include && next.kind == T::String) {
-                Some(name) => {
-                    let included = path
-                        .parent()
-                        .unwrap_or(path)
-                        .join(self.sources.text(name.span).trim_matches('"'));
-                    limits::with_stack(|| self.splice(&included, Some(name.span)))?;
-                }
-                None => self.tokens.push(token),
-            }
+        let text = (file.text.as_str(), file.base);
+        let own = token::tokenize(text, &mut self.room, &mut self.annotations, self.dialect)?;
+        let is_include = |pair: &[Token]| pair[0].kind == T::Include && pair[1].kind == T::String;
+        let mut rest = &own[..];
+        while let Some(at) = rest.windows(2).position(is_include) {
+            self.tokens.extend(&rest[..at]);
+            let name = rest[at + 1].span;
+            let included =
+                path.parent().unwrap_or(path).join(self.sources.text(name).trim_matches('"'));
+            limits::with_stack(|| self.splice(&included, Some(name)))?;
+            rest = &rest[at + 2..];
         }
+        self.tokens.extend(rest);
         Ok(())
     }
 }

@@ -357,6 +357,9 @@ fn ends(tokens: &mut impl Iterator<Item = Token>, mut is_end: impl FnMut(T) -> b
 /// Turns a soft keyword into a name throughout a model that declares it: `restart` is an operator
 /// to Kind 2 and an ordinary variable to JKind, and no model that a tool accepts uses it as both.
 pub fn free_declared_keywords(tokens: &mut [Token], annotations: &mut [Vec<Token>]) {
+    if !tokens.iter().any(|token| token.kind.is_soft_keyword()) {
+        return;
+    }
     let kind = |at: usize| tokens.get(at).map_or(T::End, |token| token.kind);
     let mut declared = Vec::new();
     for at in 0..tokens.len() {
