@@ -27,6 +27,8 @@ const POLICIES: [SecurityPolicy; 3] = [
 ];
 /// Of nodes in one request, and of monitored items in one subscription.
 const MAX_NODES: usize = 100_000;
+/// The library looks at every session this often, and may publish this much later than a client has asked.
+const POLL_MS: u64 = 5;
 
 pub fn configure(cluster: &Cluster, is_public: bool) -> Result<ServerBuilder> {
     let version = env!("CARGO_PKG_VERSION").into();
@@ -114,5 +116,5 @@ fn with_limits(mut builder: ServerBuilder) -> ServerBuilder {
     request.max_nodes_per_write = crate::commands::MAX_COMMANDS;
     request.max_subscriptions_per_call = 100;
     // The library takes the greater of its own time-out and the request's.
-    builder.max_timeout_ms(0).subscription_poll_interval_ms(10)
+    builder.max_timeout_ms(0).subscription_poll_interval_ms(POLL_MS)
 }
