@@ -125,7 +125,7 @@ fn an_id_of_many_signals_is_told_of_another_history() {
         Vec::from_iter(console.send(&format!("GET /v1/values?{query}"), &after(id), "").1)
     };
     let (_, id) = messages(get("from=0&to=15", "").into_iter());
-    assert_eq!(messages(get("", &id).into_iter()).0.lines().count(), 3 * 5);
+    assert_eq!(messages(get("stall_ms=600000", &id).into_iter()).0.lines().count(), 3 * 5);
 
     fs::remove_dir_all(site.path("run")).unwrap();
     fs::rename(site.path("earlier"), site.path("run")).unwrap();

@@ -49,7 +49,7 @@ impl InMemoryNodeManagerImpl for Manager {
         let (nodes, is_behind) = (nodes.read(), self.0.door.is_behind());
         let read = |id: &&ParsedReadValueId| {
             let mut value = nodes.read(context, id, max_age, times);
-            if is_behind && value.status().is_good() {
+            if is_behind && value.status().is_good() && space::is_signal(&id.node_id) {
                 value.status = Some(StatusCode::UncertainLastUsableValue);
             }
             value

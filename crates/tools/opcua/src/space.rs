@@ -70,6 +70,10 @@ fn node(name: impl Into<String>) -> NodeId {
     NodeId::new(NAMESPACE, name.into())
 }
 
+pub fn is_signal(id: &NodeId) -> bool {
+    matches!(&id.identifier, Identifier::String(name) if !name.as_ref().contains(':'))
+}
+
 /// The input that a write to this node names, and whether it asks for a pulse.
 pub fn written(id: &NodeId) -> Option<(String, bool)> {
     let Identifier::String(name) = &id.identifier else { return None };

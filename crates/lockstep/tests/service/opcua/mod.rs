@@ -26,6 +26,7 @@ let signal = if track then Red else route; limit = speed > 0; occupied = track; 
 const PLACEMENT: &str =
     "signal,controller\ntrack,west\nspeed,west\nroute,west\nsignal,east\nlimit,east\n";
 const RUN: &str = "model.lus --placement placement.csv";
+const NEVER: &str = "BadResourceUnavailable";
 
 fn program() -> PathBuf {
     Path::new(env!("CARGO_BIN_EXE_lockstep")).with_file_name("lockstep-opcua")
@@ -114,6 +115,13 @@ impl Desk {
     fn ask(&self, line: &str) -> Value {
         self.send(line);
         self.answer()
+    }
+
+    /// A server that a busy machine has held up refuses every write for a moment, and none of those is ever set.
+    fn write(&self, arguments: &str) -> Value {
+        eventually("the server takes commands", || {
+            Some(self.ask(&format!("write {arguments}"))).filter(|it| it != NEVER)
+        })
     }
 
     fn seen(&self, name: &str) -> Vec<Value> {
@@ -222,18 +230,18 @@ fn a_write_has_its_operators_rights_and_a_revocation_ends_its_connection() {
     let desk = Desk::new(&it, &server, &["desk/token", certificate]);
     assert_eq!(desk.ask("watch signal speed"), "Good");
     desk.await_shown("signal", "Red", "Good");
-    assert_eq!(desk.ask(r#"write route "Green""#), "Good");
+    assert_eq!(desk.write(r#"route "Green""#), "Good");
     desk.await_shown("signal", "Green", "Good");
     assert_eq!(it.await_event("client", "command", &["set route to Green"])["operator"], "desk");
-    assert_eq!(desk.ask("write speed 80"), denied);
-    assert_eq!(desk.ask("write pulse:speed 80"), denied);
+    assert_eq!(desk.write("speed 80"), denied);
+    assert_eq!(desk.write("pulse:speed 80"), denied);
     it.await_event("client", "denied", &["desk may not set speed"]);
 
     // A server whose bundle may act for nobody lends no rights, and one with all rights does not lend its own.
     for bundle in ["bundles/reader", "client"] {
         let local = serve(&it, &format!("--dir {bundle} --port 0"));
-        assert_eq!(Desk::new(&it, &local, &["desk/token"]).ask("write speed 80"), denied);
-        assert_eq!(Desk::new(&it, &local, &[]).ask("write speed 80"), denied);
+        assert_eq!(Desk::new(&it, &local, &["desk/token"]).write("speed 80"), denied);
+        assert_eq!(Desk::new(&it, &local, &[]).write("speed 80"), denied);
     }
     desk.await_shown("speed", 0, "Good");
 
@@ -258,9 +266,9 @@ fn signals_have_their_types_and_times_and_bad_requests_change_nothing() {
     assert_eq!(desk.ask("watch nothing"), "BadNodeIdUnknown");
     assert_eq!(desk.ask("watch limit half speed"), "Good");
     desk.await_shown("half", 0.5, "Good");
-    assert_eq!(desk.ask("write speed 80"), "Good");
+    assert_eq!(desk.write("speed 80"), "Good");
     let time_ms = desk.await_shown("limit", 80, "Good")["time_ms"].as_u64().unwrap();
-    assert_eq!(desk.ask("write pulse:speed 7"), "Good");
+    assert_eq!(desk.write("pulse:speed 7"), "Good");
     eventually("it sees the pulse", || {
         (occupations(&desk.seen("limit"), [json!(7), json!(80)]) == 1).then_some(())
     });
@@ -278,7 +286,7 @@ fn signals_have_their_types_and_times_and_bad_requests_change_nothing() {
         ("limit 1", "BadNotWritable"),
         ("nothing 1", "BadNodeIdUnknown"),
     ] {
-        assert_eq!(desk.ask(&format!("write {write}")), refusal, "{write}");
+        assert_eq!(desk.write(write), refusal, "{write}");
     }
     let address = server.url.split('/').nth(2).unwrap();
     for bytes in
@@ -288,7 +296,7 @@ fn signals_have_their_types_and_times_and_bad_requests_change_nothing() {
     }
     let rounds = std::env::var("OPCUA_GARBLES").unwrap_or("20".into());
     assert!(desk.ask(&format!("garble {rounds}")).as_u64().unwrap() > 0);
-    assert_eq!(desk.ask("write speed 60"), "Good");
+    assert_eq!(desk.write("speed 60"), "Good");
     desk.await_shown("limit", 60, "Good");
 }
 
@@ -304,7 +312,7 @@ fn a_stall_is_bad_and_a_command_that_was_given_up_meanwhile_is_never_latched() {
     site.signal("west", Signal::STOP);
     leaver.send("write speed 1");
     desk.await_shown("signal", Value::Null, "BadNoCommunication");
-    assert_eq!(desk.ask("write speed 2 0.3"), "BadTimeout");
+    assert_eq!(desk.write("speed 2 0.3"), "BadTimeout");
     drop(leaver);
     desk.await_shown("speed", Value::Null, "BadNoCommunication");
     site.signal("west", Signal::CONT);
@@ -315,8 +323,9 @@ fn a_stall_is_bad_and_a_command_that_was_given_up_meanwhile_is_never_latched() {
     desk.send("write speed 3 0.3");
     site.await_more("run", 50);
     signal(server.process.pid(), Signal::CONT);
-    assert_eq!(desk.answer(), "BadResourceUnavailable");
-    eventually("it takes commands again", || (desk.ask("write speed 4") == "Good").then_some(()));
+    assert_eq!(desk.answer(), NEVER);
+    assert_eq!(desk.ask("describe signal")["Values"], json!(["Red", "Green"]));
+    assert_eq!(desk.write("speed 4"), "Good");
     desk.await_shown("speed", 4, "Good");
     let inputs = site.ok("export --dir run --inputs speed");
     let mut values = crate::column(&inputs, "speed");
@@ -332,7 +341,7 @@ fn a_substitute_is_uncertain_also_if_it_equals_the_last_reading() {
     let server = serve(&site, "--dir run --port 0 track");
     let desk = Desk::new(&site, &server, &[token(&site)]);
     assert_eq!(desk.ask("browse Outputs"), json!([]));
-    assert_eq!(desk.ask("write track false"), "BadNotWritable");
+    assert_eq!(desk.write("track false"), "BadNotWritable");
     assert_eq!(desk.ask("watch track"), "Good");
     desk.await_shown("track", true, "UncertainSubstituteValue");
 
