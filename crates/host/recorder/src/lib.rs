@@ -21,10 +21,11 @@ pub use error::Error;
 pub use http::routes;
 pub use owner::{require_owner, wake_holder};
 pub use peers::END;
-pub use process::{run, successor};
+pub use process::run;
 pub use prune::prune;
 pub use stopped::{LoneEnd, Salvage, Stopped};
 pub use store::note_stop;
+pub use store::successor;
 
 use api::Column;
 use serde::{Deserialize, Serialize};

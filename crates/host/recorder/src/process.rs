@@ -11,7 +11,6 @@ use axum::{Json, routing::get};
 use cells::priority::{self, Rank};
 use node::clock::now_ns;
 use quorum::{Recorder, RecorderPhase, Store as _};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -27,14 +26,6 @@ const ALERT: Duration = Duration::from_millis(1500);
 
 /// Both peers served a moment before an upgrade. If one is silent now, the zone stands still until this has passed.
 const THIRD_PEER_IN_AN_UPGRADE: Duration = Duration::from_millis(150);
-
-/// Has what follows the plan of the present store, if that has seen it end.
-pub(crate) const SUCCESSOR: &str = "successor";
-
-/// For the host of the recorder with this directory, whether or not that runs.
-pub fn successor(disk: &Path) -> Option<Vec<u8>> {
-    std::fs::read(disk.join(SUCCESSOR)).ok()
-}
 
 /// Runs until the process is killed or its disk fails. There is nothing to tidy at the end.
 ///
@@ -161,7 +152,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
                 asker.send((core.ending() == Some(&ending)).then_some(()).ok_or(core.setback()));
         }
         if let Some(ending) = core.ending().filter(|_| !has_ended) {
-            let path = config.data_dir.join(SUCCESSOR);
+            let path = config.data_dir.join(store::SUCCESSOR);
             has_ended =
                 net::files::write_private(&path, &ending.successor).at(&path).map(|()| true)?;
         }

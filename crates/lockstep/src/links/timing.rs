@@ -33,7 +33,7 @@ pub fn settle(parts: &mut [Part]) -> Result<()> {
     work_out(parts);
     let mut linked = parts.iter().filter(|it| !it.field.links.by_input.is_empty());
     linked.try_for_each(|part| {
-        super::traffic::check(part)?;
+        super::traffic::check(part.field, part.graph, part.plan)?;
         part.check_trunks(|_| true)?;
         part.check_ages()
     })

@@ -1,9 +1,10 @@
 //! What links ask of their hosts' networks.
 
-use super::timing::Part;
 use crate::exit::refuse;
 use anyhow::Result;
-use deploy::links::Link;
+use deploy::{FieldSettings, links::Link};
+use flatten::Graph;
+use planner::Plan;
 use protocol::field::{DATES_BYTES, REQUEST_BYTES_PER_SECOND, most_bytes_of_values};
 use std::collections::{BTreeSet, HashMap};
 use trace::Kind;
@@ -13,7 +14,7 @@ const OVERHEAD: f64 = 1.2;
 const TICK_HZ: f64 = 1e3 / trace::TICK_MS;
 
 /// Refuses links that a host's declared network cannot carry beside the media. They would fall with no fault.
-pub fn check(&Part { ref field, graph, plan, .. }: &Part) -> Result<()> {
+pub fn check(field: &FieldSettings, graph: &Graph, plan: &Plan) -> Result<()> {
     let (stages, topology) = (&plan.stages, &plan.stages.topology);
     let mut ends = HashMap::new();
     for id in stages.ids() {

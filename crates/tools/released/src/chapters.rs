@@ -30,7 +30,7 @@ pub struct OldChapter {
     pub inputs: Vec<OldKept>,
     pub streams: Vec<OldKept>,
     /// The ticks of each file, and where its index is.
-    pub files: Vec<(Range<u64>, crate::pages::Extent)>,
+    pub files: Vec<(Range<u64>, Extent)>,
 }
 
 #[derive(Deserialize)]
@@ -39,4 +39,11 @@ pub struct OldKept {
     pub ticks: Range<u64>,
     pub stop: Option<(u64, Option<u32>)>,
     pub substitutes: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct Extent {
+    pub(crate) offset: usize,
+    pub(crate) length: usize,
+    pub(crate) checksum: u64,
 }

@@ -4,21 +4,13 @@
 //! stream, as runs of equal steps. Up to three copies lie in `past/a`, `past/b` and `past/c`.
 
 use crate::Error;
-use crate::chapters::{OldChapter, OldKept};
-use serde::Deserialize;
+use crate::chapters::{Extent, OldChapter, OldKept};
 use std::ops::Range;
 use std::path::PathBuf;
 use volumes::{Column, Head, Name, Run, Shelf, Volume};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const DIR: &str = "past";
-
-#[derive(Clone, Copy, Deserialize)]
-pub struct Extent {
-    offset: usize,
-    length: usize,
-    checksum: u64,
-}
 
 /// For each column, its first tick and its numbers.
 type Page = Vec<(u64, Vec<u64>)>;

@@ -141,7 +141,7 @@ impl Directory {
 
     fn install(&self, draft: &Path) -> Result<()> {
         // A disk that is put back must not end its host's plan by what an earlier store had decided.
-        let _ = fs::remove_file(self.root.join(crate::process::SUCCESSOR));
+        let _ = fs::remove_file(self.root.join(SUCCESSOR));
         // Nor does another store's prune hold for this one.
         Shelf::within(&self.root).forget_prune()?;
         fs::rename(draft, self.store()).at(draft)?;
@@ -292,4 +292,12 @@ fn remove(dir: &Path) -> Result<()> {
 
 pub fn sync(dir: &Path) -> Result<()> {
     net::files::sync(dir).at(dir)
+}
+
+/// Has what follows the plan of the present store, if that has seen it end.
+pub(crate) const SUCCESSOR: &str = "successor";
+
+/// For the host of the recorder with this directory, whether or not that runs.
+pub fn successor(disk: &Path) -> Option<Vec<u8>> {
+    fs::read(disk.join(SUCCESSOR)).ok()
 }

@@ -36,7 +36,8 @@ mod unsealed;
 mod usage;
 
 pub(crate) use directory::LOCK;
-pub use directory::{Identity, Stamp};
+pub(crate) use directory::SUCCESSOR;
+pub use directory::{Identity, Stamp, successor};
 pub use footprint::{Digests, hand_footprint, note_stop, read_footprint};
 pub(crate) use footprint::{take_handed, was_opened};
 pub(crate) use glance::beginning;

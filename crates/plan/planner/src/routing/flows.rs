@@ -1,6 +1,5 @@
 //! What each two segments exchange in a tick, whichever way it goes.
 
-use super::hops::ordered;
 use crate::Conditions;
 use crate::cost::{self, Haste, Link};
 use crate::stages::StageGraph;
@@ -221,4 +220,8 @@ pub fn writes_by_segment(stages: &StageGraph, conditions: &Conditions) -> Vec<f6
         .iter()
         .for_each(|&it| writes[it as usize] += RECORDER_STEPS);
     writes
+}
+
+pub fn ordered(a: u32, b: u32) -> [u32; 2] {
+    [a.min(b), a.max(b)]
 }

@@ -1,6 +1,6 @@
 //! The datagrams that flows cause on the hops that they take, and so at each host.
 
-use super::flows::Flow;
+use super::flows::{Flow, ordered};
 use crate::cost::DATAGRAM_BYTES;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -59,10 +59,6 @@ pub struct Hops<'a> {
     pub neighbours: Vec<Vec<u32>>,
     /// For each host, what it sends and receives in a tick.
     pub datagrams: Vec<f64>,
-}
-
-pub fn ordered(a: u32, b: u32) -> [u32; 2] {
-    [a.min(b), a.max(b)]
 }
 
 /// Each hop of a route, in the direction from its first end to its last.

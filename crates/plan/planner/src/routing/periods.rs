@@ -1,6 +1,7 @@
 //! Gives each hop the shortest period that its two hosts can afford.
 
-use super::hops::{Hops, ordered};
+use super::flows::ordered;
+use super::hops::Hops;
 use super::router::{MS_PRICE, PRICE_STEP};
 use crate::hosts::Host;
 use std::collections::{BTreeMap, BinaryHeap};

@@ -4,8 +4,8 @@
 //! cheapest route, and later passes take each out and route it again at the prices that the others
 //! have made. So a hub's first neighbours are reached directly, and then become its relays.
 
-use super::flows::Flow;
-use super::hops::{Hops, Relays, ordered};
+use super::flows::{Flow, ordered};
+use super::hops::{Hops, Relays};
 use crate::Conditions;
 use crate::cost::DATAGRAM_BYTES;
 use crate::stages::StageGraph;

@@ -4,8 +4,8 @@
 //! takeover moves no load to any relay. A link has two routes in different domains, so at most one of
 //! them crosses the domain that has failed.
 
-use super::flows::{Copied, Prompt};
-use super::hops::{Relays, legs, ordered};
+use super::flows::{Copied, Prompt, ordered};
+use super::hops::{Relays, legs};
 use super::with_routes;
 use crate::Conditions;
 use crate::stages::StageGraph;
