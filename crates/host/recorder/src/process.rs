@@ -92,7 +92,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
     let (mut proposers, mut has_ended, mut written_off) = (Vec::new(), false, core.written_off());
     let (mut rank, mut loan) = (None, Loan::new()?);
     let mut rank_as = |new| (rank.replace(new) != Some(new)).then(|| priority::raise(new));
-    let (mut woken_by, mut alert_until) = (None, Instant::now());
+    let (mut woken_by, mut alert_until, mut first_era) = (None, Instant::now(), None);
     loop {
         let (began, began_ns) = (Instant::now(), now_ns());
         rank_as(if core.era().is_some() { Rank::Service } else { Rank::Bulk });
@@ -139,7 +139,11 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
         requests.into_iter().for_each(|request| peers.send(request, core.era().is_some()));
         if readiness.era != core.era() {
             let why = core.reason().map(|it| (it.by.zone, config.describe(it)));
-            if let Some((era, (_, why))) = core.era().zip(why.as_ref()) {
+            // A new plan's first era is no news.
+            first_era = first_era.or(core.era()).filter(|_| store.is_furnished());
+            if let Some((era, (_, why))) = core.era().zip(why.as_ref())
+                && Some(era) != first_era
+            {
                 store::say(format!("era {} has opened: {why}", era.counter));
             }
             readiness.why = why.filter(|it| it.0 == config.image.zone).map(|it| it.1);

@@ -47,6 +47,19 @@ impl Traces {
 }
 
 #[test]
+fn a_new_run_tells_of_no_first_era_and_a_resumed_one_of_its_next() {
+    let site = sandbox();
+    let eras = |ticks| {
+        let said = site.stderr(0, &format!("{RUN} --inputs inputs.csv --ticks {ticks} --seed 1"));
+        BTreeSet::from_iter(
+            said.lines().filter_map(|it| Some(it.split_once(" has opened")?.0.to_owned())),
+        )
+    };
+    assert!(!eras(3).contains("era 17"));
+    assert!(!eras(6).is_empty());
+}
+
+#[test]
 fn ctrl_c_sigterm_and_stop_end_every_process_before_run_returns() {
     let site = sandbox();
     for how in [Some(Signal::INT), Some(Signal::TERM), None] {
