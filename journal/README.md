@@ -267,6 +267,7 @@ outdated, with the test that keeps its scenario.
 | [outside-scripts-0.5](outside-scripts-0.5.md) | Do the scripts of earlier bugs pass on 0.5.0? |
 | [order-of-ci](order-of-ci.md) | In which order do the checks finish soonest? |
 | [quick-builds](quick-builds.md) | Why was everything built again for each choice of tests? |
+| [shrinking-0.7](shrinking-0.7.md) | Why is the source larger than that of 0.6.0, and what could still go? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |
 
 ## Figures
