@@ -12,10 +12,10 @@ It includes 1,256 lines that only tests use: three model checks, `defects`, and 
 | Crate | 0.6.0 | 0.7.0 | Change |
 |---|---|---|---|
 | `core/protocol` | 16,435 | 18,665 | +2,230 |
-| `tools/client` | 7,029 | 8,993 | +1,964 |
+| `tools/client` | 7,029 | 8,998 | +1,969 |
 | `model/lustre` | 8,625 | 10,585 | +1,960 |
 | `core/quorum` | 8,962 | 10,780 | +1,818 |
-| `tools/opcua` | 0 | 1,171 | +1,171 |
+| `tools/opcua` | 0 | 1,177 | +1,177 |
 | `host/node` | 5,166 | 6,273 | +1,107 |
 | `tools/deploy` | 7,373 | 8,405 | +1,032 |
 | `tools/supervisor` | 6,386 | 7,230 | +844 |
@@ -32,7 +32,7 @@ It includes 1,256 lines that only tests use: three model checks, `defects`, and 
 | `host/field` | 4,352 | 4,115 | −237 |
 | `host/modbus` | 5,564 | 4,633 | −931 |
 | the others | 23,398 | 23,545 | +147 |
-| **All** | **138,221** | **152,423** | **+14,202** |
+| **All** | **138,221** | **152,434** | **+14,213** |
 
 The largest parts of the growth are the clients' feed (1,713), the checker and syntax of Lustre (1,882), the OPC UA server (1,174), the log's recorder (1,125), the medium (1,047) and the engine (829).
 
@@ -42,7 +42,7 @@ The work began at 152,332 lines, at `a113e8cc`. Other changes went on beside it,
 
 | Step | Lines |
 |---|---|
-| `c638d9d1`: eight unused functions, four unused dependencies, and the buffers' labels, which every plan made and nothing read | −70 |
+| `c638d9d1`: seven unused functions, four unused dependencies, and the buffers' labels, which every plan made and nothing read | −65 |
 | `b4ac947a`: one function takes mutexes, in place of nine helpers and a message at each call | −22 |
 | `195d0c06`: one wall clock for six, and one way to give each item a thread for four | −17 |
 | `d6f2fc6d`: two shorthands that only tests called | −8 |
@@ -56,7 +56,7 @@ A new file costs about ten lines of imports. No file of the product now has over
 | Search | Found |
 |---|---|
 | Public names that occur once | Ten, of which one was dead. Common names hide the rest. |
-| In a copy, each of the 8,967 public functions, constants, fields and variants got a numbered `#[deprecated]`, and `cargo check` listed every use | The rows above. About 20 more functions serve only tests and examples, most with several callers. `clap`'s macros hide uses, so one constant only seemed dead. |
+| In a copy, each of the 8,967 public functions, constants, fields and variants got a numbered `#[deprecated]`, and `cargo check` listed every use | The rows above. About 20 more functions serve only tests and examples, most with several callers. `clap`'s macros hide uses, so one constant only seemed dead. We also deleted `Ages::of` and put it back: nothing here calls it, but it is how a Rust client of `watch` reads an age. |
 | The same list, for fields that are set once to a constant, or never read | One field, and no option that nothing sets |
 | Runs of six equal lines | 18 pairs, most of them in tests. Another 311 are alike only in shape. |
 | Functions that share over half of their runs of five tokens | About 100 pairs, nearly all of three to five lines |

@@ -27,6 +27,12 @@ impl Ages {
         Self { first, ages_ms, at }
     }
 
+    /// The most time that has passed, by now, since the readings behind a tick's value were taken.
+    /// `None` if that is unknown, which a lamp must take for too old.
+    pub fn of(&self, tick: u64) -> Option<Duration> {
+        self.at(tick)?.now()
+    }
+
     pub(super) fn at(&self, tick: u64) -> Option<Age> {
         let ms = (*self.ages_ms.get(tick.checked_sub(self.first)? as usize)?)?;
         Some(Age { ms, at: self.at })

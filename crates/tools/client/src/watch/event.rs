@@ -47,8 +47,7 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// The most time that has passed, by now, since the readings behind the value were taken. `None` if that is
-    /// unknown, which a lamp must take for too old. An input's counts from when it was stored.
+    /// As [`Ages::of`]. An input's counts from when it was stored.
     pub fn age(&self) -> Option<Duration> {
         self.age?.now()
     }
