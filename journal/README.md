@@ -129,6 +129,7 @@ outdated, with the test that keeps its scenario.
 | [hosts-time-out-together](hosts-time-out-together.md) | Which silences mean a death, by the recorded stalls of real machines? |
 | [warm-or-hot](warm-or-hot.md) | Does a standby compute all along, or start from the log? |
 | [deadlines-for-cells](deadlines-for-cells.md) | Which cells can wait for another frame, and what does that save? |
+| [stolen-time](stolen-time.md) | What foretells a stall, and when is an election not worth its cost? |
 | [resting](resting.md) | How does a full host shed load, and how long may a strained one be silent? |
 | [leaving-a-strained-host](leaving-a-strained-host.md) | How is a late host or a bad link measured, and when do leads leave it? |
 | [takeovers-of-real-processes](takeovers-of-real-processes.md) | Where does a real takeover spend its time? |

@@ -55,7 +55,7 @@ These are single simulated runs of the quarter, for 4 s of the recorded lean sta
 | 3 | did not finish | 47.2, 272, 460, 33 |
 
 **The median is 14 ms lower, but seed 1 is worse in rate and p99, and we do not know why.** Two leaders were deposed there, and none before. That happened with whole entries too.
-The copies and the slower third recorder have not been switched off by themselves, which is the next thing to do.
+The copies and the slower third recorder have since been [switched off by themselves](stolen-time.md#simulated), and neither deposed a leader.
 
 On 400 rented machines, with all these changes, the median machine sent 780 packets a second for 1,368, and the busiest 10,570 for 10,930. The seeds and rentals differed.
 

@@ -12,8 +12,8 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 ## Checks that are still owed
 
 - The longer time-out of large controllers, `d9533c18`, answers the country's worst spell, and has not run in the country. It adds 80 to 160 ms to an interlocking's death.
-- In the simulated quarter, two seeds of three are worse under recorded stalls since [proofs are made beside their readers](proofs-beside-readers.md). The cause is not separated from other changes. `chaos` has not covered those copies of receipts.
-- `overload_stops_every_stream` holds, but has 24 takeovers where it had none. In CI's calm trial, which shares a starved machine, all 640 leads moved and 36,167 lamps fell, where none and 3,791 did before the time-outs were bounded.
+- `chaos` has not covered the [copies of receipts](proofs-beside-readers.md).
+- [A starved machine](stolen-time.md#on-real-processes) still moves its leads, mostly for starved drivers. In CI's calm trial that once dropped 36,167 lamps, where longer time-outs had dropped 3,791.
 - Nobody has installed the three programs from a package or a git URL, or timed the other kinds at 640 controllers. `clique` made 40 to 46 Hz with 120 on five cores.
 - Five changed tests of `events` have had no second reader. The console's tests changed one 404's wording, and no longer assert that several streams get no id. The test of the journal's budget for compression was rewritten.
 - The idle standby and resting hosts have been [tested from outside](outside-check-0.7.md) only with 12 controllers. The read-back of every journal record, `efc95643`, has had no second reader.

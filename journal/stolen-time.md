@@ -1,0 +1,93 @@
+# Leads leave before the stall
+
+## The problem
+
+At three sites `junctions` made 48.1 Hz with 833 falls a minute, and the country 47.5 Hz with 5,074. We had put that down to our own takeovers.
+So we laid each second's rate, takeovers, bare probes and `/proc/stat` side by side, for four runs at three sites and one of the country.
+
+- A second with no long stall made about 49.5 Hz. One with an election mostly made 40 to 47, and one with only a handover 48 to 49.8.
+- **Most elections were not needless.** Their host's bare datagrams were 100 to 400 ms late in that second. But they came too late, since the time-out and the takeover had then cost the ticks.
+- **Most could be foreseen.** The host had been losing 30 to 60% of its time to the hypervisor for some seconds, and its partner hardly any. Its cells were mostly on time meanwhile, so no strain showed.
+- The cause `no_driver` came with the same stalls. Real-time timers were then only 20 to 60 ms late, so we take it that ordinary processes starved, the tunnel among them.
+
+## What foretells an election
+
+Each row counts the hosts that the sign would have sent away, and the elections on those hosts that came in a later second. It leaves out what the moves would have done to the partners. Only hosts of one or two cores count.
+
+| The sign, in one second | Three sites, 4 runs: departures | Of 58 elections | The country: departures | Of 28 elections |
+|---|---|---|---|---|
+| Over 25% stolen | 131 | 47 | 47 | 15 |
+| **Over 35% stolen** | 89 | 39 | 29 | 15 |
+| Over 50% stolen | 37 | 20 | 12 | 7 |
+| Over 35% stolen, twice in a row | 67 | 30 | 21 | 9 |
+| Under 20% idle | 117 | 40 | 29 | 14 |
+| Under 20% idle and over 25% stolen | 86 | 38 | 18 | 9 |
+
+We chose stolen time. Idle time is nearly as good, but a compiler takes it too, and delays no node. Only 10 of 59 elections came within 10 s of another move from their host, so we did not make the remaining leads follow an election.
+
+## The changes
+
+| Commit | Rule |
+|---|---|
+| `a57d7124` | Each percent of stolen time beyond the partner's and 25 more counts as 2 ms of strain. So 35% moves the leads in about a second, and one stall of 300 ms does not. |
+| `bffaeb07` | If the hosts of the standby and of the recorder are strained, a leader gets four times its worst lateness, from 208 to 468 ms. A recorder on a calm host still decides sooner. |
+| `16ca5fcc` | For a second after a stall of its own, a recorder elects nobody for late commits, unless another host is on time. |
+
+The first holds only on one or two cores. A server's interlocking costs far more to move, and we have no figures for that.
+
+## What each gains by itself
+
+### Simulated
+
+The traces have each real machine's stolen time and worst delays in each second, as one peak a second. Three runs each had three seeds, with 640 controllers for 30 s. Every value equalled the reference.
+A cell has the median and the range of those nine. The switches are in `8619db01`.
+
+| | Hz | Falls | Lamp-seconds dark | Leaders deposed | Leads handed over |
+|---|---|---|---|---|---|
+| Before | 48.7, 47.7 to 49.1 | 100, 34 to 831 | 5.4, 1.2 to 315 | 69, 45 to 125 | 3, 0 to 53 |
+| Stolen time | **49.1**, 47.8 to 49.4 | **22**, 0 to 840 | 1.3, 0 to 348 | **33**, 6 to 89 | 98, 71 to 152 |
+| The crowd's time-out | 48.7, 48.4 to 49.1 | 106, 34 to 228 | 6.0, 1.2 to 24 | 69, 44 to 121 | 2, 0 to 28 |
+
+Stolen time gained rate in all nine, and dark time in seven. The crowd's time-out changed little but in the worst seed.
+We took that for a cure, but it was luck: with both rules, that seed again had 47.9 Hz, a gap of 549 ms and 316 s of darkness. We have not found its cause.
+**The simulator is too kind to the first rule**, since a partner with twice the leads stalls no more there, and always has room. We chose the rule on the same records, too.
+
+A quarter of the country ran for 14 s on such traces of the whole, with the switches of `05f9960d`. A cell has the rate, the age's median and p99, the falls and the leaders deposed.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Without stolen time | 48.7; 221, 353; 18; 32 | 49.2; 215, 301; 2; 21 | 48.7; 221, 393; 11; 49 |
+| **With it** | 48.9; 221, 332; 17; 24 | 48.7; 221, 306; 2; 19 | 48.9; 223, 303; 1; 19 |
+| With it, and no [copies of receipts](proofs-beside-readers.md) | 48.8; 236, 355; 24; 24 | 49.0; 228, 335; 15; 19 | 48.8; 230, 330; 6; 19 |
+| With it, and a third recorder that is visited as often as the others | 48.9; 219, 327; 17; 24 | 49.0; 217, 301; 4; 19 | 48.9; 221, 301; 0; 19 |
+
+So in the country the rule saves elections, and **no rate**: 50 to 120 distant handovers cost what it gains.
+Neither the copies nor the slow third recorder deposes a leader, and the copies lower the ages in each seed. So they are probably not why the quarter had become worse. That leaves the shorter time-outs of the same day, which we did not switch off.
+
+### On real processes
+
+| Case | Before | After |
+|---|---|---|
+| All three recorders stop together for 100 to 250 ms, three times in a row, for 10 s. Two runs each, with 30 controllers. | 7 and 9 takeovers; 37.0 and 37.8 Hz; 306 and 300 falls | **none**; 41.2 and 41.0 Hz; 236 and 189 falls |
+| 100 controllers are squeezed onto one core. Takeovers in three seeds. | 0, 0, 47 | 0, 0, 2 |
+| A mock of `/proc/stat` says that 20% is stolen, and then 45% | | Nothing moves, and then ten leads within 4 s, with no fall. |
+| A calm trial of 40 controllers is starved by eight busy loops of higher priority. The most leads away, and the falls, in two seeds. | 20 and 33; 50 and 1,121 | 37 and 29; 1,125 and 1,250 |
+
+**A starved machine is not cured.** The release ran beside those last trials, and moved all 40 leads in both, with 2,555 and 1,313 falls. Most moves were for a starved driver, and no event called the host late.
+The first run of the squeeze had 33 takeovers and half the rate, but it set a test build against a release build. The table has release builds.
+
+### On rented machines
+
+A **good** rental at three sites, with a p99.9 of 10 ms, had too little stolen time to tell. Each run of `junctions` took 60 s.
+
+| Two seeds | Hz | Falls | Age p99 | Elections | Handovers |
+|---|---|---|---|---|---|
+| The release | 48.47, 45.05 | 3,216, 15,821 | the limit | 20, 58 | 31, 64 |
+| Before | 49.75, 49.65 | 0, 0 | 362, 429 | 0, 1 | 0, 15 |
+| All three changes | 49.60, 49.67 | 0, 0 | 405, 360 | 3, 0 | 35, 21 |
+
+## Not done
+
+- Ages are still overstated by 50 to 110 ms after a takeover. We know no safe small cure.
+- Handovers are not paced beyond the partner's room. Ten at once cost a real second about half a tick.
+- *Large* still has two marks. The rank goes by a file's bytes, and the time-out by instructions. One mark would change the priority of controllers with many links or tables, which we could not time.
