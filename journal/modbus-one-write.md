@@ -56,6 +56,9 @@ and was gone 11 ms or more before the trip. Asking what else feeds a watchdog, o
 Now `Cycle::lit_until` is the one answer. While a block is in doubt, that is its last write of any kind, plus a lease, a time-out, a delivery and the watchdog. No gateway exits 0 before then, also for a device that it has given up.
 Two tests in the simulation and two on real processes fail without it. It costs a time-out and a lease more at an end with no lead. Such a head shows what the watchdog leaves, which is dark unless that is set to light Red.
 
+With `5639e743`, that step passed 631 times of 631, and the four tests of `random.rs` 25 times each. Those ran under `nice`, which the first 112 did not, so the deterministic tests are the better evidence.
+Without `nice`, four or ten of those tests at once on four cores gave up waiting in 14 of 22 runs, and broke no assertion about a lamp. On so few cores the nodes take real-time priority, and starve the test's own devices. Ten of the 14 also met a swamped disk.
+
 A write that is lost with its connection was sent again and counted as no failure, unless the connection before had failed too. With `idle_ms`, the read before each lit write was answered, and so cleared that count: the
 gateway sent Greens for ever to a device that carried each out late. Such a write now counts as failed, and one of a failing block is not repeated. The simulation has a test of that, and of the lost
 Green at an end. Both fail on the cycle from before these fixes.

@@ -56,3 +56,19 @@ The first three were found by reading. Their scripts failed before the fixes and
 
 - `late_answer_after_busy_clears_track` is refused until both tracks are on one controller, and `dead_unit_miscounts_max_requests` until its time-out is 60 ms.
 - In `ending_gateway_blinks_other_hosts_lamp`, a dead unit now makes the run degraded. With the row that `plan` prints, the ending host leads the watched lamp, which rightly falls. With both heads on the other host, it holds.
+
+## At the release
+
+The gateway's maintainer, a model too, went through the conditions once more at `84ba9bf4`. It ran the field's tests, and none of the trials above.
+
+| Condition | Verdict |
+|---|---|
+| The manual's wrong answers are only true limits. | It holds as written. The audit has failed such a zone since `5650da24`. One more wrong answer was found, and is [mended](modbus-one-write.md#an-ending-gateway-left-a-green). |
+| The cases are tests. | `settings.rs`, `modbus/faults.rs`, `modbus/routes.rs` and `events.rs` pass. |
+| A lamp two wires from its sensor does not fall at restarts. | Not shown. Five series had 0 to 2 falls in 24 or 36 restarts, and it stays a known issue. |
+| The code is 2,000 lines shorter. | **It is 1,630 shorter**: 17,605 lines at `f04df5c6`, and 15,975 now. |
+| The upgrade deals with what 0.5.0 spoilt. | In part. Links of that age stay down until a `change`, which is safe. A spoilt state is found only by `verify`, which is [an upgrade step](declared-meanings.md#data-of-050), and neither has been tried on real data. |
+| Two gateways that end together leave Red. | Only if the lead is at rest. Otherwise neither may write, and the head shows what its watchdog leaves. `end_gateways` accepts that, but no lit lamp. |
+
+The count is of whole files without their tests, so it has every other change to them too: the gateway has lost 931 lines, the moves of `change` 326, links and linkers 200, and the drivers' host side 237. The protocol's field has gained 64.
+The safety settings and the refusal of a backlog are in other files, and are not counted. A search for the old heartbeats, rescues, rivals, hearsay and backdated boots found nothing left to delete.
