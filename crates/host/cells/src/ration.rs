@@ -72,7 +72,9 @@ pub fn limit_cpu() -> io::Result<()> {
         let action =
             SigAction::new(SigHandler::Handler(rest), SaFlags::SA_RESTART, SigSet::empty());
         let timer = libc::itimerval { it_interval: BURST, it_value: BURST };
-        // SAFETY: the handler only reads clocks, uses atomics and sleeps. `CORES` already has its value.
+        // The first reading looks a symbol up under the C library's lock, which an interrupted thread may hold.
+        let _ = clock_gettime(ClockId::Monotonic);
+        // SAFETY: the handler only reads clocks, uses atomics and sleeps. Those and `CORES` have been set up.
         unsafe { sigaction(Signal::SIGPROF, &action) }?;
         // SAFETY: the call reads one `itimerval`, and writes nothing through a null pointer.
         Errno::result(unsafe { libc::setitimer(libc::ITIMER_PROF, &timer, std::ptr::null_mut()) })?;
