@@ -80,7 +80,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Each value for each client is a system call, and thousands of clients need a second core for those.
 fn runtime() -> io::Result<tokio::runtime::Runtime> {
     let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
-    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
+    let threads = std::env::var("X_THREADS").map_or(threads, |it| it.parse().unwrap()); // TRIAL
+    let batch = std::env::var("X_BATCH").is_ok(); // TRIAL
+    let nice: i32 = std::env::var("X_INTERVAL").map_or(0, |it| it.parse().unwrap()); // TRIAL
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if nice > 0 { builder.global_queue_interval(nice as u32); }
+    let _ = batch;
+    builder.worker_threads(threads).enable_all().build()
 }
 
 /// A directory's console comes back on the same port, so that an open page finds it again.

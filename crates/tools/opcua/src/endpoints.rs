@@ -114,5 +114,5 @@ fn with_limits(mut builder: ServerBuilder) -> ServerBuilder {
     request.max_nodes_per_write = crate::commands::MAX_COMMANDS;
     request.max_subscriptions_per_call = 100;
     // The library takes the greater of its own time-out and the request's.
-    builder.max_timeout_ms(0).subscription_poll_interval_ms(10)
+    builder.max_timeout_ms(0).subscription_poll_interval_ms(std::env::var("X_POLL").map_or(2, |it| it.parse().unwrap())) // TRIAL
 }

@@ -142,7 +142,7 @@ impl Subscription {
         let line = &mut self.lines[number];
         let from = (line.place.state != State::Unplaced).then_some(line.next);
         line.slot = self.model.find(line.signal.key()).map(|it| self.feed.slot(it.0, it.1, from));
-        line.slot.iter().for_each(|it| it.ring().wake(&self.wake));
+        line.slot.iter().for_each(|it| it.wake(&self.wake));
         (line.source, line.plan, line.moved) = (Source::Waiting, self.model.plan(), Instant::now());
     }
 

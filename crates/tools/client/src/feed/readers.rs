@@ -26,6 +26,8 @@ const GATHER: Duration = Duration::from_millis(10);
 const LOOK: Duration = Duration::from_millis(100);
 /// Between two trims. It is also how long a reader goes on beside its successor, so that no value is late.
 const SECOND: Duration = Duration::from_secs(1);
+/// A reader's two threads share their cores with a crowd's writes. Each must get far whenever it has its turn.
+const AHEAD: usize = 64;
 
 pub struct Demand {
     most_ticks: usize,
@@ -240,6 +242,7 @@ fn read(
     // Each subscription times its own stalls.
     let options = Options { times: true, stall_after: Duration::MAX, ..Options::default() };
     let (mut watch, numbers) = Watch::of_signals(&model.cluster, signals, &options, &[].into())?;
+    watch.ahead = std::env::var("X_AHEAD").map_or(AHEAD, |it| it.parse().unwrap()); // TRIAL
     let slots: rustc_hash::FxHashMap<_, _> = numbers.into_iter().zip(slots).collect();
     let mut first_heard = None;
     while alive.strong_count() > 0 {

@@ -12,6 +12,7 @@ use trace::Kind;
 pub struct Slot {
     pub signal: Signal,
     ring: Mutex<Ring>,
+    readers: Mutex<Vec<Weak<Notify>>>,
 }
 
 #[derive(Default)]
@@ -29,7 +30,6 @@ pub struct Ring {
     trimmed_at: u64,
     runs: VecDeque<Run>,
     pub ending: Option<Ending>,
-    readers: Vec<Weak<Notify>>,
 }
 
 /// Consecutive ticks of one type and one plan.
@@ -50,7 +50,7 @@ pub enum Ending {
 
 impl Slot {
     pub fn new(signal: Signal) -> Arc<Self> {
-        Arc::new(Self { signal, ring: Mutex::default() })
+        Arc::new(Self { signal, ring: Mutex::default(), readers: Mutex::default() })
     }
 
     pub fn ring(&self) -> MutexGuard<'_, Ring> {
@@ -62,8 +62,21 @@ impl Slot {
         let mut ring = self.ring();
         if ring.ending.is_none() {
             change(&mut ring);
-            ring.readers.retain(|it| it.upgrade().map(|it| it.notify_one()).is_some());
+            // A reader may take this thread's core at once, and needs the ring.
+            static HOLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_HOLD").is_ok()); // TRIAL
+            let _ring = HOLD.then_some(ring); // TRIAL
+            self.readers().retain(|it| it.upgrade().map(|it| it.notify_one()).is_some());
         }
+    }
+
+    fn readers(&self) -> MutexGuard<'_, Vec<Weak<Notify>>> {
+        self.readers.lock().expect("nothing panics with them")
+    }
+
+    pub fn wake(&self, reader: &Arc<Notify>) {
+        let mut readers = self.readers();
+        readers.retain(|it| it.strong_count() > 0);
+        readers.push(Arc::downgrade(reader));
     }
 
     pub fn end(&self, ending: Ending) {
@@ -88,11 +101,6 @@ impl Slot {
 }
 
 impl Ring {
-    pub fn wake(&mut self, reader: &Arc<Notify>) {
-        self.readers.retain(|it| it.strong_count() > 0);
-        self.readers.push(Arc::downgrade(reader));
-    }
-
     pub fn place(&mut self, first: u64, latest: u64) {
         (self.first, self.end, self.latest, self.outage) = (first, first, Some(latest), None);
     }

@@ -29,7 +29,6 @@ const RENEW_ECHO: Duration = Duration::from_millis(RECENT_MS as u64 * 3 / 4);
 /// A connection is not read while so many of its values wait for a second recorder's.
 const MOST_WAITING: usize = 1 << 18;
 const WAITING_POLL: Duration = Duration::from_millis(1);
-const QUEUE: usize = 2;
 /// A frame costs a client much the same for one tick as for five. So for each stream beyond these,
 /// recorders pause a little longer between frames.
 const PROMPT_STREAMS: usize = 4_000;
@@ -66,10 +65,10 @@ pub fn background(name: &str) -> Result<(Handle, oneshot::Sender<()>), Error> {
 }
 
 impl Followers {
-    /// It follows nothing yet.
-    pub fn new(cluster: &Cluster) -> Result<Self, Error> {
+    /// It follows nothing yet, and will read so many batches `ahead` of its caller.
+    pub fn new(cluster: &Cluster, ahead: usize) -> Result<Self, Error> {
         let ((runtime, _alive), client) = (background("follow")?, cluster.client()?);
-        let (queue, news) = sync_channel(QUEUE);
+        let (queue, news) = sync_channel(ahead);
         Ok(Self { news, queue, runtime, client, followed: BTreeSet::new(), _alive })
     }
 

@@ -109,6 +109,8 @@ pub struct Watch<'a> {
     cursors: Arc<Mutex<Cursors>>,
     to: Option<u64>,
     detail: Detail,
+    /// How many batches may wait for [`Self::poll`]. One of history has megabytes.
+    pub(crate) ahead: usize,
     /// Of a run that is live, or has been.
     endings: Option<Endings>,
     /// Until all cursors have reached the recorders' ticks.
@@ -197,6 +199,7 @@ impl<'a> Watch<'a> {
             cursors: Arc::new(Mutex::new(cursors)),
             to: options.to,
             followers: None,
+            ahead: 2,
             rest: None,
             was_live,
             searched: Instant::now(),
@@ -384,7 +387,7 @@ impl<'a> Watch<'a> {
 
     fn follow(&mut self, chosen: impl Fn(u32) -> bool) -> Result<(), Error> {
         let cluster = self.successor.as_ref().map_or(self.cluster, |it| &it.cluster);
-        let followers = self.followers.take().map_or_else(|| Followers::new(cluster), Ok)?;
+        let followers = self.followers.take().map_or_else(|| Followers::new(cluster, self.ahead), Ok)?;
         self.followers.insert(followers).add(
             cluster,
             &self.cursors,
