@@ -80,11 +80,20 @@ The first run of the squeeze had 33 takeovers and half the rate, but it set a te
 
 A **good** rental at three sites, with a p99.9 of 10 ms, had too little stolen time to tell. Each run of `junctions` took 60 s.
 
-| Two seeds | Hz | Falls | Age p99 | Elections | Handovers |
+| Three seeds | Hz | Falls | Age p99 | Elections | Handovers |
 |---|---|---|---|---|---|
-| The release | 48.47, 45.05 | 3,216, 15,821 | the limit | 20, 58 | 31, 64 |
-| Before | 49.75, 49.65 | 0, 0 | 362, 429 | 0, 1 | 0, 15 |
-| All three changes | 49.60, 49.67 | 0, 0 | 405, 360 | 3, 0 | 35, 21 |
+| The release | 48.47, 45.05, 45.42 | 3,216, 15,821, 8,019 | the limit | 20, 58, 84 | 31, 64, 58 |
+| Before | 49.75, 49.65, 49.38 | 0, 0, 0 | 362, 429, 416 | 0, 1, 0 | 0, 15, 17 |
+| All three changes | 49.60, 49.67, 49.08 | 0, 0, 94 | 405, 360, 427 | 3, 0, 29 | 35, 21, 59 |
+
+**So real machines have not shown a gain**, and the third seed was worse. With `line` and `stations`, the new build had nine runs, 39 departures for stolen time and 23 bouts of elections.
+
+- Twenty bouts were on hosts that had taken no guests. Two hosts with late disks or networks and little stolen time had twelve of them. One fsync of 315 ms came with 722 falls.
+- Three were on one busy host, to which the rule had sent its partner's leads. They dropped about 300 of the 1,573 lamps. Room is judged from under a second of idle time, which varied there from 5 to 65%.
+- Hosts with five or more extra leads had 5% of the time, and one bout. So twice the leads did not stall a host more often.
+- One host left at 34%, and later had datagrams up to 272 ms late with no election.
+
+We kept the rule for bad rentals, where the stalls that it foretells were most of the loss.
 
 ## Not done
 
