@@ -77,3 +77,47 @@ The price is that an alarm rests on one recorder's word, and that a host which r
 | 2,000 clients, each of a signal of its own | 49.8 | 24, **1,605** | 1.99 | 49.8, 143 |
 
 One client of everything meets the 50 ms. The crowd misses it, with both cores full and 8 stalls. We did not part its first second, in which all connect at once, from the rest. The console was idle within a second of each hang-up.
+
+## Why the crowd was seconds late
+
+We first blamed the 100,000 writes a second, and meant to encode once and share. But each client has a signal of its own, so there is nothing to share, and one that is behind already gets all its values in one write.
+A median of 24 ms beside a p99 of 1,605 pointed at the readers. Each has two threads, which met at a queue of two batches. Recorders send a frame every few milliseconds, and on two full cores each thread waited for its turn after every second one.
+Frames then piled up in the sockets. Clients were also woken while their slot was still locked.
+
+`scripts/bench-console 2000` ran once for each row, for 15 s on the idle machine, with the switches of `d6a0d2d5`. The railway made 49.5 to 49.9 Hz, and every value was right.
+
+| Queue | Clients are woken | Also | Delay p50, p99, most, ms | Stalls |
+|---|---|---|---|---|
+| 2 | under the lock | the machine itself was held up | 578, 4,750, 5,716 | 226 |
+| 2 | after it | | 40, 1,368, 1,481 | 0 |
+| 64 | under the lock | | 30, 65, 87 | 0 |
+| **64** | **after it** | | **27, 50, 81** | 0 |
+| 64 | after it | one thread writes | 39, 3,631, 4,581 | 0 |
+| 64 | after it | woken clients go before all other tasks | 23, 875, 2,194; 396 clients got nothing | 0 |
+
+Only the feed's readers have the long queue. A batch of history has megabytes, and other watches may wait for a slow client.
+
+Three more runs of each load on `69fdc58b` show that the 50 ms was a good run. Each has a seed of its own, so the ages differ with the plan.
+
+| Load | Delay p50, ms | p99 | The console's cores | The railway's age p99, and `plan`'s |
+|---|---|---|---|---|
+| None | | | | 132 of 156, 152 of 172, 144 of 165 |
+| One client of all signals | 15, 16, 16 | 34, 43, 42 | 1.2 | 130 of 166, 141 of 171, 128 of 175 |
+| 2,000 clients | 30, 30, 32 | **60, 60, 1,161** | 2.0 | 160 of 170, 145 of 169, 139 of 170 |
+
+The railway made 49.7 to 49.9 Hz in all nine. The bad run counted 8% more values than its time holds, so it was still working off a backlog from its first five seconds.
+
+### The limit, and what stands in the way
+
+Two cores give each of 100,000 values a second 20 us. `perf` took these shares in a debug build, with 1,000 clients of 1,000 signals on one full core, which is the same load for each core.
+
+| Work | Share | us a value |
+|---|---|---|
+| The kernel's write. On loopback that includes the client's TCP, and waking the client. | 35% | 7 |
+| Reading three recorders and comparing them | 22% | 4.3 |
+| Filling the slot, and waking its client's task | 13% | 2.6 |
+| That task: the subscription, the text, the id, and hyper | 29% | 5.8 |
+
+So the writes alone need 0.7 cores, and the console takes three times that. The measuring clients took half of their two cores, and are not the bottleneck.
+No function of ours reaches 4%. With no core to spare, a value waits for a round of all clients, which is about 20 ms, and a backlog goes only slowly.
+The next steps would be a third core, readers that outrank the writers, and one path for a client that is level with its slot.

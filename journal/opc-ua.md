@@ -53,12 +53,26 @@ The railway made only 38 to 46 Hz there, so the delays are upper bounds. Each in
 | the same | 200, on up to 10 each | 69 | 49, 168 | 0.29 | 162 |
 | the same | 1,000, on up to 3 each | 148 | 59, 356 | 0.44 | 339 |
 
-The two long delays came with one Python process decoding all changes while the three cores were full, and a third of the values were rightly uncertain in the first. We have not timed those loads with a quicker client or on a free machine, so the target of 50 ms is unproven for OPC UA.
+The two long delays came with one Python process decoding all changes while the three cores were full, and a third of the values were rightly uncertain in the first. We have not timed those loads with a quicker client or on a free machine.
 
 Serving 29,000 changes a second costs 0.07 cores. The rest is reading 175,000 ticks a second: by `perf`, 46% of it is comparing the recorders' answers, 27% filling the feed, and 26% is the server's thread, most of that in the feed's gathering.
 So a country, with about eight times the signals, needs several servers that each name a part. Reading only what some client monitors would spare that, but a plain read would then wait for the recorders.
 
 We guessed that the generated crates would be the cost in builds. At level 0, all 65 new crates take 89 s of compiler time in a clean build, of which the two generated ones take 27. The profile `opcua` builds the client's crates again, in 21 minutes of compiler time.
+
+### At 640 controllers
+
+The library looks at every session at a fixed period, and publishes if the client's interval has passed. With a period of 10 ms, jitter often made an interval of 20 ms into 30.
+`scripts/bench-console opcua` has 20 clients of up to 10 signals, at that interval, which get about 1,600 changes a second. The server and the clients shared four cores of an idle machine. Each row is one run of `d6a0d2d5`.
+
+| Period, ms | Delay p50, p99, most, ms | Server's cores |
+|---|---|---|
+| 10 | 31, 56, 105 | 1.38 |
+| **5** | 30, **50**, 82 | 1.50 |
+| 2 | 29, 46, 80 | 1.35 |
+
+We took 5, which has no margin. Each look visits every session, so 2 ms might fill the server's one thread with 1,000 clients. That is argued from the 0.2 cores that those added above, and not measured.
+The rest of the delay is the feed's 30 to 40 ms and the client's own interval. Serving these 3,500 signals took twice the CPU of the runs above, which had fewer recorders and a slower railway.
 
 ## Under faults
 
