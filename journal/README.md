@@ -264,7 +264,7 @@ outdated, with the test that keeps its scenario.
 | [outside-check-0.5](outside-check-0.5.md) | Do they hold at 640 controllers, with bit flips, links, changes and upgrades? |
 | [outside-check-0.6](outside-check-0.6.md) | Do they hold, and do the scripts of earlier bugs pass, after the fixes of 0.5.0's bugs? |
 | [outside-check-of-declarations](outside-check-of-declarations.md) | Do one write, timed scans, versions and the alarms hold against pymodbus? |
-| [outside-check-0.7](outside-check-0.7.md) | Do they hold with the flat engine, hosts that rest, and repair by exchange? |
+| [outside-check-0.7](outside-check-0.7.md) | Do they hold in 0.7.0, with distant hosts, overload and Modbus? |
 | [outside-scripts-0.5](outside-scripts-0.5.md) | Do the scripts of earlier bugs pass on 0.5.0? |
 | [order-of-ci](order-of-ci.md) | In which order do the checks finish soonest? |
 | [quick-builds](quick-builds.md) | Why was everything built again for each choice of tests? |

@@ -12,12 +12,9 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 ## Checks that are still owed
 
 - The longer time-out of large controllers, `d9533c18`, answers the country's worst spell, and has not run in the country. It adds 80 to 160 ms to an interlocking's death.
-- `chaos` has not covered the [copies of receipts](proofs-beside-readers.md).
+- `chaos` has not covered the [copies of receipts](proofs-beside-readers.md), and [the outside check](outside-check-0.7.md#not-covered) has done so only with nine controllers.
 - [A starved machine](stolen-time.md#on-real-processes) still moves its leads, mostly for starved drivers. In CI's calm trial that once dropped 36,167 lamps, where longer time-outs had dropped 3,791.
 - Nobody has installed the three programs from a package or a git URL, or timed the other kinds at 640 controllers. `clique` made 40 to 46 Hz with 120 on five cores.
-- Five changed tests of `events` have had no second reader. The console's tests changed one 404's wording, and no longer assert that several streams get no id. The test of the journal's budget for compression was rewritten.
-- The idle standby and resting hosts have been [tested from outside](outside-check-0.7.md) only with 12 controllers. The read-back of every journal record, `efc95643`, has had no second reader.
-- The reserve has been tested from outside only in the simulator, and the recorder's new elections not at all but on rented machines.
 - Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.
-- These tests changed, and are in no other list. Three tests of the diagnosis set a strain in place of `late_percent`, and `upgrade.rs` also accepts the cause `late_host`. `await_nothing_goes_on` ignores lines about lateness.
+- These tests changed, and are in no other list. [A second reader](outside-check-0.7.md#second-readings) has seen all but those of format 9. The console's tests changed one 404's wording, and no longer assert that several streams get no id. The test of the journal's budget for compression was rewritten. Three tests of the diagnosis set a strain in place of `late_percent`, and `upgrade.rs` also accepts the cause `late_host`. `await_nothing_goes_on` ignores lines about lateness.
   The test of a flipped format and the helpers that forge files use the checksum of format 9, and tests that take a safe value or a driver away give `--unprotect`.
