@@ -201,6 +201,7 @@ outdated, with the test that keeps its scenario.
 | [what-shares-a-tick](what-shares-a-tick.md) | Which columns must be at one tick, and what is the present where they are not? |
 | [old-releases-in-one-crate](old-releases-in-one-crate.md) | Where does the code for old releases belong? |
 | [formats-of-0.5](formats-of-0.5.md) | Does the data of each earlier release open and go on? |
+| [release-0.7](release-0.7.md) | Does 0.6.0 upgrade by the changelog's steps, and does 0.7.0 install and run without root? |
 | [named-operators](named-operators.md) | How are a desk's rights checked and revoked? |
 | [control-centre](control-centre.md) | How do thousands of clients follow inputs and outputs, and where does an alarm get its start? |
 | [opc-ua](opc-ua.md) | How does a control centre read and command the railway by OPC UA, with no promise weaker than by HTTP? |

@@ -341,6 +341,7 @@ The letters and numbers are those of the list that outside testing of 0.4.0 made
 - [New: a revoked bundle that had missed a change was not told of its revocation](n-revoked-bundle-waits-for-a-plan.md)
 - [New: `status` did not say that a host spoke another protocol](n-status-hides-why-a-host-is-silent.md)
 - [New: a false gap in `events`, and a `restart` that missed a moved host](n-two-races-on-a-starved-machine.md)
+- [A reader on a small machine could hang for good at its start](reader-hangs-at-its-first-rest.md)
 
 ## Bugs of 0.5.0
 
