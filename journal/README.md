@@ -268,6 +268,7 @@ outdated, with the test that keeps its scenario.
 | [outside-check-0.7](outside-check-0.7.md) | Do they hold in 0.7.0, with distant hosts, overload and Modbus? |
 | [outside-scripts-0.5](outside-scripts-0.5.md) | Do the scripts of earlier bugs pass on 0.5.0? |
 | [order-of-ci](order-of-ci.md) | In which order do the checks finish soonest? |
+| [intermittent-tests](intermittent-tests.md) | Which tests fail only sometimes, and why? |
 | [quick-builds](quick-builds.md) | Why was everything built again for each choice of tests? |
 | [shrinking-0.7](shrinking-0.7.md) | Why is the source larger than that of 0.6.0, and what could still go? |
 | [assumptions](assumptions.md) | Do Linux and the libraries promise what the code assumes? |
