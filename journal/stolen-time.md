@@ -88,12 +88,26 @@ A **good** rental at three sites, with a p99.9 of 10 ms, had too little stolen t
 
 **So real machines have not shown a gain**, and the third seed was worse. With `line` and `stations`, the new build had nine runs, 39 departures for stolen time and 23 bouts of elections.
 
-- Twenty bouts were on hosts that had taken no guests. Two hosts with late disks or networks and little stolen time had twelve of them. One fsync of 315 ms came with 722 falls.
+- Twenty bouts were on hosts with about their usual number of leads. Two hosts with late disks or networks and little stolen time had twelve of them. One fsync of 315 ms came with 722 falls.
 - Three were on one busy host, to which the rule had sent its partner's leads. They dropped about 300 of the 1,573 lamps. Room is judged from under a second of idle time, which varied there from 5 to 65%.
 - Hosts with five or more extra leads had 5% of the time, and one bout. So twice the leads did not stall a host more often.
 - One host left at 34%, and later had datagrams up to 272 ms late with no election.
 
 We kept the rule for bad rentals, where the stalls that it foretells were most of the loss.
+
+### Ten minutes with clients
+
+On that rental, `junctions` made 49.37 Hz beside exports, backups and checks, with 1,168 falls in 19 spells. Every value equalled the reference. The three worst spells had 816 of those falls, and each came with an fsync or a network that was 150 to 340 ms late.
+
+**Ages did not creep.** The median was 277 ms in the first minute and 262 in the last, and between those and 288 in the others. The p99 went from 483 to 380, and followed the stalls.
+
+The benchmark called 7,886 of 86,569 substitutes needless, where earlier runs had under 1%. **That is very probably the machines' dates, and no lost reading.**
+
+- They came at about 13 in every second, and `events` listed no input that took its safe value within the ten minutes.
+- They grew with the rental's age under the release too. Its runs of a minute had 15 at first, and 943 half an hour later.
+- Nothing kept the dates together. Bare probes showed machines up to 42 ms apart at first, and up to 100 just before this run.
+
+The benchmark's trains go by each machine's date. So a standby whose date is ahead sees a train early, the leader rightly latches it, and the audit finds no train at that time. We argue that last step, since the records do not name the inputs.
 
 ## Not done
 
