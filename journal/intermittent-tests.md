@@ -46,9 +46,15 @@ A lack of CPU alone cannot break a promise that this trial judges. It judges no 
 |---|---|---|---|---|
 | Two of CI, with the old time-outs | 47.0 and 45.1 Hz | 0.5 and 0.7 s | 8 and 46 of 640 | kept |
 | Two later ones | 47.3 and 44.2 Hz | 1.5 and 1.4 s | 482 and 640 | kept |
+| The next, which is slow to elect in a crowd | 48.2 Hz | 0.7 s | 268 | kept |
 | 120 controllers for 300 s, beside six tests on eight cores | 48.6 Hz | 11.4 s | 69 | kept |
 
 So CI's gaps are a fortieth of that limit. Starvation does make hundreds of takeovers, and each is a chance for a rare bug, such as [two gateways' fight](bugs/n-two-gateways-write-in-turn.md#what-is-left).
+
+## The whole run afterwards
+
+It passed in 1,653 s on 32 cores. From its seventh minute we sampled the machine every 10 s. Memory in use peaked at 40 GB, while the deep searches ran beside the calm trial, and was 9 GB at the least, with other work's share.
+So CI needs over 30 GB. The disk's use changed by 1 GB after the build.
 
 ## Wrong guesses
 
