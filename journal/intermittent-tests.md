@@ -36,7 +36,7 @@ No failure showed a wrong value.
 | The storm of 640 controllers, and the test of every file beside it | Our loop ran the storm beside others on eight cores. In CI it has the machine. | Nothing changed. |
 | `no_train_is_missed_…`, whose `change` took over 60 s | A calm trial shared its cores. Beside a build, the same step took 19 and 61 s, and the quicker `change` was refused. We did not keep that message's end, or find where the time went. | Open. It passed in the loop without such neighbours. |
 
-One property test of the events' clocks drew its seed anew, and now has a fixed one. The [control centre's tests](replaced-tests/control-centre.md) had a loop of their own.
+One property test of the events' clocks drew its seed anew, and now has a fixed one. The [control centre's tests](replaced-tests/control-centre.md) had a loop of their own. The page's test of a declared alarm failed once in 28 runs there, on three crowded cores. The page reads a past only once, and the cause is open.
 
 ## The calm trial
 
