@@ -109,6 +109,36 @@ The benchmark called 7,886 of 86,569 substitutes needless, where earlier runs ha
 
 The benchmark's trains go by each machine's date. So a standby whose date is ahead sees a train early, the leader rightly latches it, and the audit finds no train at that time. We argue that last step, since the records do not name the inputs.
 
+### The whole country
+
+The rental was good, with a p99.9 of 24 ms. `b883124a` ran for one minute, and `58685f84`, which has all three rules, for five. [The figures](figures-of-0.7.md) have the rest.
+
+| A minute | Hz | Falls | Lamp-seconds dark | Elections | Handovers | Bouts of elections | Of those, after over 25% of stolen time |
+|---|---|---|---|---|---|---|---|
+| Before | 48.65 | 666 | 71 | 58 | 84 | 9 | 3 |
+| After | 48.71 | 550 | 86 | 43 | 221 | 7.4 | 0.6 |
+
+**The rules gained nothing that one minute can show**, as the simulated quarter had said. Hosts left 42 times for stolen time, and seconds with a handover made 49.07 Hz, against 49.09 with no move but homeward ones.
+But twice the rule filled a partner. That one-core host had about 20 leads of its own, and within two seconds it lost 20 and 40 leads by election. A few hundred lamps fell in those seconds.
+No interlocking moved in the five calm minutes, so their longer time-out has held.
+
+## What stands between this and no fall
+
+In those five minutes the mean stream lost 380 ticks of 15,000. The 58 seconds with or after an election lost 159. The others lost 0.9 each, of which the plan expects 0.26.
+
+1. **One-core hosts that stall with little stolen time.** Of 37 bouts of elections, 21 were on hosts with under 30% of idle time, and only 3 followed stolen time. Four hosts had 16 of them. The five worst spells had 2,284 of the 2,748 falls, and in each a host lost its leads.
+   Idle time foretold elections nearly as well as stolen time, so it is the next sign to try. But both partners are often as busy, so those leads need a third place or a cheaper tick.
+2. **An election takes longer than a lamp has left.** Those spells had saved gaps of 300 to 390 ms, and the median age of 262 leaves 238. Ages are then overstated by 50 to 110 ms more. Only a lower calm age, or latching that waits for no one host, would cover that.
+3. **A lost data centre takes its interlockings along.** Four moved within 120 ms of each other, the saved gap was 494 ms, and 2,663 lamps fell for up to 0.9 s. A large controller's time-out is 208 ms of that, and we take most of the rest to be its replay. The target of 300 ms needs a standby that keeps the state.
+
+### The events `overflow` and `disagreement`
+
+The overflows come from the generated load, and the release has them too. They name 54 inputs, each about once a minute: 46 of the 47 route requests that the trace ever makes, and 8 positions.
+These inputs *rest* at their safe value of 0. A request leaves it for one scan, so each return counts as a train. By our reading, a train is paid only after a clear tick, and none comes while either driver reads the safe value. So the trains stay owed.
+**Such short requests are therefore probably seldom latched, and the interlockings set fewer routes than the trace asks for.** We have not counted them in the saved inputs. The manual says that such a reading is not seen, and the values are right for the inputs that were latched.
+
+The three disagreements are single sensors whose two drivers differed for 100 ms. A stalled driver or two machines' dates would do that, and we did not find out which.
+
 ## Not done
 
 - Ages are still overstated by 50 to 110 ms after a takeover. We know no safe small cure.
