@@ -11,7 +11,7 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 
 ## Checks that are still owed
 
-- The longer time-out of large controllers, `d9533c18`, answers the country's worst spell, and has not run in the country. It adds 80 to 160 ms to an interlocking's death.
+- [Leaving for stolen time](stolen-time.md) is meant for bad rentals, and has run only on good ones. It gained nothing there, and sometimes filled a partner.
 - `chaos` has not covered the [copies of receipts](proofs-beside-readers.md), and [the outside check](outside-check-0.7.md#not-covered) has done so only with nine controllers.
 - [A starved machine](stolen-time.md#on-real-processes) still moves its leads, mostly for starved drivers. In CI's calm trial that once dropped 36,167 lamps, where longer time-outs had dropped 3,791.
 - Nobody has installed the three programs from a package or a git URL, or timed the other kinds at 640 controllers. `clique` made 40 to 46 Hz with 120 on five cores.
