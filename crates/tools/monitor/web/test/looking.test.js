@@ -86,7 +86,13 @@ test("a declared alarm is text, has its start, and leads to its past", async (co
   const alarm = page.locator("#findings [data-severity=high] button");
   assert.match(await alarm.innerText(), /^<b id=injected>Jammed<\/b>.*\nsince \d\d:\d\d:\d\d$/);
   await alarm.click();
-  await page.locator("#past-values tr", { hasText: "true" }).waitFor();
+  // The past is read once. Late recorders may refuse that, or lack the last tick, and an operator then asks again.
+  const raised = page.locator("#past-values tr", { hasText: "true" });
+  const askAgain = async () => {
+    context.diagnostic(await page.locator("#past-range").innerText());
+    await page.locator("#past-latest").click();
+  };
+  await eventually(() => raised.waitFor({ timeout: 5_000 }).then(() => true, askAgain));
   await page.locator("#incidents .alarm", { hasText: "Jammed" }).waitFor();
   if (process.env.SHOTS) await page.screenshot({ path: `${process.env.SHOTS}/alarm.png` });
 });
