@@ -121,3 +121,17 @@ Two cores give each of 100,000 values a second 20 us. `perf` took these shares i
 So the writes alone need 0.7 cores, and the console takes three times that. The measuring clients took half of their two cores, and are not the bottleneck.
 No function of ours reaches 4%. With no core to spare, a value waits for a round of all clients, which is about 20 ms, and a backlog goes only slowly.
 The next steps would be a third core, readers that outrank the writers, and one path for a client that is level with its slot.
+
+## The tests under load
+
+The tests of the feed, the alarms, `events --follow`, OPC UA and the page ran in loops, about eight at once on three cores. [Three kinds of failure were mended](replaced-tests/control-centre.md). These are the rounds after that.
+
+| Tests | Rounds | Failed |
+|---|---|---|
+| The feed, alarms and `events --follow` | 32 | one, since `change` got no answer from a host |
+| OPC UA | 26 | one, since a login took over 50 s |
+| The page's three on looking back | 22, and 6 before | one, since an alarm's past never showed its turn |
+
+The first two fell in one minute, in which every loop stood for about 50 s after a large delete on the same disk. We infer a stall of that disk, and did not measure it.
+The third did not recur in 114 further runs that logged the reply, with 6 and 12 browsers at once. The page reads a past once, and does not ask again after a 503, which would explain it.
+`22ff0be2` has the test ask again. It was never run, and was not taken, since a retry could hide a real fault.
