@@ -280,6 +280,7 @@ outdated, with the test that keeps its scenario.
 | [where-the-time-goes](where-the-time-goes.md) | each phase of 640 controllers beside its limit, and the size at which the rate breaks |
 | [starting-point-of-0.7](starting-point-of-0.7.md) | one machine, three sites and the country with `f04df5c6`, beside their limits |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 0.5.0 timed in turn with the fixes of its bugs |
+| [figures-of-0.7](figures-of-0.7.md) | each timed run of 0.7.0, with its commit |
 | [figures-of-0.5](figures-of-0.5.md) | each timed run of 0.5.0, with its commit |
 | [figures-of-0.4](figures-of-0.4.md) | each timed run of 0.4.0, with its commit |
 | [figures-of-0.3](figures-of-0.3.md) | each timed run of 0.3.0, with its commit |

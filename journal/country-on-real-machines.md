@@ -207,3 +207,5 @@ Two questions need 640 controllers at their full rate, and so all of a machine o
 that three sites recorded, say of leads that leave a host whose time is stolen? One rented machine answers both.
 
 The last build then runs at three sites and in the country, in turn with the release. Do its lamps stay lit for longer than a minute's run shows, beside clients too, and does the rule on stolen time, which no local machine can provoke, gain anything?
+
+**The country held 48.7 Hz for five minutes, and still dropped 548 lamps a minute.** [The figures of 0.7.0](figures-of-0.7.md) has both rentals, and [the check from outside](outside-check-0.7.md) has `chaos`.

@@ -79,3 +79,7 @@ The third round of `scripts/bench` did not fit in the series' time. `bundle` war
 ## A quarter of a country
 
 The page quotes [the two runs with five delays](country-on-real-machines.md#fifth-question) on rented machines. Their reactions through a centre had a p99 of 269 and 280 ms, and their busiest recorders wrote 204 and 203 GB a day.
+
+## The performance page of 0.5.0
+
+That page, with its targets and what it had not measured, is `docs/performance.md` at `f04df5c6`.

@@ -78,5 +78,7 @@ These are release builds, on `generate country --controllers 5000`. Instructions
 | `lustre::load` alone, instructions | 5.20 G | not measured | 5.38 G |
 
 The times could not tell the two apart, but the count showed 0.3 G in `Sources::text`, mostly from a test of every token for the word `rec`.
-**Loading still takes 0.19 G more than in the release, which is 2% of `check`.** The next thing to try is the two passes over all tokens before parsing,
-`free_declared_keywords` and `callees`, which a model with no soft keyword and no property does not need.
+That left loading 0.19 G over the release, which is 2% of `check`.
+
+Version 0.7.0 then skipped two passes over all tokens, `free_declared_keywords` and `callees`, in a model with no soft keyword and no property, and copies tokens in slices.
+On another seed, `check` now takes 9.678 G instructions, where it took 9.851 G before and the release takes 9.674 G. The three savings were not counted apart.
