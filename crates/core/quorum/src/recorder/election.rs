@@ -24,6 +24,7 @@
 //!
 //! A leader whose commits are late counts as silent for that long. Late recorders would make any leader late, so unless
 //! another host's leaders are on time, the other instance must first win a *race*: it has echoed, and a whole interval later the leader is still late.
+//! A recorder that has just stalled itself judges no race.
 //!
 //! All of this only chooses which samples go unread, and the log is safe under any such loss. A
 //! wrong suspicion costs a gap, and never a value.
@@ -328,8 +329,8 @@ impl Election {
         let verdict = by_silence.max(by_notes);
         let Beat::Late(_, beats) = self.beat else { return verdict };
         let by_commits = self.detector.judge_commits(hosts, beats, expecting);
-        let has_lost =
-            self.alert.has_stood(self.detector.interval()) || self.detector.is_late_alone(hosts);
+        let has_lost = hosts.is_steady() && self.alert.has_stood(self.detector.interval())
+            || self.detector.is_late_alone(hosts);
         self.is_racing = verdict == Verdict::Alive && !has_lost;
         verdict.max(if has_lost { by_commits } else { by_commits.min(Verdict::Overdue) })
     }

@@ -13,6 +13,9 @@ pub(super) const BLUR: Duration = Duration::from_millis(5);
 pub(super) const QUICK_STEP: Duration = Duration::from_millis(10);
 /// Unless the step before took as long, as on a slow disk. This is the slowest that is supported.
 const SLOWEST_STEP: Duration = Duration::from_millis(100);
+/// A look that is so much later than the last one was is a stall. More of them tend to follow for a while, as on a busy disk.
+const STALL: Duration = Duration::from_millis(30);
+const UNSTEADY: Duration = Duration::from_secs(1);
 /// A lesson lasts for at least so long a time of beats, and at most twice as long. A host that leads nothing forgets nothing.
 const MEMORY: Duration = Duration::from_secs(10);
 /// The first seconds of a plan, in which every machine starts and ends all its processes.
@@ -46,13 +49,14 @@ pub(super) struct Hosts {
     /// The time that the observer has *witnessed*, at the look before the last and at the last. Its own stalls are left out.
     before: Duration,
     now: Duration,
+    unsteady_until: Duration,
 }
 
 impl Hosts {
     pub fn new(count: usize) -> Self {
-        let (looked_at, elapsed, before, now) = Default::default();
+        let (looked_at, elapsed, before, now, unsteady_until) = Default::default();
         let hosts = vec![Host::default(); count];
-        Self { hosts, is_strained: false, looked_at, elapsed, before, now }
+        Self { hosts, is_strained: false, looked_at, elapsed, before, now, unsteady_until }
     }
 
     /// Takes every host to have had so late a leader, for the first seconds of a plan.
@@ -67,6 +71,14 @@ impl Hosts {
         let elapsed = at.saturating_sub(core::mem::replace(&mut self.looked_at, at));
         let most = core::mem::replace(&mut self.elapsed, elapsed).clamp(QUICK_STEP, SLOWEST_STEP);
         (self.before, self.now) = (self.now, self.now + elapsed.min(most));
+        if elapsed > most + STALL && !self.before.is_zero() {
+            self.unsteady_until = self.now + UNSTEADY;
+        }
+    }
+
+    /// Whether the observer has had no stall lately.
+    pub fn is_steady(&self) -> bool {
+        self.now >= self.unsteady_until
     }
 
     /// The witnessed time. All other times here are on that clock.

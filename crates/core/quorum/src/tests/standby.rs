@@ -245,6 +245,29 @@ fn no_stall_of_the_standby_or_of_recorders_moves_the_lead() {
 }
 
 #[test]
+fn no_run_of_stalls_that_all_recorders_share_moves_the_lead() {
+    let mut moved = Vec::new();
+    for lengths in [3, 6, 9, 15].into_iter().flat_map(|it| [[it, it], [it, 2], [it, 10]]) {
+        for steps in [1, 2, 4, 8] {
+            let mut zone = running();
+            for triggers in lengths.repeat(4) {
+                let paused = zone.processes.each_mut().map(Option::take);
+                zone.run(triggers);
+                zone.processes = paused;
+                for _ in 0..steps {
+                    zone.refresh(|| true);
+                    (0..SEATS).for_each(|seat| zone.step(seat));
+                    zone.now += core::time::Duration::from_millis(2);
+                }
+            }
+            zone.run(20);
+            moved.extend((events(&zone, STANDBY) != []).then_some((lengths, steps)));
+        }
+    }
+    assert_eq!(moved, []);
+}
+
+#[test]
 fn a_recorder_that_cannot_hear_its_peers_lets_no_instance_outbid_the_other() {
     for (seat, triggers) in (0..SEATS).flat_map(|seat| (3..8).map(move |it| (seat, it))) {
         let mut zone = running();
