@@ -125,6 +125,7 @@ pub fn run(config: Config, is_ahead: bool) -> Result<()> {
             }
         }
         let load = node::medium::Load(port.cells().load());
+        core.mark_strained(load.is_strained());
         core.set_awaited(began < alert_until || core.is_proposing() || reader.is_followed());
         port.cells().beat();
         port.cells().begin_batch();

@@ -183,8 +183,10 @@ impl Cluster {
 
     /// As a medium does.
     pub fn mark_strained(&mut self, node: NodeId, is_strained: bool) {
-        if let Some(Machine::Controller(controller)) = self.boot(node).map(|it| &mut it.machine) {
-            controller.mark_strained(is_strained);
+        match self.boot(node).map(|it| &mut it.machine) {
+            Some(Machine::Controller(controller)) => controller.mark_strained(is_strained),
+            Some(Machine::Recorder(boot)) => boot.recorder.mark_strained(is_strained),
+            _ => {}
         }
     }
 

@@ -9,7 +9,7 @@
 //! longer silence that ends shows a machine that stalls, or a route that loses beats. The next such
 //! silence may well be longer, so patience grows by an *allowance*. A plan has cells wait only where machines
 //! are small or busy, so such a route has the whole allowance from the start. The allowance is capped by what a lamp can
-//! outlast, whatever the host's past. journal/bounded-stalls.md has the figures.
+//! outlast, unless the standby and the observer are strained too. journal/bounded-stalls.md has the figures.
 //!
 //! The time-out also doubles with each leader that does not last, until one does. A leader that keeps restarting is
 //! gone whatever the time-out, which its pauses might never reach.
@@ -26,6 +26,8 @@ const TIMES_THE_EXCESS: u32 = 4;
 pub(super) const MOST_LEARNT: Duration = Duration::from_millis(80);
 /// What a leader gets in its place if a takeover would add much work and gain little.
 const FOR_STRAIN: Duration = Duration::from_millis(160);
+/// The most that it gets in a crowd. A lamp would not outlast such a stall, nor the takeovers that would follow each.
+const IN_A_CROWD: Duration = Duration::from_millis(420);
 /// A leader has lasted once it has beaten for this long.
 const TRIAL: Duration = Duration::from_secs(1);
 /// Two snapshot intervals of ticks that each take a whole trigger.
@@ -36,7 +38,7 @@ const CRASH_LOOP: u8 = 2;
 
 /// The longest that a writer which was running can be silent and not count as gone, if its beats
 /// come at most `gap` apart. Only a leader that has just taken over, or whose standby lacks some of
-/// its inputs, gets longer. So do a large one, and one of two strained hosts.
+/// its inputs, gets longer. So do a large one, and one whose standby's host is strained.
 pub fn longest_time_out(gap: Duration) -> Duration {
     gap + MOST_LEARNT + GRACE
 }
@@ -58,6 +60,8 @@ pub(super) enum Expecting {
     Rest,
     /// The same, but its successor's host is no better, or its successor's replay is long.
     Indispensable,
+    /// The same, where the observer's host is strained too. The machine that they share may be the cause.
+    Crowd,
     /// A round trip.
     Answer,
     /// A round trip and its replay, or else there is reason to wait as long as for those.
@@ -167,9 +171,9 @@ impl Detector {
     #[inline]
     pub fn verdict(&self, hosts: &Hosts, expecting: Expecting, suspects: bool) -> Verdict {
         let mut silence = hosts.now() - self.heard_at;
-        let awaits_beat =
-            matches!(expecting, Expecting::Beat | Expecting::Rest | Expecting::Indispensable);
-        if silence <= self.gap || !awaits_beat {
+        let awaits_more =
+            matches!(expecting, Expecting::Answer | Expecting::Start | Expecting::Replay);
+        if silence <= self.gap || awaits_more {
             return self.judge(hosts, silence, expecting);
         }
         // A host's leaders beat in turn, so the first of them has been silent for about a trigger longer than the host.
@@ -214,6 +218,10 @@ impl Detector {
             Expecting::Beat => (self.gap + allowance, early),
             Expecting::Rest => (self.gap + self.cap(), self.cap() / 2),
             Expecting::Indispensable => (self.gap + FOR_STRAIN, FOR_STRAIN / 2),
+            Expecting::Crowd => {
+                let learnt = TIMES_THE_EXCESS * hosts.lateness(self.hosts[0]);
+                (self.gap + learnt.clamp(FOR_STRAIN, IN_A_CROWD), FOR_STRAIN / 2)
+            }
             Expecting::Answer => (self.gap + self.cap().max(2 * step), early.max(self.cap() / 2)),
             Expecting::Start => (2 * longest_time_out(self.gap), Duration::ZERO),
             Expecting::Replay => (self.gap + LONGEST_REPLAY, Duration::ZERO),

@@ -291,6 +291,7 @@ impl Election {
         };
         (self.is_silent, self.is_racing) = (!self.beat.resigns(), false);
         let usual = match (own.is_strained, others.is_strained) {
+            (_, true) if hosts.is_strained => Expecting::Crowd,
             _ if self.is_large => Expecting::Indispensable,
             (true, true) => Expecting::Indispensable,
             (false, false) => Expecting::Beat,
@@ -310,11 +311,17 @@ impl Election {
             _ if others.lacks > own.lacks => Expecting::Start,
             _ if self.detector.is_crash_looping() => return Verdict::Gone,
             Beat::None | Beat::Replaying(_) => Expecting::Start,
-            Beat::Late(..) if usual != Expecting::Indispensable => Expecting::Answer,
+            Beat::Late(..) if matches!(usual, Expecting::Beat | Expecting::Rest) => {
+                Expecting::Answer
+            }
             Beat::Count(_) | Beat::Late(..) => usual,
         };
         // A leader that lacks a driver has already waited for its lease, so its own strain adds no time.
-        let doubt = if others.is_strained { Expecting::Rest } else { Expecting::Beat };
+        let doubt = match usual {
+            Expecting::Crowd => usual,
+            _ if others.is_strained => Expecting::Rest,
+            _ => Expecting::Beat,
+        };
         let by_notes = self.detector.judge(hosts, self.outdone, doubt);
         let by_silence = self.detector.verdict(hosts, expecting, is_supported);
         self.is_silent = by_silence >= Verdict::Overdue;

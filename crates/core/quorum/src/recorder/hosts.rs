@@ -38,6 +38,8 @@ struct Host {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Hosts {
     hosts: Vec<Host>,
+    /// Whether the observer's own host is.
+    pub is_strained: bool,
     /// The time of the last look, and how long after the one before it came.
     looked_at: Duration,
     elapsed: Duration,
@@ -49,7 +51,8 @@ pub(super) struct Hosts {
 impl Hosts {
     pub fn new(count: usize) -> Self {
         let (looked_at, elapsed, before, now) = Default::default();
-        Self { hosts: vec![Host::default(); count], looked_at, elapsed, before, now }
+        let hosts = vec![Host::default(); count];
+        Self { hosts, is_strained: false, looked_at, elapsed, before, now }
     }
 
     /// Takes every host to have had so late a leader, for the first seconds of a plan.

@@ -201,6 +201,11 @@ impl Recorder {
         self.is_awaited = is_awaited;
     }
 
+    /// While its own host is strained too, it is slow to elect an instance on a strained host.
+    pub fn mark_strained(&mut self, is_strained: bool) {
+        self.cells.hosts.is_strained = is_strained;
+    }
+
     pub fn phase(&self) -> RecorderPhase {
         match &self.start {
             _ if self.stopped => RecorderPhase::Stopped,

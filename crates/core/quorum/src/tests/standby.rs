@@ -357,6 +357,24 @@ fn only_a_strain_on_both_hosts_lengthens_the_time_out_beyond_the_cap() {
 }
 
 #[test]
+fn a_leader_that_has_been_late_gets_longer_only_if_its_standby_and_all_recorders_are_strained() {
+    let cases = [(&[STANDBY][..], 3, 6), (&[STANDBY], 3, 0), (&[STANDBY], 2, 4), (&[HOME], 3, 4)];
+    let steps = cases.map(|(strained, recorders, late_triggers)| {
+        let mut zone = running();
+        say(&mut zone, strained, 0);
+        let processes = zone.processes[..recorders].iter_mut().flatten();
+        processes.for_each(|it| it.recorder.mark_strained(true));
+        zone.run(5);
+        pause(&mut zone, HOME, late_triggers);
+        zone.run(20);
+        assert_eq!(events(&zone, STANDBY), []);
+        zone.controllers[HOME] = None;
+        zone.run_until(100, |zone| leads(zone, STANDBY))
+    });
+    assert_eq!(steps, [24, 11, 7, 7]);
+}
+
+#[test]
 fn a_leader_gives_way_only_to_an_instance_that_lacks_fewer_inputs() {
     let mut zone = running();
     for (home, standby) in [(0, 3), (3, 3)] {
