@@ -28,13 +28,20 @@ pub async fn keep_stewarding(host: Arc<Host>) -> anyhow::Result<()> {
                     for index in leaders.iter().filter_map(index) {
                         host.processes().signal(index, node::controller::RESIGN);
                     }
-                    let (late_ms, link) = match reason {
-                        Reason::Strain { late_us } => (Some(late_us.div_ceil(1_000)), None),
-                        Reason::Full => (None, None),
-                        Reason::Link { host } => (None, Some(name(host))),
+                    let (late_ms, link, stolen) = match reason {
+                        Reason::Strain { late_us } => (Some(late_us.div_ceil(1_000)), None, None),
+                        Reason::Full => (None, None, None),
+                        Reason::Stolen { percent } => (None, None, Some(percent)),
+                        Reason::Link { host } => (None, Some(name(host)), None),
                     };
                     let (to, leads) = (name(partner), leaders.len() as u32);
-                    host.events.note(Fact::Notice(Notice::Left { to, leads, late_ms, link }));
+                    host.events.note(Fact::Notice(Notice::Left {
+                        to,
+                        leads,
+                        late_ms,
+                        link,
+                        stolen,
+                    }));
                 }
                 Order::KeepAway { homes, is_away } => {
                     for index in homes.iter().filter_map(index) {

@@ -9,7 +9,7 @@ use crate::clock::{now_ns, sleep_until};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, Ordering::Relaxed};
 
 /// How long the canary sleeps. It is no multiple of a tick, so it meets every phase of the triggers.
 const NAP_NS: u64 = 23 * MILLISECOND_NS;
@@ -28,6 +28,9 @@ const MOST_STEPS: u64 = 6;
 const IDLE_PERCENT: i32 = 10;
 /// A host counts as full for so many spans after its last rest, since the rest itself relieves it.
 const FULL_SPANS: u32 = 15;
+
+/// With more cores, a thread that waits takes another, and the leaders may be too large to move without need.
+const FEW_CORES: u64 = 2;
 
 /// The most spare time that a host reports. It takes two bytes.
 pub const MOST_SPARE: u16 = 16_000;
@@ -122,6 +125,7 @@ struct Perch {
     due_ns: AtomicU64,
     naps: AtomicU64,
     spare: AtomicU16,
+    stolen: AtomicU8,
 }
 
 impl Canary {
@@ -130,17 +134,17 @@ impl Canary {
         let shared = Arc::new(Perch { due_ns: now_ns().into(), ..Perch::default() });
         let perch = shared.clone();
         std::thread::Builder::new().name("canary".into()).spawn(move || {
-            let mut last = (idle_ms(), now_ns());
+            let mut last = Times::read();
             loop {
                 let due_ns = now_ns() + NAP_NS;
                 perch.due_ns.store(due_ns, Relaxed);
                 let naps = perch.naps.fetch_add(1, Relaxed) + 1;
                 sleep_until(due_ns);
                 if naps.is_multiple_of(NAPS_A_LOOK) {
-                    let (idle_then, then_ns) = std::mem::replace(&mut last, (idle_ms(), now_ns()));
-                    let idle_ns = last.0.saturating_sub(idle_then) * MILLISECOND_NS;
-                    let spare = (100 * idle_ns / (last.1 - then_ns)).min(MOST_SPARE.into());
-                    perch.spare.store(spare as u16, Relaxed);
+                    let then = std::mem::replace(&mut last, Times::read());
+                    let (spare, stolen) = last.shares_since(then);
+                    perch.spare.store(spare, Relaxed);
+                    perch.stolen.store(stolen, Relaxed);
                 }
             }
         })?;
@@ -149,9 +153,9 @@ impl Canary {
         Ok(canary)
     }
 
-    /// The hundredths of a core that have lately been idle.
-    pub fn spare(&self) -> u16 {
-        self.shared.spare.load(Relaxed)
+    /// The host's [spare](super::Strain::spare) and [stolen](super::Strain::stolen) time.
+    pub fn shares(&self) -> (u16, u8) {
+        (self.shared.spare.load(Relaxed), self.shared.stolen.load(Relaxed))
     }
 
     /// For how long it has waited since the last call, which is all the time that it has not slept.
@@ -162,17 +166,45 @@ impl Canary {
     }
 }
 
-/// The sum over this thread's cores. Work with a raised niceness gives way, and so counts as idle.
-fn idle_ms() -> u64 {
-    let (stat, cores) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None));
-    let of_core = |line: &str| {
-        let mut numbers = line.strip_prefix("cpu")?.split(' ').map(|it| it.parse::<u64>().ok());
-        let core = numbers.next()?? as usize;
-        let [_user, nice, _system, idle, disk] = std::array::from_fn(|_| numbers.next().flatten());
-        (core < CpuSet::MAX_CPU && cores.ok()?.is_set(core)).then_some(nice? + idle? + disk?)
-    };
-    let ticks: u64 = stat.unwrap_or_default().lines().filter_map(of_core).sum();
-    ticks * 1_000 / rustix::param::clock_ticks_per_second()
+/// Sums over this thread's cores, in the kernel's ticks.
+#[derive(Clone, Copy, Default)]
+struct Times {
+    at_ns: u64,
+    cores: u64,
+    /// Work with a raised niceness gives way, and so counts as idle.
+    idle: u64,
+    stolen: u64,
+}
+
+impl Times {
+    fn read() -> Self {
+        let (stat, cores) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None));
+        let is_own = |core| core < CpuSet::MAX_CPU && cores.is_ok_and(|it| it.is_set(core));
+        Self::of(&stat.unwrap_or_default(), is_own, now_ns())
+    }
+
+    fn of(stat: &str, is_own: impl Fn(usize) -> bool, at_ns: u64) -> Self {
+        let of_core = |line: &str| {
+            let mut numbers = line.strip_prefix("cpu")?.split(' ').map(|it| it.parse::<u64>().ok());
+            let [core, _, nice, _, idle, disk, _, _, stolen] =
+                std::array::from_fn(|_| numbers.next().flatten());
+            is_own(core? as usize).then_some((nice? + idle? + disk?, stolen.unwrap_or(0)))
+        };
+        let mut sum = Self { at_ns, ..Self::default() };
+        for (idle, stolen) in stat.lines().filter_map(of_core) {
+            (sum.cores, sum.idle, sum.stolen) =
+                (sum.cores + 1, sum.idle + idle, sum.stolen + stolen);
+        }
+        sum
+    }
+
+    fn shares_since(self, then: Self) -> (u16, u8) {
+        let tick_ns = 1_000 * MILLISECOND_NS / rustix::param::clock_ticks_per_second();
+        let [idle, stolen] = [(self.idle, then.idle), (self.stolen, then.stolen)]
+            .map(|it| 100 * it.0.saturating_sub(it.1) * tick_ns / (self.at_ns - then.at_ns));
+        let stolen = stolen.checked_div(self.cores).filter(|_| self.cores <= FEW_CORES);
+        (idle.min(MOST_SPARE.into()) as u16, stolen.unwrap_or(0).min(100) as u8)
+    }
 }
 
 #[cfg(test)]
@@ -186,6 +218,15 @@ mod tests {
             [true, false].map(|is_idle| governor.load(false).dropped(is_idle))
         };
         percents.iter().map(span).collect()
+    }
+
+    #[test]
+    fn time_counts_as_stolen_only_on_few_cores() {
+        let stat = "cpu  9 9 9 9 9 9 9 9\ncpu0 7 5 7 10 5 7 7 60 0 0\ncpu1 7 0 7 30 0 7 7 20 0 0\n\
+            cpu2 7 0 7 0 0 7 7 90 0 0\nintr 9 9 9 9 9 9 9 9 9\n";
+        let at_ns = 100 * 1_000 * MILLISECOND_NS / rustix::param::clock_ticks_per_second();
+        let shares = |cores| Times::of(stat, |it| it < cores, at_ns).shares_since(Times::default());
+        assert_eq!([0, 1, 2, 3].map(shares), [(0, 0), (20, 60), (50, 40), (50, 0)]);
     }
 
     #[test]

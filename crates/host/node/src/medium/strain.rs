@@ -38,6 +38,8 @@ pub struct Strain {
     pub is_full: bool,
     /// The hundredths of a core that its machine has lately had idle.
     pub spare: u16,
+    /// The hundredths of its time that a hypervisor has lately taken, if it has one or two cores.
+    pub stolen: u8,
 }
 
 impl Strain {
@@ -50,6 +52,10 @@ impl Strain {
     /// The hundredths of a core that a lead takes on a rented machine, with its datagrams, and that must stay idle.
     const LEAD: u16 = 3;
     const RESERVE: u16 = 12;
+    /// Long stalls mostly come after some seconds with more stolen time than this. journal/stolen-time.md has the figures.
+    const BEARABLE_THEFT: u8 = 25;
+    /// What each further hundredth counts as.
+    const THEFT_US: u32 = 2_000;
 
     /// The one judgement that every move of a lead heeds.
     pub fn is_strained(self) -> bool {
@@ -63,6 +69,12 @@ impl Strain {
     /// What its leads cost their readers, in microseconds.
     pub fn cost_us(self) -> u32 {
         self.recent_us.max(self.usual_us).max(Self::FULL_US * u32::from(self.is_full))
+    }
+
+    /// What its leads are about to cost, since so much more time is stolen from it than from the `other`.
+    pub fn threat_us(self, other: Self) -> u32 {
+        let more = self.stolen.saturating_sub(other.stolen);
+        Self::THEFT_US * u32::from(more.saturating_sub(Self::BEARABLE_THEFT))
     }
 
     /// By how much it is over the recent strain that no `switch` holds against.
@@ -86,6 +98,7 @@ impl Strain {
             usual_us: self.usual_us.max(other.usual_us),
             is_full: self.is_full || other.is_full,
             spare: self.spare.max(other.spare),
+            stolen: self.stolen.max(other.stolen),
         }
     }
 }
@@ -232,7 +245,8 @@ impl HostMeter {
         self.span_began_ns = now_ns;
         if let Some(canary) = &mut self.canary {
             self.governor.end_span(canary.take_wait_ns(now_ns), length_ns);
-            (self.strain.is_full, self.strain.spare) = (self.governor.is_full(), canary.spare());
+            self.strain.is_full = self.governor.is_full();
+            (self.strain.spare, self.strain.stolen) = canary.shares();
         }
         Some(length_ns)
     }

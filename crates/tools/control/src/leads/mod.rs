@@ -3,6 +3,7 @@
 //! | It leaves if | After |
 //! |---|---|
 //! | its [strain](Strain::cost_us) is over the partner's | the time in which that excess adds up to the [`PRICE`] of a handover |
+//! | a hypervisor [takes far more](Strain::threat_us) of its time than of the partner's | the same |
 //! | a link that its leaders need has a fault, and the partner has none to that host | a second, or two at the end with the lower number |
 //! | such a link has just fallen silent | one look |
 //!
@@ -58,6 +59,8 @@ pub enum Reason {
     Strain { late_us: u32 },
     /// Its nodes have to rest.
     Full,
+    /// A hypervisor takes so many hundredths of its time.
+    Stolen { percent: u8 },
     /// The link to this host.
     Link { host: u32 },
 }
@@ -129,7 +132,7 @@ impl Steward {
     pub fn read<'a>(&self, panels: impl Iterator<Item = &'a Panel> + Clone) -> Vec<Report> {
         let summaries = Vec::from_iter(panels.clone().map(Panel::summary));
         let is_relieved = self.partners.values().any(|it| it.1.is_relieved);
-        match !is_relieved && summaries.iter().all(|it| it.load.is_calm()) {
+        match !is_relieved && summaries.iter().all(is_calm) {
             true => summaries,
             false => panels.map(Panel::report).collect(),
         }
@@ -143,7 +146,7 @@ impl Steward {
     ) -> Vec<Order> {
         // By the media's clock, a report that stands still proves nothing twice.
         let now = Duration::from_nanos(media.iter().map(|it| it.at_ns).min().unwrap_or(0));
-        (self.now, self.is_calm) = (self.now.max(now), media.iter().all(|it| it.load.is_calm()));
+        (self.now, self.is_calm) = (self.now.max(now), media.iter().all(is_calm));
         let (view, mut orders) =
             (View::new(media, (self.host, &self.hosts_of_segments)), Vec::new());
         for (&partner, (instances, standing)) in &mut self.partners {
@@ -161,6 +164,10 @@ impl Steward {
         }
         orders
     }
+}
+
+fn is_calm(medium: &Report) -> bool {
+    medium.load.is_calm() && medium.strain.threat_us(Strain::default()) == 0
 }
 
 struct Look<'a> {
@@ -195,7 +202,8 @@ impl Standing {
         let own = view.own;
         let other = view.peers.get(&partner).and_then(|it| it.strain).unwrap_or(own);
         let excess = |one: Strain, it: Strain, quarters: i64| {
-            i64::from(one.cost_us()) - quarters * i64::from(it.cost_us()) / 4 - MARGIN_US
+            let cost_us = |one: Strain, it| i64::from(one.cost_us() + one.threat_us(it));
+            cost_us(one, it) - quarters * cost_us(it, one) / 4 - MARGIN_US
         };
         let own_excess = match excess(own, other, 5) {
             _ if is_trusted => own.gross_excess_us(other),
@@ -209,7 +217,8 @@ impl Standing {
         for (debt, (excess, to)) in self.debts.iter_mut().zip(sides) {
             *debt = if to.is_full { 0 } else { (*debt + excess * ms).clamp(0, PRICE) };
         }
-        let has_stayed = self.has_waited(now, STAY) && !own.is_strained();
+        let is_sound = !own.is_strained() && own.threat_us(other) == 0;
+        let has_stayed = self.has_waited(now, STAY) && is_sound;
         let must_help = self.debts[1] == PRICE && self.has_waited(now, HOLD);
         self.is_relieved &= !(own.room() > 0 && (has_stayed || must_help));
         self.faults.retain(|_, it| now < it.1 + BREAK);
@@ -297,9 +306,11 @@ impl Standing {
             Reason::Link { host }
         } else {
             self.is_relieved = true;
-            match view.own.is_full {
-                true => Reason::Full,
-                false => Reason::Strain { late_us: view.own.cost_us() },
+            let (own, other) = (view.own, view.peers.get(&partner).and_then(|it| it.strain));
+            match own.threat_us(other.unwrap_or(own)) {
+                threat_us if threat_us > own.cost_us() => Reason::Stolen { percent: own.stolen },
+                _ if own.is_full => Reason::Full,
+                _ => Reason::Strain { late_us: own.cost_us() },
             }
         };
         self.departures += u32::from(!is_straggler);

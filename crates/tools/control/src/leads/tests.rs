@@ -121,7 +121,7 @@ fn relief([own, later]: [Strain; 2], partners: Strain) -> (Vec<(u64, usize)>, bo
     (moves, standing.is_relieved)
 }
 
-const CALM: Strain = Strain { recent_us: 0, usual_us: 0, is_full: false, spare: 50 };
+const CALM: Strain = Strain { recent_us: 0, usual_us: 0, is_full: false, spare: 50, stolen: 0 };
 const FULL: Strain = Strain { is_full: true, spare: 0, ..CALM };
 
 #[test]
@@ -138,6 +138,20 @@ fn no_more_leads_move_than_the_partner_has_room_for_unless_a_host_is_grossly_lat
     }
     assert_eq!(moves(Strain { usual_us: 2_500, ..CALM }, 50), []);
     assert_eq!(relief([gross, CALM], FULL).0, []);
+}
+
+#[test]
+fn a_host_leaves_before_it_is_late_if_far_more_of_its_time_is_stolen_than_of_its_partners() {
+    let stolen = |stolen| Strain { stolen, ..CALM };
+    let moves = |own, partners| relief([own, CALM], partners).0;
+    assert_eq!(moves(stolen(45), stolen(3)), [(0, 10)]);
+    assert_eq!(moves(stolen(30), CALM), [(2, 10)]);
+    assert_eq!(moves(stolen(45), Strain { spare: 27, ..CALM }), [(0, 5), (2, 5)]);
+    let late = Strain { usual_us: 20_000, ..CALM };
+    for (own, partners) in [(stolen(25), CALM), (stolen(60), stolen(35)), (stolen(35), late)] {
+        assert_eq!([moves(own, partners), moves(partners, own)], [[], []]);
+    }
+    assert_eq!([20, 45].map(|it| relief([stolen(45), stolen(it)], CALM).1), [false, true]);
 }
 
 #[test]

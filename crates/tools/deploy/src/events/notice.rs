@@ -48,12 +48,14 @@ pub enum Notice {
     },
     /// `revoke` has told the host of this.
     Revoked(net::Badge),
-    /// The host has had so many leaders resign, since its cells were so late, its link to that host had a fault, or else it was full.
+    /// The host has had so many leaders resign, since its cells were so late, its link to that host had a fault, so many
+    /// hundredths of its time were stolen, or else it was full.
     Left {
         to: String,
         leads: u32,
         late_ms: Option<u32>,
         link: Option<String>,
+        stolen: Option<u8>,
     },
     /// A recorder here serves in this era, whose reason arose in its zone.
     EraOpened {

@@ -58,11 +58,12 @@ pub(super) fn event(notice: &Notice, host: &str, time_ms: u64) -> Event {
             );
             Event { signals: inputs.clone(), ..new("overflow", text) }
         }
-        Notice::Left { to, leads, late_ms, link } => {
-            let why = match (link, late_ms) {
-                (Some(other), _) => format!("its link to host {other} was late, lossy or cut"),
-                (None, Some(ms)) => format!("its cells were {ms} ms late"),
-                (None, None) => "its processor was full".into(),
+        Notice::Left { to, leads, late_ms, link, stolen } => {
+            let why = match (link, late_ms, stolen) {
+                (Some(other), ..) => format!("its link to host {other} was late, lossy or cut"),
+                (_, Some(ms), _) => format!("its cells were {ms} ms late"),
+                (.., Some(percent)) => format!("a hypervisor took {percent}% of its time"),
+                _ => "its processor was full".into(),
             };
             let leads = trace::counted(*leads as usize, "lead");
             let text = format!("host {host} gave up {leads} to host {to}, since {why}");
