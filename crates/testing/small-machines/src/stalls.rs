@@ -9,7 +9,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 /// Stalls repeat after this time.
-const LENGTH_MS: usize = 25_000;
+const LENGTH_MS: usize = 60_000;
 /// A machine probes each of its two peers this often.
 const PROBE_EVERY_MS: f64 = 20.0;
 
@@ -20,11 +20,13 @@ pub enum Queue {
     Incoming,
     Outgoing,
     Disk,
+    /// No wait: the percent of its time that has lately been stolen.
+    Stolen,
 }
 
 /// One machine's waits in each queue, for each millisecond.
 #[derive(Clone)]
-pub struct Stalls(Vec<[f32; 4]>);
+pub struct Stalls(Vec<[f32; 5]>);
 
 /// A bare datagram, with the machines numbered as their folders are.
 struct Probe {
@@ -37,7 +39,7 @@ struct Probe {
 
 impl Stalls {
     pub fn none() -> Self {
-        Self(vec![[0.0; 4]; LENGTH_MS])
+        Self(vec![[0.0; 5]; LENGTH_MS])
     }
 
     /// Reads `h0/FILE`, `h1/FILE` and so on, as long as there are such folders. docs/internals/testing.md has the format.
@@ -68,6 +70,13 @@ impl Stalls {
                     probes.push(Probe { from: from as usize, to, sent_ms, took_ms });
                 }
                 ("c", Ok(_)) => {}
+                ("s", Ok(&[at, percent])) => {
+                    stalls.join(Queue::Stolen, &[(at, percent), (at + 1_000.0, percent)]);
+                }
+                ("i" | "o", Ok(&[at, ms])) => {
+                    let queue = if kind == "i" { Queue::Incoming } else { Queue::Outgoing };
+                    stalls.join(queue, &[(at - ms, 0.0), (at, ms), (at + 1.5 * ms, 0.0)]);
+                }
                 _ => bail!("`{line}` is no line of a trace"),
             }
         }

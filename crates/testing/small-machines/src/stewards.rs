@@ -31,9 +31,30 @@ impl Site {
             if !self.is_on[host] || (at_ns + 7 * step_ns * host as u64) % period_ns >= step_ns {
                 continue;
             }
-            let media = steward.read(panels.iter());
+            let mut media = Vec::from_iter(panels.iter().map(Panel::report));
+            if std::env::var_os("STOLEN").is_some() {
+                let machines = self.machines.borrow();
+                // A canary looks every 736 ms, at the time since its last look.
+                let stolen = |host: usize| {
+                    let (stalls, ms) = (&machines.processors[host].stalls, at_ns / 1_000_000);
+                    let end_ms = 60_000 + ms - (ms + 97 * host as u64) % 736;
+                    let at = |it: u64| (end_ms - 92 * it - 46) * 1_000_000;
+                    let shares = (0..8).map(|it| stalls.leaves_ns(crate::Queue::Stolen, at(it)) - at(it));
+                    (shares.sum::<u64>() / 8_000_000) as u8
+                };
+                for medium in &mut media {
+                    medium.strain.stolen = stolen(host);
+                    for link in &mut medium.links {
+                        let station = machines.stations.iter().find(|it| it.config.segment == link.peer.segment);
+                        let host = station.expect("it is simulated").host;
+                        link.strain.iter_mut().for_each(|it| it.stolen = stolen(host));
+                    }
+                }
+            }
             let is_strained = media.iter().any(|it| it.load.is_strained());
-            self.nodes[host].iter().for_each(|&it| self.cluster.mark_strained(it, is_strained));
+            let crowds = std::env::var_os("CROWD").is_some();
+            let told = self.nodes[host].iter().filter(|it| crowds || it.controller().is_some());
+            told.for_each(|&it| self.cluster.mark_strained(it, is_strained));
             for &node in self.nodes[host].iter().filter(|it| it.controller().is_some()) {
                 let Some(writer) = self.cluster.writer(node) else { continue };
                 if writer.phase() == WriterPhase::Running {
