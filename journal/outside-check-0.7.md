@@ -103,7 +103,7 @@ All 16 that have a verdict hold, with the upgrade steps, except `podman-refuses-
 - The five changed tests of `events` are as strict for the new facts. So are those of the diagnosis, the console's 404, and the budget for compression. `one_id_resumes_many_signals_and_takes_in_those_that_a_change_has_added` replaces the check that several streams get no id.
 - `await_nothing_goes_on` and `await_health` now pass over lateness, which 0.6.0 did not report or called `busy_host`. `--unprotect` is given only where a test removes that protection, and another test demands the refusal.
 - The read-back of `efc95643` checks the record before each new one. Only the first record after a start has none to check.
-- The helpers that forge format 9 were not read.
+- The helpers that forge format 9 only use its checksum, and every flipped bit of a stored file must still be refused.
 
 ## Not covered
 
