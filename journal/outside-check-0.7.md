@@ -2,7 +2,7 @@
 
 A model that wrote none of the product checked it on five cores of a crowded machine. The verdicts are model-labelled. [The promises](../docs/reference/promises.md) are those that [0.5.0's check](outside-check-0.5.md#method) lists, with the additions below.
 
-**No client, driver or device got a wrong value, nothing saved was lost, and no command or train was latched wrongly.** But few records passed whole, and the finds say why.
+**No client, driver or device got a wrong value, nothing saved was lost, and no command or train was latched wrongly.** But most records had lesser complaints, which the finds list.
 
 ## Method
 
@@ -23,26 +23,30 @@ We forged one record in 38 ways, seven of them new, and the checker caught all 3
 
 ## Results
 
-The loads ran on `b883124a`, and from the sixth on, on development builds of that evening. 640 controllers with standbys ran on four cores at about 10 Hz, so every host rested.
+The first loads ran on `b883124a` and on development builds of that evening. They were repeated after the last fix, on a development build of `6249e051`, when the machine was quiet.
+With standbys, 640 controllers ran on four cores at about 10 Hz, so those trials are an overload. Two of the last three had no standbys.
 
-| | 8 or 9 controllers | 640 controllers |
-|---|---|---|
-| Records; those laid out like a country | 7; 4 | 2; 0 |
-| Faults and operations | 407 | 57 |
-| Rounds, all ending with every stream moving | 77 | 12 |
-| Values compared; those of live inputs | 12,161,992; 803,630 | 2,047,526; 109,964 |
-| Commands confirmed | 8,491 | 346 |
-| Trains by pipe; by Modbus; over links | 2,530; 878; 647 | 3,579; 513; 0 |
-| Modbus writes, none past the age limit | 78,114 | 5,020 |
-| Bits flipped | 4,036 | 841 |
-| Changes made, of those tried | 23 of 28 | 0 of 1 |
-| Repairs; upgrades; restores | 3; 2; 7 | none |
-| Values that expired; those taken back over 30 ms late | 458; 0 | 3,263; 44 |
-| Lamps relit; those with no margin | 59; 9 | 231; 56 |
+| | Before: 8 or 9 controllers | Before: 640 | After: 8 or 9 | After: 640 |
+|---|---|---|---|---|
+| Records; those laid out like a country | 7; 4 | 2; 0 | 2; 1 | 3; 0 |
+| Faults and operations | 407 | 57 | 56 | 51 |
+| Rounds, all ending with every stream moving | 77 | 12 | 20 | 15 |
+| Values compared | 12,161,992 | 2,047,526 | 3,268,371 | 5,115,033 |
+| Those of live inputs | 803,630 | 109,964 | 213,503 | 113,830 |
+| Commands confirmed | 8,491 | 346 | 4,772 | 512 |
+| Trains by pipe; by Modbus; over links | 2,530; 878; 647 | 3,579; 513; 0 | 550; 370; 321 | 2,903; 438; 0 |
+| Modbus writes, none past the age limit | 78,114 | 5,020 | 25,734 | 24,259 |
+| Bits flipped | 4,036 | 841 | 396 | 963 |
+| Changes made, of those tried | 23 of 28 | 0 of 1 | 4 of 5 | 1 of 3 |
+| Repairs; upgrades; restores | 3; 2; 7 | none | 5; 2; 2 | none |
+| Values that expired; those taken back over 30 ms late | 458; 0 | 3,263; 44 | 65; 0 | 1,204; 0 |
+| Lamps relit; those with no margin | 59; 9 | 231; 56 | 3; 0 | 181; 26 |
 
-The small changes that were not made had met a fault or an interrupt. `lockstep chaos` also kept every promise that it tried on a `country` of 20 controllers, with 717,766 values, but its one host needs no copies.
+Both small records of the repeat passed whole. Those at 640 failed only on rate, on lamps that fell or flickered under overload, and on two slow answers of `status`.
+But for the first at 640, each change that was not made had met a fault or an interrupt, or was refused for its deployment file.
+`lockstep chaos` also kept every promise that it tried on a `country` of 20 controllers, with 717,766 values, but its one host needs no copies.
 
-Two more trials at 640 controllers were cut short and not judged, since the starved supervisors did not answer `status`. One had no standbys, and after a storm on all four hosts one of its two regions stood still for about 45 s before it went on. We do not know why.
+Three more trials at 640 controllers were cut short and not judged, since they starved the supervisors or the rig itself. In one, after a storm on all four hosts with a wiped disk, one of two regions stood still for about 45 s before it went on. We do not know why. The same storm took 6 s to recover from in the repeat, where the clients had a core of their own.
 
 ## What the loads found
 
@@ -54,11 +58,11 @@ Two more trials at 640 controllers were cut short and not judged, since the star
 | Under overload, a driver's safe lines came up to 514 ms late. | At a fall it takes a file lock. Every sample of its kernel stack showed it waiting for `file_rwsem`, which a reader of `/proc/locks` holds. We did not find that reader. A recorder whose disk is in use is one. | A known issue. `until_ms` was right. The driver could ring its bell without a lock. |
 | Under overload, a `change` had not ended after 150 s. | Its second machine had no idle time to plan in. The streams went on. | A known issue |
 | `events` dated stalls up to 3 s off, listed one that the saved times do not show, and lacked one of 4,186. | All but one stall, which was half a second early, were under overload. They were not traced. | A known issue |
-| `status` took 1.3 to 3.2 s, in 4 of 1,502 calls, leaving out those while the rig itself was starved. | Each came during a change. Around the two longest, hosts reported late disks and a supervisor stood still. | A known issue |
+| `status` took 1.3 to 3.2 s, in 4 of the first 1,502 calls, leaving out those while the rig itself was starved. | Each came during a change. Around the two longest, hosts reported late disks and a supervisor stood still. | A known issue |
 
 Under overload the rate was low, lamps fell with no other fault, and the alarm `unchecked` came, as the manual says.
 
-Three complaints were the rig's own. It took the new event `plan` for an end, expected 50 Hz of a cycle that `plan` rightly put at 25, and judged a restored run's Modbus writes by the old run's inputs.
+Four complaints were the rig's own. It took the new event `plan` for an end, did not know the words `pulse or set` in `events`, expected 50 Hz of a cycle that `plan` rightly put at 25, and judged a restored run's Modbus writes by the old run's inputs.
 
 Three trials of `delete-ports` all stood still for the same 60 s, as did sealing in an unrelated run. The machine's disk was probably swamped. Their logs were not kept, and the same seeds then passed.
 
@@ -66,7 +70,7 @@ Three trials of `delete-ports` all stood still for the same 60 s, as did sealing
 
 The scripts of table K ran on `b883124a`, in a copy with the changelog's upgrade steps: dated scans, the map in the plan, `--unprotect`, and the new last line of `repair`. Unchanged, 19 of the Modbus scripts pass only because `--map` is refused. Three scripts also needed a map or placement that the plan accepts.
 
-**117 of the 126 held at once.** K145 lacked a library, and K165 and K166 still had the old line of `repair`. All three held once that was mended. Six remain:
+**117 of the 126 held at once.** K145 lacked a library, and K165 and K166 still had the old line of `repair`. All three held once that was mended. The Modbus scripts, K124, K163, K165 and K166 ran again after the last fix, and all but K62 held. Six remain:
 
 | Script | Why | The project's test |
 |---|---|---|
@@ -74,7 +78,7 @@ The scripts of table K ran on `b883124a`, in a copy with the changelog's upgrade
 | K84 cannot set up | It needs the binary of `18f93c1f`. | `upgrade/inputs_apart.rs`, of which one test is still expected to fail |
 | K164 cannot set up | The same | `a_wiped_host_whose_bundle_has_such_a_plan_fetches_a_later_one` |
 | K140 cannot set up | `revoke` now refuses its first step. | `a_stopped_host_that_missed_a_revocation_is_not_pruned_by_that_bundle` |
-| K124 failed once in two runs | The link latched one substitute, probably by its age, and went on with Green until the train came four ticks later. The script takes any Red for a train. The loads above, whose links carry their ticks, never went back. | `a_train_that_the_standbys_linker_tells_of_first_is_followed_by_no_value_from_before_it` |
+| K124 failed once in three runs | The link latched one substitute, probably by its age, and went on with Green until the train came four ticks later. The script takes any Red for a train. The loads above, whose links carry their ticks, never went back. | `a_train_that_the_standbys_linker_tells_of_first_is_followed_by_no_value_from_before_it` |
 | K118 fails | See below. | |
 
 **K118 compares young recorders with older ones.** It allows twice the memory of the first 35 s. With no load at all, three recorders had 118 MiB then and a peak of 237 by 250 s, so the control fails too if it runs for longer. With the busy loops, the peak was 247.
@@ -108,7 +112,7 @@ All 16 that have a verdict hold, with the upgrade steps, except `podman-refuses-
 ## Not covered
 
 - Any target for speed, real networks, and 640 controllers at their full rate.
-- At 640 controllers: a change that is made, repair, upgrades, lost disks and copies of receipts.
+- At 640 controllers: a change with standbys, repair, upgrades and copies of receipts.
 - Areas, but for the scripts of table K. Serial gateways, and Modbus devices that are slow or refuse, likewise.
 - OPC UA, the Rust driver, clocks that stand still, and flips in drivers or supervisors.
 - Upgrades from an earlier release. The second binary was the first with one more byte.
