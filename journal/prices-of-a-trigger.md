@@ -57,7 +57,7 @@ Most are within 25%, but not all. In `fan-in` and `wide`, some plain sections to
 
 ## The kinds, at 120 controllers
 
-**The kinds have not been timed at 640.** A release build of `98ed67cb` ran every kind but `country` with 120 controllers on three hosts and five busy cores, for 5 s each. Every value equalled the reference.
+The kinds were [timed at 640 later](a-third-cheaper-on-one-machine.md#every-kind-at-640-controllers). A release build of `851b4cb5` ran every kind but `country` with 120 controllers on three hosts and five busy cores, for 5 s each. Every value equalled the reference.
 
 | Kinds | Hz | us a controller-tick |
 |---|---|---|

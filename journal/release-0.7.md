@@ -49,3 +49,5 @@ No. An archive is named by the release's commit, and tests the *next* version: o
 With a shared target folder, `--git` first installed the other checkout's programs without compiling anything. The workspace's crates had to be cleaned for a true check.
 
 As `nobody`, with no real-time priority, `demo --controllers 40` checked all its values, and so did a short `chaos` from the package. The programs and tests had been built by root, so `cargo` itself did not run as that user. Of 153 tests of real processes, 150 passed, two skipped themselves, and [one hung](bugs/reader-hangs-at-its-first-rest.md). They included all of `upgrade`, `meanings`, `manual` and `standby`, and a sample of the others.
+
+Later, `nobody` ran `cargo run --release -- demo` itself, in a fresh tree on eight cores with the crates already fetched. Its 640 controllers made 49.3 Hz, and every value was right.

@@ -15,7 +15,7 @@ Each commit is in main's history, but not in its tree. Take it with `git cherry-
 - [Leaving for stolen time](stolen-time.md) is meant for bad rentals, and has run only on good ones. It gained nothing there, and sometimes filled a partner.
 - `chaos` has not covered the [copies of receipts](proofs-beside-readers.md), and [the outside check](outside-check-0.7.md#not-covered) has done so only with nine controllers.
 - [A starved machine](stolen-time.md#on-real-processes) still moves its leads, mostly for starved drivers. In CI's calm trial that once dropped 36,167 lamps, where longer time-outs had dropped 3,791.
-- `cargo` itself and the whole suite have [not run without root](release-0.7.md), though the built programs and 153 tests have. The data of 0.7.0 must be recorded before a format changes.
+- The whole suite has [not run without root](release-0.7.md), though 153 tests and the README's first command have. The data of 0.7.0 must be recorded before a format changes.
 - Hosts no longer write the raw fact `leading`. A script that counted eras by it now finds none, and must count the kind `era` in `events --json`.
 - These tests changed, and are in no other list. [A second reader](outside-check-0.7.md#second-readings) has seen them. The console's tests changed one 404's wording, and no longer assert that several streams get no id. The test of the journal's budget for compression was rewritten. Three tests of the diagnosis set a strain in place of `late_percent`, and `upgrade.rs` also accepts the cause `late_host`. `await_nothing_goes_on` ignores lines about lateness.
   The test of a flipped format and the helpers that forge files use the checksum of format 9, and tests that take a safe value or a driver away give `--unprotect`.
