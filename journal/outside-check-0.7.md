@@ -109,9 +109,18 @@ All 16 that have a verdict hold, with the upgrade steps, except `podman-refuses-
 - The read-back of `efc95643` checks the record before each new one. Only the first record after a start has none to check.
 - The helpers that forge format 9 only use its checksum, and every flipped bit of a stored file must still be refused.
 
+## Chaos at the full rate
+
+A release build of `58685f84` then ran this on 32 idle cores, and exited 0. The first try, which ended in `delete-ports`, had asked for 300 random faults.
+
+    lockstep chaos --kind junctions --controllers 640 --standby --trains 320 --rounds 1 --faults 100 --seed 77
+
+It kept every promise that it tried, through 157 faults and one change. All 29 million values that clients saw equalled the reference, and none of 4,243 trains was missed. The railway made 49.2 Hz when left alone, and 48.8 after the last fault.
+The loss of a third of the system left a gap of 217 ms, which misses that trial's target of 200.
+
 ## Not covered
 
-- Any target for speed, real networks, and 640 controllers at their full rate.
+- Any target for speed, and real networks. Only `chaos` ran 640 controllers at their full rate.
 - At 640 controllers: a change with standbys, repair, upgrades and copies of receipts.
 - Areas, but for the scripts of table K. Serial gateways, and Modbus devices that are slow or refuse, likewise.
 - OPC UA, the Rust driver, clocks that stand still, and flips in drivers or supervisors.
